@@ -6,7 +6,6 @@ message names its step, so the head of that branch says where a rerun starts.
 
 import re
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from itertools import islice, takewhile
 from typing import NamedTuple, TypeAlias
@@ -21,6 +20,7 @@ from hedgerow.client.streams import Source
 from hedgerow.errors import AlreadyExists, HedgerowError, NotFound
 from hedgerow.outcomes import RefInfo
 from hedgerow.service import messages
+from hedgerow.threads import Pool
 
 _STEP_BYTES = 32 << 20
 _STEP = re.compile(r"Copying from step (\d+)")
@@ -81,7 +81,7 @@ def _match(one: Snapshot, other: Snapshot) -> bool:
     """A digest reads an absent value as null, so the counts are compared too."""
     if (one.count(), one.keys()) != (other.count(), other.keys()):
         return False
-    with ThreadPoolExecutor(2) as pool:
+    with Pool(2) as pool:
         return len(set(pool.map(Snapshot.digest, (one, other)))) == 1
 
 

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +20,7 @@ from hedgerow.cluster.secrets import Secrets, write_private
 from hedgerow.cluster.supervisor.etcd import find_etcd
 from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.threads import Pool
 
 _START_S = 120.0
 _STOP_S = 10.0
@@ -94,7 +94,7 @@ class _Local:
 
     def start(self, nodes: list[Node], patience_s: float) -> str | None:
         self._spawn(nodes)
-        with ThreadPoolExecutor(1) as thread:  # the caller's thread may have an event loop of its own
+        with Pool(1) as thread:  # the caller's thread may have an event loop of its own
             return thread.submit(asyncio.run, self._await_serving(nodes, patience_s)).result()
 
     def pids(self) -> dict[str, int]:

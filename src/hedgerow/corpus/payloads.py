@@ -8,7 +8,7 @@ import subprocess
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -18,6 +18,7 @@ import pyarrow as pa
 from hedgerow.corpus import sound
 from hedgerow.corpus._files import read_files
 from hedgerow.corpus.model import Audio, BadRow, Chunk, Command, Problem, Recording, Segment, Span, Unreadable
+from hedgerow.threads import Pool
 
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
 MAX_PAYLOAD_BYTES = 1 << 30
@@ -59,7 +60,7 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int) -> Iterator[Chunk
         yield from problems
         yield loaded
 
-    with ThreadPoolExecutor(jobs, "hedgerow-read") as pool:
+    with Pool(jobs, "hedgerow-read") as pool:
         for item in items:
             if isinstance(item, Problem):
                 yield item

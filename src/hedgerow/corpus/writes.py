@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,7 @@ from hedgerow.corpus.corpus import Corpus, PathLike
 from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.errors import Conflict, InvalidInput, NotFound
+from hedgerow.threads import Pool
 
 BATCH_BYTES = 32 << 20
 BATCH_ROWS = 1 << 16
@@ -63,7 +64,7 @@ def import_corpus(
         _count(tally, commits, sum(map(len, batch)) - len(refused))
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
-    with ThreadPoolExecutor(writers, "hedgerow-write") as pool:
+    with Pool(writers, "hedgerow-write") as pool:
         pending = deque[tuple[list[Chunk], Future[_Written]]]()
         for batch in _batches(items, tally):
             if len(pending) == writers:

@@ -4,7 +4,7 @@ import pickle
 import signal
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager
 from time import monotonic
 from typing import Any, NamedTuple
@@ -26,6 +26,7 @@ from hedgerow.errors import EnrichmentFailed, InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.outcomes import EnrichmentReport
 from hedgerow.service import messages, wire
+from hedgerow.threads import Pool
 
 _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
@@ -66,7 +67,7 @@ class _Worker:
         self._save_seconds = 0.0
 
     def run(self) -> EnrichmentReport:
-        with _stopping_on_sigterm(self._stop), self._link, ThreadPoolExecutor(2, "hedgerow-enrich") as pool:
+        with _stopping_on_sigterm(self._stop), self._link, Pool(2, "hedgerow-enrich") as pool:
             try:
                 self._work(pool)
             finally:
@@ -79,7 +80,7 @@ class _Worker:
         self._computer.stopping = True
         threading.Thread(target=self._link.stop).start()  # The interrupted code may hold the link's lock.
 
-    def _work(self, pool: ThreadPoolExecutor) -> None:
+    def _work(self, pool: Pool) -> None:
         upcoming = pool.submit(self._load)
         saving: Future[None] | None = None
         while not self._computer.broken and (loaded := upcoming.result()) and not self._computer.stopping:
