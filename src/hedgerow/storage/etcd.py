@@ -1,64 +1,54 @@
 """Refs in etcd. Its database has no checksums, so each value carries one, over its key too."""
 
+import asyncio
 import contextlib
+import logging
 import ssl
 from collections.abc import Mapping, Sequence
 
-import msgspec
 import xxhash
 
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.etcd_gateway import Gateway, Reply, ReplyTooLarge
+from hedgerow.storage.etcd_gateway import ReplyTooLarge
+from hedgerow.storage.etcd_witnesses import Found, Pair, Range, Witnesses
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry
+from hedgerow.tasks import spawn
 
 MAX_REQUEST_BYTES = 8 << 20
 """The most bytes of keys and values in one commit."""
+SUPERVISOR_PREFIX = "hedgerow-supervisor/"
+COMPARE_KEY = "compare"
+"""Under that prefix. A write to it asks the supervisors to compare their members."""
 
 _CHECKSUM_BYTES = 8
+_REPORT_SECONDS = 1
 
-
-class _Pair(msgspec.Struct, gc=False):
-    key: bytes = b""
-    value: bytes = b""
-    mod_revision: int = 0
-
-
-class _Range(Reply):
-    kvs: tuple[_Pair, ...] = ()
-
-
-class _Response(msgspec.Struct):
-    response_range: _Range
-
-
-class _Reads(Reply):
-    responses: tuple[_Response, ...] = ()
-
-
-class _Outcome(Reply):
-    succeeded: bool = False
+logger = logging.getLogger(__name__)
 
 
 class EtcdRefs:
     def __init__(
         self, urls: Sequence[str], ssl_context: ssl.SSLContext | None, prefix: str = "hedgerow/"
     ) -> None:
-        self.gateway = Gateway(urls, ssl_context)
         self._prefix = prefix.encode()
+        # No name has this byte, so no scan meets the verdict.
+        self._witnesses = Witnesses(urls, ssl_context, self._prefix + b"\xff", self._report)
+        self._reporting: asyncio.Task[None] | None = None
+        self.gateway = self._witnesses.gateway
 
     async def get(self, *keys: str) -> list[Entry | None]:
         if not keys:
             return []
         _check_count(len(keys))
-        ranges = await self._points([self._key(key) for key in keys])
-        return [self._entry(found.kvs[0]) if found.kvs else None for found in ranges]
+        found = await self._read([Range(self._key(key)) for key in keys])
+        return [self._entry(pairs[0]) if pairs else None for pairs in found.pairs]
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         if limit <= 0 or start >= end:
             return []
-        found = await self._range(self._key(start), self._key(end), limit)
-        entries = [self._entry(pair) for pair in found.kvs]
-        keys = (pair.key[len(self._prefix) :].decode() for pair in found.kvs)
+        (pairs,) = (await self._read([Range(self._key(start), self._key(end), limit)])).pairs
+        entries = [self._entry(pair) for pair in pairs]
+        keys = (pair.key[len(self._prefix) :].decode() for pair in pairs)
         return list(zip(keys, entries, strict=True))
 
     async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
@@ -70,56 +60,62 @@ class EtcdRefs:
             if value is None:
                 operations.append({"request_delete_range": {"key": key}})
             else:
-                operations.append({"request_put": {"key": key, "value": value + _checksum(key, value)}})
+                operations.append(_put(key, value))
                 size += len(key) + len(value)
         if size > MAX_REQUEST_BYTES:
             raise InvalidInput(
                 f"a change of {size} bytes to the refs is over the limit of {MAX_REQUEST_BYTES}"
             )
-        compare = [
+        compare: list[object] = [
             {"key": self._key(name), "target": "MOD", "mod_revision": revision}
             for name, revision in guards.items()
         ]
-        request = {"compare": compare, "success": operations}
-        outcome = await self.gateway.call("kv/txn", request, _Outcome, repeatable=not changes)
-        return outcome.header.revision if outcome.succeeded else None
+        return await self._witnesses.commit(compare, operations)
 
     async def close(self) -> None:
+        if self._reporting:
+            self._reporting.cancel()
         await self.gateway.close()
 
-    async def _points(self, keys: list[bytes]) -> list[_Range]:
-        if len(keys) > 1:
-            request = {"success": [{"request_range": {"key": key}} for key in keys]}
-            with contextlib.suppress(ReplyTooLarge):
-                reads = await self.gateway.call("kv/txn", request, _Reads, repeatable=True)
-                return [response.response_range for response in reads.responses]
-        first = await self._range(keys[0])
-        return [first] + [await self._range(key, revision=first.header.revision) for key in keys[1:]]
-
-    async def _range(self, start: bytes, end: bytes = b"", limit: int = 1, revision: int = 0) -> _Range:
-        """Read one key or a range, now or at `revision`. Too large a range is read in halves."""
-        request = {"key": start, "range_end": end, "limit": limit, "revision": revision}
+    async def _read(self, ranges: list[Range], revision: int = 0) -> Found:
+        """Read now, or at `revision`. What is too large for one reply is read in parts, at one revision."""
         try:
-            return await self.gateway.call("kv/range", request, _Range, repeatable=True)
+            return await self._witnesses.read(ranges, revision)
         except ReplyTooLarge:
-            if limit == 1:
+            if len(ranges) == 1 and ranges[0].limit == 1:
                 raise
-        half = limit // 2
-        found = await self._range(start, end, half, revision)
-        if len(found.kvs) == half:
-            after = found.kvs[-1].key + b"\0"
-            found.kvs += (await self._range(after, end, limit - half, revision or found.header.revision)).kvs
-        return found
+        revision = revision or (await self._witnesses.read([Range(self._prefix)])).revision
+        if len(ranges) > 1:
+            return Found([(await self._read([each], revision)).pairs[0] for each in ranges], revision)
+        start, end, limit = ranges[0]
+        (pairs,) = (await self._read([Range(start, end, limit // 2)], revision)).pairs
+        if len(pairs) == limit // 2:
+            rest = Range(pairs[-1].key + b"\0", end, limit - len(pairs))
+            pairs += (await self._read([rest], revision)).pairs[0]
+        return Found([pairs], revision)
+
+    def _report(self, url: str) -> None:
+        async def report() -> None:
+            logger.warning("the member of the ref store at %s is damaged: two others contradict it", url)
+            with contextlib.suppress(Unavailable):
+                await self._witnesses.commit([], [_put((SUPERVISOR_PREFIX + COMPARE_KEY).encode(), b"")])
+            await asyncio.sleep(_REPORT_SECONDS)
+
+        if self._reporting is None or self._reporting.done():
+            self._reporting = spawn(report())
 
     def _key(self, name: str) -> bytes:
         return self._prefix + name.encode()
 
-    def _entry(self, pair: _Pair) -> Entry:
+    def _entry(self, pair: Pair) -> Entry:
         value = pair.value[:-_CHECKSUM_BYTES]
         if pair.value[-_CHECKSUM_BYTES:] != _checksum(pair.key, value):
-            self.gateway.distrust()
             raise Unavailable(f"a member of the ref store has a damaged copy of {pair.key!r}")
         return Entry(value, pair.mod_revision)
+
+
+def _put(key: bytes, value: bytes) -> object:
+    return {"request_put": {"key": key, "value": value + _checksum(key, value)}}
 
 
 def _checksum(key: bytes, value: bytes) -> bytes:

@@ -31,6 +31,10 @@ class ReplyTooLarge(Unavailable):
     """The gateway of early 3.4 releases relays at most 4 MiB."""
 
 
+class NoSuchRevision(Unavailable):
+    """The member has not reached the revision that was asked for, or has compacted it."""
+
+
 class Header(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
@@ -39,6 +43,8 @@ class Header(msgspec.Struct):
 
 class Reply(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
+    url: str = ""
+    """Of the member that gave it."""
 
 
 class Status(Reply, rename="camel"):
@@ -53,7 +59,7 @@ class Status(Reply, rename="camel"):
 R = TypeVar("R", bound=Reply)
 
 
-@dataclass
+@dataclass(eq=False)
 class _Member:
     url: str
     answered_at: float = 0.0
@@ -66,7 +72,8 @@ class Gateway:
 
     def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
         self._members = [_Member(url.rstrip("/")) for url in urls]
-        self._current = self._members[0]
+        """In the order in which they are asked. One that fails goes to the end."""
+        self._preferred = self._members[0]
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
         self._turns = asyncio.Semaphore(_CONNECTIONS)  # first come, first served, unlike aiohttp's own limit
@@ -74,23 +81,31 @@ class Gateway:
         self._watchdog: asyncio.Task[None] | None = None
 
     async def call(
-        self, path: str, request: object, reply: type[R], *, repeatable: bool, deadline_s: float = DEADLINE_S
+        self, path: str, request: object, reply: type[R], *, repeatable: bool, asked: set[str] | None = None
     ) -> R:
-        """Make one call. Unless `repeatable`, it is sent again only if it certainly had no effect."""
+        """Make one call. Unless `repeatable`, it is sent again only if it certainly had no effect.
+
+        Calls that share `asked` go to different members: it holds the URLs of those that have one, or answered one.
+        """
         loop = asyncio.get_running_loop()
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = loop.create_task(self._watch())
         body = msgspec.json.encode(request)
-        deadline = loop.time() + deadline_s
+        asked = set() if asked is None else asked
+        deadline = loop.time() + DEADLINE_S
         failures = 0
-        while True:
-            member = self._current
+        while len(asked) < len(self._members):
+            member = self._members[0]
             try:
                 async with asyncio.timeout_at(deadline) as call, self._turns:
-                    member = self._current
+                    member = next(each for each in self._members if each.url not in asked)
+                    asked.add(member.url)
                     member.calls[call] = loop.time(), self._term
                     try:
                         answer = await self._post(member, path, body, reply)
+                    except BaseException:
+                        asked.remove(member.url)
+                        raise
                     finally:
                         del member.calls[call]
                 member.answered_at = loop.time()
@@ -101,23 +116,26 @@ class Gateway:
                 cause = str(error)
                 if "received message larger than max" in cause:
                     raise ReplyTooLarge(cause) from None
+                if "mvcc: required revision" in cause:
+                    raise NoSuchRevision(cause) from None
                 harmless = isinstance(error, aiohttp.ClientConnectorError) or any(
                     refusal in cause for refusal in _NOT_APPLIED
                 )
-                self._leave(member)
+                self.distrust(member.url)
             failures += 1
             pause = 0.0 if failures < len(self._members) else min(0.02 * failures, 0.25)
             if not (repeatable or harmless) or loop.time() + pause >= deadline:
                 raise Unavailable(f"the ref store at {member.url} is unavailable: {cause}")
             await asyncio.sleep(pause)
+        raise Unavailable("no two members of the ref store give the same answer")
 
     async def status(self) -> Status | None:
         """What the member in use says of itself, or None if it does not answer promptly."""
-        return await self._probe(self._current, "maintenance/status", b"{}", Status)
+        return await self._probe(self._members[0], "maintenance/status", b"{}", Status)
 
-    def distrust(self) -> None:
-        """Move on from the member in use, which gave a damaged answer."""
-        self._leave(self._current)
+    def distrust(self, url: str) -> None:
+        """Ask this member last."""
+        self._members.sort(key=lambda member: member.url == url)
 
     async def close(self) -> None:
         if self._watchdog:
@@ -140,15 +158,11 @@ class Gateway:
             raise Unavailable(content[:300].decode(errors="replace"))
         answer = msgspec.json.decode(content, type=reply, strict=False)
         self._term = answer.header.raft_term or self._term
+        answer.url = member.url
         return answer
-
-    def _leave(self, member: _Member) -> None:
-        if self._current is member:
-            self._current = self._members[(self._members.index(member) + 1) % len(self._members)]
 
     async def _watch(self) -> None:
         loop = asyncio.get_running_loop()
-        preferred = self._members[0]
         async with asyncio.TaskGroup() as tasks:
             checks: dict[str, asyncio.Task[None]] = {}
             next_return = 0.0
@@ -160,11 +174,11 @@ class Gateway:
                         sent_at, _ = next(iter(member.calls.values()))
                         if now - sent_at > _STALL_S:
                             checks[member.url] = tasks.create_task(self._check(member, now))
-                if self._current is preferred:
+                if self._members[0] is self._preferred:
                     next_return = now + _RETURN_S
                 elif now > next_return:
                     next_return = now + _RETURN_S
-                    tasks.create_task(self._switch([preferred]))
+                    tasks.create_task(self._switch([self._preferred]))
 
     async def _check(self, member: _Member, now: float) -> None:
         """End those of a member's calls that can no longer be expected to finish."""
@@ -173,6 +187,8 @@ class Gateway:
             well = await self._is_well(member)
             if not well and member.answered_at < now:
                 lost = await self._switch([other for other in self._members if other is not member])
+        if lost:
+            self.distrust(member.url)
         for call, (sent_at, term) in member.calls.items():
             if not term:
                 member.calls[call] = sent_at, self._term
@@ -189,7 +205,8 @@ class Gateway:
         try:
             for probe in asyncio.as_completed(probes):
                 if member := await probe:
-                    self._current = member
+                    self._members.remove(member)
+                    self._members.insert(0, member)
                     return True
             return False
         finally:

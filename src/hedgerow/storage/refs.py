@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol
 
-MAX_TRANSACTION_KEYS = 128
-"""The most guards, and the most changes, in one transaction. It is etcd's default limit."""
+MAX_TRANSACTION_KEYS = 127
+"""The most guards, and the most changes, in one transaction. With a verdict, that is etcd's default limit."""
 
 
 class Entry(NamedTuple):
