@@ -5,6 +5,7 @@ import contextlib
 import inspect
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,6 +17,7 @@ from hedgerow.cluster import config, ports, setup
 from hedgerow.cluster.refs import connect_refs
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.cluster.supervisor.etcd import Connections
+from hedgerow.cluster.supervisor.protobuf import encode
 from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import EtcdRefs
@@ -66,9 +68,11 @@ class Rig(contextlib.AsyncExitStack):
         self.push_async_callback(refs.close)
         return refs
 
-    def alone(self, name):
+    def alone(self, name, prefix="hedgerow/"):
         """Refs through one member, with no failover."""
-        refs = EtcdRefs([f"https://{self.cluster.node(name).address('etcd')}"], self.secrets.client_context())
+        refs = EtcdRefs(
+            [f"https://{self.cluster.node(name).address('etcd')}"], self.secrets.client_context(), prefix
+        )
         self.push_async_callback(refs.close)
         return refs
 
@@ -153,6 +157,22 @@ class Rig(contextlib.AsyncExitStack):
         await asyncio.sleep(0.05)
         self.save_disk(name)
         self.signal(name, signal.SIGCONT)
+
+    async def flip_revision(self, name, key, revision, prefix="hedgerow/"):
+        """Flip the lowest bit of a key's revision in a running member's file, until it gives the flipped one."""
+        number = encode(revision)[1:]
+        # A record has the key, the revision of its creation, and then this one.
+        before = re.escape((prefix + key).encode()) + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18"
+        record = re.compile(before + b"(?=" + re.escape(number) + b")")
+        alone = self.alone(name, prefix)
+
+        async def flipped():
+            with (self.folder / name / "etcd/member/snap/db").open("r+b") as file:
+                for found in record.finditer(file.read()):
+                    os.pwrite(file.fileno(), bytes([number[0] ^ 1]), found.end())
+            return (await alone.get(key))[0].revision == revision ^ 1
+
+        await eventually(flipped)
 
     def wipe(self, names):
         for name in names:

@@ -6,7 +6,7 @@ from itertools import count
 
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.supervisor.agreement import alike
+from hedgerow.cluster.supervisor.agreement import Comparer
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd_gateway import Reply
 
@@ -29,9 +29,9 @@ async def test_members_agree_under_writes_deletions_and_compactions(rig):
                 await compact(rig)
 
     async def all_compared():
-        groups = await alike(rig.etcds, rig.cluster.members())
+        groups = await Comparer(rig.etcds, "test").alike(rig.cluster.members())
         assert len(groups) <= 1
-        return groups == [set("abc")]
+        return groups == [set(rig.cluster.members())]
 
     writers = [asyncio.create_task(churn()) for _ in range(2)]
     try:

@@ -37,6 +37,9 @@ class Node(msgspec.Struct, frozen=True):
     index: bool = False
     """Whether it holds a share of its zone's index."""
 
+    def __hash__(self) -> int:
+        return hash(self.name)
+
     def address(self, role: Role) -> str:
         """`host:port`, as it is written in a URL."""
         host = f"[{self.host}]" if ":" in self.host else self.host

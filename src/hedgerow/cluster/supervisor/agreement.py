@@ -1,32 +1,103 @@
-"""Finds damaged etcd databases, which have no checksums, by comparing members with each other."""
+"""Finds damaged etcd databases, which have no checksums, by comparing members with each other.
+
+Damage strikes each member differently, so two equal members are both sound, unless one is a copy of the other.
+No copy reaches the workers' port before it has been compared with sound members.
+"""
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+import logging
+from collections.abc import Collection, Sequence
+from secrets import token_bytes
+from time import monotonic
 
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.supervisor.etcd import ClientPort, Connections
 from hedgerow.errors import Unavailable
+from hedgerow.storage.etcd import COMPARE_KEY
+from hedgerow.storage.etcd_gateway import Reply
+
+_APPLY_S = 4.0
+_POLL_S = 0.01
+
+log = logging.getLogger(__name__)
 
 
-async def alike(etcds: Connections, nodes: Sequence[Node], port: ClientPort = "etcd") -> list[set[str]]:
-    """Group the names of members whose contents are equal at one revision, largest group first.
+class Comparer:
+    def __init__(self, etcds: Connections, owner: str, on_trial: Collection[Node] = ()) -> None:
+        """Comparisons that may run at once need different owners."""
+        self._etcds = etcds
+        self._key = f"compared/{owner}"
+        self._on_trial = on_trial
 
-    Members that do not answer are left out. It is empty if a compaction got in the way of comparing.
-    """
+    async def alike(self, nodes: Sequence[Node]) -> list[set[Node]]:
+        """Group the members whose contents are equal just after one write, largest group first.
 
-    async def advance(node: Node) -> int | None:
-        """A write, because etcd cannot hash the revision that it has compacted, as an idle one has."""
+        The first must be a voter. Members that do not answer are left out. It is empty if the write failed,
+        or a compaction got in the way.
+        """
+        token = token_bytes(16)
         try:
-            return await etcds.to(node, port).commit({}, {"compared": b""})
+            await self._etcds.to(nodes[0], self._port(nodes[0])).commit({}, {self._key: token})
         except Unavailable:
-            return None
+            return []
+        revisions = await asyncio.gather(*(self._revision_of(token, node) for node in nodes))
+        groups: dict[tuple[int, int], set[Node]] = {}
+        compactions: dict[int, int] = {}
+        for node, revision in zip(nodes, revisions, strict=True):  # in turn: a member stalls as it hashes
+            if revision and (answer := await self._etcds.hash(node, revision)):
+                if compactions.setdefault(revision, answer.compact_revision) != answer.compact_revision:
+                    return []
+                groups.setdefault((revision, answer.hash), set()).add(node)
+        return sorted(groups.values(), key=len, reverse=True)
 
-    revisions = await asyncio.gather(*map(advance, nodes))
-    common = min(filter(None, revisions), default=0)
-    groups: dict[int, set[str]] = {}
-    compactions = set()
-    for node, revision in zip(nodes, revisions, strict=True):  # one at a time: a member stalls as it hashes
-        if revision and (answer := await etcds.hash(node, common)):
-            groups.setdefault(answer.hash, set()).add(node.name)
-            compactions.add(answer.compact_revision)
-    return sorted(groups.values(), key=len, reverse=True) if len(compactions) == 1 else []
+    async def witnesses(self, groups: Sequence[set[Node]], complete: bool) -> set[Node]:
+        """The sound group, or an empty one if none can be told. No member may be a copy of another.
+
+        `complete` says that no more members are to be had. Then a single one is believed, if all the others
+        are known to be bad.
+        """
+        groups = sorted(groups, key=len, reverse=True)
+        tied = [group for group in groups if len(group) == len(groups[0])]
+        if len(tied) == 1 and (len(tied[0]) > 1 or complete):
+            return tied[0]
+        if not complete:
+            return set()
+        samples = [next(iter(group)) for group in tied]
+        damaged = [await self._etcds.proves_damaged(node, self._port(node)) for node in samples]
+        intact = [group for group, is_damaged in zip(tied, damaged, strict=True) if not is_damaged]
+        return intact[0] if len(intact) == 1 else set()
+
+    async def lead_from(self, witnesses: set[Node], others: set[Node]) -> None:
+        """Take the lead from any of `others`, since members that are far behind copy the leader's database."""
+        for node in others - witnesses:
+            gateway = self._etcds.to(node, self._port(node)).gateway
+            status = await gateway.status()
+            if status and status.leader == status.header.member_id:
+                heir = next(iter(witnesses))
+                log.warning("the leader's copy of the refs is damaged: %s takes over", heir.name)
+                if target := await self._etcds.to(heir, self._port(heir)).gateway.status():
+                    request = {"targetID": target.header.member_id}
+                    await gateway.call("maintenance/transfer-leadership", request, Reply, repeatable=False)
+
+    async def ask_all(self, via: Node) -> None:
+        """Have every serving member compare itself soon, so that a damaged one is replaced."""
+        await self._etcds.to(via, self._port(via)).commit({}, {COMPARE_KEY: b""})
+
+    async def _revision_of(self, token: bytes, node: Node) -> int | None:
+        """A member that has gone its own way may count revisions differently."""
+        deadline = monotonic() + _APPLY_S
+        with contextlib.suppress(Unavailable):
+            while monotonic() < deadline:
+                stamp = await self._etcds.peek(node, self._key, self._port(node))
+                if stamp.value.startswith(token):
+                    return stamp.mod_revision
+                await asyncio.sleep(_POLL_S)
+        return None
+
+    def _port(self, node: Node) -> ClientPort:
+        return "etcd_trial" if node in self._on_trial else "etcd"
+
+
+def describe(groups: Sequence[set[Node]]) -> str:
+    return " against ".join(", ".join(sorted(node.name for node in group)) for group in groups)

@@ -3,7 +3,7 @@
 Every member is stopped and reports its log. If the old, empty and damaged folders are a minority, the best
 log holds every acknowledged write. Exactly a quorum is started, the best log among them, so no leader can be
 elected without that log's vote. They run on the trial port, out of the workers' reach, until they have
-committed a write and shown equal contents. The rest then rejoin.
+committed a write and their contents have been compared. The rest then rejoin.
 
 Any process may coordinate, and several may try at once. An order is obeyed only under the nonce of the
 member's latest report, and all nonces are confirmed before anything starts, so at most one attempt is live.
@@ -17,7 +17,7 @@ from collections.abc import Collection, Iterable, Mapping
 from time import monotonic
 
 from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.supervisor.agreement import alike
+from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
 from hedgerow.cluster.supervisor.wal import Log
@@ -137,20 +137,41 @@ class ColdStart:
             await asyncio.sleep(_POLL_S)
 
     async def _await_agreement(self, chosen: list[str], spares: list[str]) -> set[str]:
-        """A quorum with equal contents. Since a write is committed, spares can safely break a tie."""
-        running = chosen
+        """A quorum that is fit to serve. Since a write is committed, spares can safely break a tie."""
+        comparer = Comparer(self._etcds, "cold-start", on_trial=self._members.values())
+        running = [self._members[name] for name in chosen]
         deadline = monotonic() + _TRIAL_S * self._failures[chosen[0]]
         while True:
-            groups = await alike(self._etcds, [self._members[name] for name in running], "etcd_trial")
-            if groups and len(groups[0]) >= self._quorum:
-                return groups[0]
+            overdue = monotonic() > deadline
+            groups = await comparer.alike(running)
+            statuses = dict(zip(running, await self._supervisors.statuses(running), strict=True))
+            originals = {node for node, status in statuses.items() if status and not status.unchecked_copy}
+            stopped = {node for node, status in statuses.items() if status and status.refs != "trial"}
+            compared = set[Node]().union(*groups)
+            all_heard = overdue or compared | stopped == set(running)
+            # Copies add nothing to the word of the member that they came from.
+            voices = [group & originals or {next(iter(group))} for group in groups]
+            witnesses = await comparer.witnesses(voices, complete=all_heard and not spares)
+            sound = next((group for group in groups if group & witnesses), set())
+            if len(sound) >= self._quorum:
+                return {node.name for node in sound}
             await self._check_running(chosen)
-            if len(groups) > 1 and spares and running is chosen:
-                log.warning("the copies of the refs differ: %s", [sorted(group) for group in groups])
+            if all_heard and spares:
+                log.warning("the copies of the refs need more witnesses: %s", describe(groups))
+                if sound:
+                    await comparer.lead_from(sound, compared)
                 await self._order(spares, "try")
-                running = chosen + spares
-            elif monotonic() > deadline:
-                raise Waiting(f"{self._quorum} equal copies of the refs; put the original disks back")
+                running += [self._members[name] for name in spares]
+                spares, deadline = [], monotonic() + _TRIAL_S * self._failures[chosen[0]]
+            elif all_heard and sound and len(sound) + len(groups) > self._quorum:
+                # One member with each kind of damage may lend its vote: no other will confirm its answers.
+                odd = [next(iter(voice)) for voice in voices if not voice & sound]
+                return {node.name for node in [*sound, *odd][: self._quorum]}
+            elif overdue:
+                raise Waiting(
+                    f"{self._quorum} equal copies of the refs, but found {describe(groups) or 'none'}; "
+                    "put the original disks back"
+                )
             await asyncio.sleep(_POLL_S)
 
     async def _check_running(self, names: list[str]) -> None:

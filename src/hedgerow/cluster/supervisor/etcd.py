@@ -6,8 +6,9 @@ import os
 import shutil
 import ssl
 import sys
+import tempfile
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import Literal, TypeAlias
@@ -18,11 +19,15 @@ import msgspec
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.cluster.supervisor import children
-from hedgerow.errors import InvalidInput
-from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
+from hedgerow.cluster.supervisor.audit import contradicts_itself
+from hedgerow.cluster.supervisor.folder import Folder
+from hedgerow.cluster.supervisor.tripwire import Tripwire
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage.etcd import MAX_REQUEST_BYTES, SUPERVISOR_PREFIX, EtcdRefs
+from hedgerow.storage.etcd_gateway import Reply
 
 ClientPort: TypeAlias = Literal["etcd", "etcd_trial"]
-"""Workers know only the first. A cold start uses the second until it has checked the members."""
+"""Workers know only the first. A member stays on the second until its contents have been checked."""
 
 _FLAGS = (
     "--pre-vote",
@@ -64,13 +69,14 @@ def peer_url(node: Node) -> str:
 
 
 class Etcd:
-    def __init__(self, me: Node, secrets: Secrets, folder: Path) -> None:
+    def __init__(self, me: Node, secrets: Secrets, folder: Folder) -> None:
         self._me = me
+        self._folder = folder
         self._command = [
             find_etcd(),
             *_FLAGS,
             f"--name={me.zone}",
-            f"--data-dir={folder}",
+            f"--data-dir={folder.etcd}",
             f"--listen-peer-urls={self._listen_url(me.ports['etcd_peer'])}",
             f"--initial-advertise-peer-urls={peer_url(me)}",
             f"--advertise-client-urls=https://{me.address('etcd')}",
@@ -83,6 +89,7 @@ class Etcd:
             ]
         self._process: Process | None = None
         self._relay: asyncio.Task[None] | None = None
+        self._tripwire: Tripwire | None = None
 
     @property
     def running(self) -> bool:
@@ -93,6 +100,8 @@ class Etcd:
     ) -> None:
         """Start from the folder as it is. An empty one needs the name and peer URL of every member."""
         await self.stop()
+        self._folder.snapshots.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._folder.etcd.chmod(0o700)
         members = ",".join(
             f"{name}={url}" for name, url in (peers or {self._me.zone: peer_url(self._me)}).items()
         )
@@ -105,6 +114,7 @@ class Etcd:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
         environment["GOMAXPROCS"] = str(max(2, self._me.cores))
         self._process = await children.spawn(command, environment, stderr=PIPE)
+        self._tripwire = Tripwire(self._folder.snapshots, self._process.pid, lambda: self._may_copy(port))
         if self._process.stderr:
             self._relay = asyncio.create_task(_relay(self._process.stderr))
 
@@ -112,6 +122,15 @@ class Etcd:
         """With some grace, a leader first hands over, which spares the others an election."""
         if self._process:
             await children.end(self._process, grace_s)
+        if self._tripwire:
+            self._tripwire.close()
+
+    def _may_copy(self, port: ClientPort) -> bool:
+        if port == "etcd":
+            log.warning("the etcd member fell so far behind that it was sent the leader's database")
+            return False
+        self._folder.mark_copy()
+        return True
 
     def _listen_url(self, port: int) -> str:
         host = self._me.listen_host()
@@ -132,6 +151,25 @@ class Hash(msgspec.Struct):
     """Hashes can be compared only where this is equal."""
 
 
+class Stamp(msgspec.Struct):
+    """The latest write to a key, as one member has it."""
+
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class Stamps(Reply):
+    kvs: tuple[Stamp, ...] = ()
+
+
+class _Chunk(msgspec.Struct):
+    blob: bytes = b""
+
+
+class _Streamed(msgspec.Struct):
+    result: _Chunk
+
+
 class Connections(AbstractAsyncContextManager["Connections"]):
     """A connection to each member alone, with no failover, under the supervisors' own keys."""
 
@@ -142,8 +180,36 @@ class Connections(AbstractAsyncContextManager["Connections"]):
     def to(self, node: Node, port: ClientPort = "etcd") -> EtcdRefs:
         url = f"https://{node.address(port)}"
         if url not in self._open:
-            self._open[url] = EtcdRefs([url], self._ssl_context, prefix="hedgerow-supervisor/")
+            self._open[url] = EtcdRefs([url], self._ssl_context, prefix=SUPERVISOR_PREFIX)
         return self._open[url]
+
+    async def answering(self, nodes: Sequence[Node]) -> list[Node]:
+        """Those whose members are on the workers' port, and answer promptly."""
+        statuses = await asyncio.gather(*(self.to(node).gateway.status() for node in nodes))
+        return [node for node, status in zip(nodes, statuses, strict=True) if status]
+
+    async def peek(self, node: Node, key: str, port: ClientPort = "etcd") -> Stamp:
+        """Read what the member has applied so far. It needs no quorum, and a learner answers too."""
+        request = {"key": (SUPERVISOR_PREFIX + key).encode(), "serializable": True}
+        found = await self.to(node, port).gateway.call("kv/range", request, Stamps, repeatable=True)
+        return found.kvs[0] if found.kvs else Stamp()
+
+    async def proves_damaged(self, node: Node, port: ClientPort) -> bool:
+        """Fetch the member's database, and see whether it contradicts itself."""
+        url = f"https://{node.address(port)}/v3/maintenance/snapshot"
+        timeout = aiohttp.ClientTimeout(sock_connect=_HASH_S, sock_read=_HASH_S)
+        try:
+            with tempfile.TemporaryFile() as database:
+                async with (
+                    aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
+                    session.post(url, json={}, ssl=self._ssl_context) as response,
+                ):
+                    async for line in response.content:
+                        database.write(msgspec.json.decode(line, type=_Streamed).result.blob)
+                database.flush()
+                return await asyncio.to_thread(contradicts_itself, database)
+        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
+            raise Unavailable(f"{node.name} gave no copy of the refs: {error!r}") from None
 
     async def hash(self, node: Node, revision: int) -> Hash | None:
         """The hash of a member's keys up to a revision, if it gives one.

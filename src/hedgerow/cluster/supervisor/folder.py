@@ -20,6 +20,8 @@ class Folder:
     def __init__(self, cluster: Cluster, me: Node, secrets: Secrets) -> None:
         self._root = Path(me.data)
         self.etcd = self._root / "etcd"
+        self.snapshots = self.etcd / "member/snap"
+        self._copy_mark = self.etcd / "member/unchecked-copy"
         self._permit = secrets.founding_permit_path
         cluster_id = hashlib.sha256(secrets.ca_path.read_bytes()).hexdigest()[:12]
         self._mark = self._root / f"joined.{cluster_id}.{me.zone}-of-{len(cluster.zones())}"
@@ -57,8 +59,18 @@ class Folder:
 
     def has_applied_snapshot(self) -> bool:
         """Whether a new member has received another's database, and made it its own."""
-        snapshots = self.etcd / "member/snap"
-        return any(snapshots.glob("*.snap")) and not any(snapshots.glob("*.snap.db"))
+        return any(self.snapshots.glob("*.snap")) and not any(self.snapshots.glob("*.snap.db"))
+
+    def is_copy(self) -> bool:
+        """Whether the database came from another member, and has not been checked since."""
+        return self._copy_mark.exists()
+
+    def mark_copy(self) -> None:
+        if not self.is_copy():
+            write_private(self._copy_mark, b"")
+
+    def mark_checked(self) -> None:
+        self._copy_mark.unlink(missing_ok=True)
 
     def check_room(self, database_bytes: int) -> None:
         """Raise `OSError` unless a new member would fit in place of the old one."""

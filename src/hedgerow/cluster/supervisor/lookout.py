@@ -1,4 +1,4 @@
-"""Notices that the ref store has lost its quorum, and then leads a cold start or says what prevents one."""
+"""Notices that the ref store needs a cold start, and then leads one or says what prevents it."""
 
 import asyncio
 import logging
@@ -45,7 +45,9 @@ class Lookout:
         serving = [status for status in statuses if status and status.refs == "serving"]
         led = any(status.has_leader for status in serving)
         self._leaderless_polls = 0 if led or absent else self._leaderless_polls + 1
-        if led or (len(serving) >= self._quorum and self._leaderless_polls < _LEADERLESS_POLLS):
+        if self._member.disputed and not absent:
+            await self._lead()
+        elif led or (len(serving) >= self._quorum and self._leaderless_polls < _LEADERLESS_POLLS):
             self.waiting_for = None
         elif absent:
             self.waiting_for = (

@@ -64,7 +64,7 @@ class _Supervisor:
         async with contextlib.AsyncExitStack() as stack:
             supervisors = await stack.enter_async_context(Supervisors(context))
             etcds = await stack.enter_async_context(Connections(context))
-            etcd = Etcd(self._me, self._secrets, self._folder.etcd) if self._me.refs else None
+            etcd = Etcd(self._me, self._secrets, self._folder) if self._me.refs else None
             # Taking the port comes first: it fails if this node is already running.
             stack.push_async_callback((await self._listen()).cleanup)
             jobs: list[Coroutine[None, None, None]] = [self._log_waits()]
@@ -115,6 +115,7 @@ class _Supervisor:
         status = Status(self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts))
         if self._member and self._lookout:
             status.refs = self._member.state
+            status.unchecked_copy = self._folder.is_copy()
             status.has_leader = self._member.has_leader
             status.waiting_for = self._lookout.waiting_for or self._member.waiting_for
         return status

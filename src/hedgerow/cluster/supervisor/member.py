@@ -16,19 +16,18 @@ from time import monotonic
 
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.supervisor import wal
-from hedgerow.cluster.supervisor.agreement import alike
 from hedgerow.cluster.supervisor.children import GRACE_S
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
-from hedgerow.cluster.supervisor.protocol import Order, Report, State, Waiting
+from hedgerow.cluster.supervisor.protocol import Disputed, Order, Report, State, Waiting
 from hedgerow.cluster.supervisor.rejoin import Rejoin
+from hedgerow.cluster.supervisor.self_check import SelfCheck
 from hedgerow.errors import Unavailable
 
 _POLL_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _MISSES_OF_A_HUNG_MEMBER = 50
 """Counted, not timed, so that a pause of the whole node does not look like a hang."""
-_COMPARE_EVERY_S = 60.0
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +36,8 @@ class Member:
     def __init__(self, cluster: Cluster, me: Node, folder: Folder, etcd: Etcd, etcds: Connections) -> None:
         self.has_leader = False
         self.waiting_for: str | None = None
+        self.disputed = False
+        """Whether the others differ, and the stopped member's folder may show which of them is right."""
         self._members = cluster.members()
         self._others = [node for node in self._members if node != me]
         self._me = me
@@ -92,6 +93,7 @@ class Member:
                 try:
                     await self._stop()
                     self._folder.mark_joined()
+                    self._folder.mark_checked()
                     await self._etcd.start("etcd")
                     self._state = "serving"
                 finally:
@@ -108,6 +110,7 @@ class Member:
 
     async def _stop(self) -> None:
         self._state, self._nonce, self.has_leader, self.waiting_for = "stopped", None, False, None
+        self.disputed = False
         await self._etcd.stop()
 
     async def _live(self) -> None:
@@ -121,7 +124,7 @@ class Member:
             if self._state != "serving":
                 await self._etcd.stop()
                 self._state, self.has_leader = "stopped", False
-                await asyncio.sleep(backoff_s * random.uniform(0.5, 1))
+                await asyncio.sleep(_MAX_BACKOFF_S if self.disputed else backoff_s * random.uniform(0.5, 1))
                 recent = monotonic() - started < 5 * _MAX_BACKOFF_S
                 backoff_s = min(2 * backoff_s + _POLL_S, _MAX_BACKOFF_S) if recent else 0.0
 
@@ -132,6 +135,7 @@ class Member:
             return
         except Waiting as waiting:
             self.waiting_for = str(waiting)
+            self.disputed = isinstance(waiting, Disputed)
         except (Unavailable, OSError) as error:
             log.warning("the etcd member will rejoin: %s", error)
             self.waiting_for = None
@@ -144,12 +148,9 @@ class Member:
             self.waiting_for = None
             await asyncio.sleep(_POLL_S)
         async with self._changing:
-            self._state, self._nonce = "joining", None
+            self._state, self._nonce, self.disputed = "joining", None, False
             await self._etcd.stop()
-        zones = [node.zone for node in self._members]
-        await Rejoin(self._me, zones, self._etcds.to(via)).run(
-            self._folder, self._etcd, self._etcds.to(self._me)
-        )
+        await Rejoin(self._me, self._members, via, self._etcds, self._folder).run(self._etcd)
         self._state = "serving"
 
     async def _find_quorum(self) -> Node | None:
@@ -178,7 +179,7 @@ class Member:
         """Watch a voting member. It raises once the member has to be replaced."""
         log.info("the etcd member is voting")
         misses = 0
-        compare_at = monotonic() + _COMPARE_EVERY_S * random.uniform(0.5, 1)
+        check = SelfCheck(self._me, self._members, self._etcds)
         while self._etcd.running:
             status = await self._etcds.to(self._me).gateway.status()
             misses = 0 if status else misses + 1
@@ -190,20 +191,7 @@ class Member:
             )
             if misses >= _MISSES_OF_A_HUNG_MEMBER and await self._find_quorum():
                 raise Unavailable("it does not answer")
-            if self.has_leader and monotonic() > compare_at:
-                if await self._is_damaged():
-                    raise Unavailable("its database differs from the majority's")
-                compare_at = monotonic() + _COMPARE_EVERY_S
+            if self.has_leader and await check.finds_damage():
+                raise Unavailable("its database differs from the majority's")
             await asyncio.sleep(5 * _POLL_S if self.has_leader else _POLL_S)
         raise Unavailable("it has exited")
-
-    async def _is_damaged(self) -> bool:
-        """Compare with one other member, and with all of them only if that one differs."""
-        if not self._others:
-            return False
-        for nodes in ([self._me, random.choice(self._others)], self._members):
-            groups = await alike(self._etcds, nodes)
-            if len(groups) < 2:
-                return False
-        outvoted = len(groups[0]) > len(self._members) // 2
-        return outvoted and any(self._me.name in group for group in groups[1:])

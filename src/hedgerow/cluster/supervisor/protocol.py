@@ -26,6 +26,10 @@ class Waiting(Exception):
     """Going on would not be safe. The message says what is being waited for."""
 
 
+class Disputed(Waiting):
+    """The running members differ, and nothing shows which of them is right."""
+
+
 class Status(msgspec.Struct):
     """The answer to `GET /status`."""
 
@@ -39,6 +43,8 @@ class Status(msgspec.Struct):
     """The state of the node's etcd member, if it has one."""
     has_leader: bool = False
     waiting_for: str | None = None
+    unchecked_copy: bool = False
+    """Whether the member's database came from another's, so that their being equal proves nothing."""
 
 
 class Usage(msgspec.Struct):

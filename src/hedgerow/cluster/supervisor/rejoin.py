@@ -4,26 +4,36 @@ The floor: with n zones there are never fewer than n - 1 voters, so every quorum
 A lock alone cannot hold it, since a supervisor may pause between taking the lock and removing a member. So
 the lock, the "turn", also lists the members that its holder may remove, and whoever takes it over counts
 those as gone and removes them first. Member ids are never reused, so a late removal is harmless.
+
+The new member copies the leader's database, with any damage. So it stays a learner on the trial port until it
+equals members that are known to be sound, and the old member is removed only once there are such members.
 """
 
 import asyncio
 import contextlib
+import logging
 from time import monotonic
+from typing import NamedTuple
 
 import msgspec
 
 from hedgerow.cluster.config import Node
-from hedgerow.cluster.supervisor.etcd import Etcd, peer_url
+from hedgerow.cluster.supervisor import wal
+from hedgerow.cluster.supervisor.agreement import Comparer, describe
+from hedgerow.cluster.supervisor.etcd import ClientPort, Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
-from hedgerow.cluster.supervisor.protocol import Waiting
+from hedgerow.cluster.supervisor.protocol import Disputed, Waiting
 from hedgerow.errors import Unavailable
-from hedgerow.storage.etcd import EtcdRefs
-from hedgerow.storage.etcd_gateway import Reply, Status
+from hedgerow.storage.etcd_gateway import R, Reply, Status
 
 _TURN_KEY = "turn"
 _ABANDONED_S = 3.0
+_HEARTBEAT_S = 0.25
 _POLL_S = 0.05
+_COMPARISONS = 3
 _CATCH_UP_S = 600.0
+
+log = logging.getLogger(__name__)
 
 
 class _Turn(msgspec.Struct):
@@ -42,74 +52,156 @@ class _Members(Reply, kw_only=True):
     members: list[_Member]
 
 
-class Rejoin:
-    """One attempt, through the member `via`. After any failure, a new attempt starts from the top."""
+class _Plan(NamedTuple):
+    voters: list[_Member]
+    doomed: frozenset[int]
+    blocked: bool
+    """Whether removing my old member would break the floor."""
 
-    def __init__(self, me: Node, zones: list[str], via: EtcdRefs) -> None:
+
+class Rejoin:
+    """One attempt, first through the member `via`. After any failure, a new attempt starts from the top."""
+
+    def __init__(self, me: Node, members: list[Node], via: Node, etcds: Connections, folder: Folder) -> None:
         self._me = me
-        self._zones = zones
+        self._nodes = members
         self._via = via
+        self._etcds = etcds
+        self._folder = folder
+        self._comparer = Comparer(etcds, me.zone, on_trial=[me])
         self._revision = 0
 
-    async def run(self, folder: Folder, etcd: Etcd, own: EtcdRefs) -> None:
+    async def run(self, etcd: Etcd) -> None:
         try:
-            folder.check_room((await self._status()).db_size)
-            folder.mark_joined()
+            self._folder.check_room((await self._status()).db_size)
+            self._folder.mark_joined()
         except OSError as error:
             raise Waiting(f"a disk with room for the refs in {self._me.data}: {error.strerror}") from None
         await self._make_way()
         request = {"peerURLs": [peer_url(self._me)], "isLearner": True}
-        members = (
-            await self._via.gateway.call("cluster/member/add", request, _Members, repeatable=False)
-        ).members
-        [mine] = [member for member in members if self._is_mine(member)]
-        target = (await self._status()).raft_index
-        folder.discard_etcd()
-        peers = {self._me.zone if each is mine else each.name: each.peer_urls[0] for each in members}
-        await etcd.start("etcd", peers)
-        deadline = monotonic() + _CATCH_UP_S
-        restarted = False
-        while True:
-            status = await own.gateway.status()
-            if status and status.raft_applied_index >= target and await self._promote(mine.id):
-                break
-            if not status and not restarted and folder.has_applied_snapshot():
-                # A new member serves once it sees its own announcement in the log. If the snapshot
-                # swallowed that, it waits 6 s before it announces itself again. A restart is quicker.
-                restarted = True
-                await etcd.start("etcd")
-            if not etcd.running or monotonic() > deadline:
-                raise Unavailable("the new member stopped, or never caught up")
-            await self._write_turn(_Turn(self._me.zone))
-            await asyncio.sleep(_POLL_S)
+        members = (await self._call("cluster/member/add", request, _Members)).members
+        joined = asyncio.create_task(self._join(etcd, members))
+        try:
+            while not (await asyncio.wait([joined], timeout=_HEARTBEAT_S))[0]:
+                await self._write_turn(_Turn(self._me.zone))
+        finally:
+            joined.cancel()
+            await asyncio.wait([joined])
+        joined.result()
         with contextlib.suppress(Unavailable):
             await self._write_turn(_Turn())
 
     async def _make_way(self) -> None:
         """Take the turn, and remove my old member and whatever an abandoned turn left."""
+        plan = await self._plan()
+        if plan.doomed or not plan.blocked:
+            witnesses = await self._choose_witnesses(plan.voters)
+            plan = await self._plan()
+            await self._write_turn(_Turn(self._me.zone, plan.doomed))
+            await self._confirm_turn(witnesses)
+            for member_id in plan.doomed:
+                await self._call("cluster/member/remove", {"ID": member_id}, Reply)
+            if plan.blocked:
+                await self._write_turn(_Turn())
+        if plan.blocked:
+            absent = sorted({node.zone for node in self._nodes} - {member.name for member in plan.voters})
+            raise Waiting(f"the member of {', '.join(absent)} to finish rejoining; start or replace its node")
+
+    async def _plan(self) -> _Plan:
         turn = await self._await_turn()
         # Reading the turn was linearizable, so this member's list is at least as new as the turn.
         members = await self._members()
-        leftovers = {member.id for member in members if member.learner or member.id in turn.doomed}
+        leftovers = frozenset(each.id for each in members if each.learner or each.id in turn.doomed)
         voters = [member for member in members if member.id not in leftovers]
         mine = {member.id for member in voters if self._is_mine(member)}
-        blocked = bool(mine) and len(voters) - len(mine) < len(self._zones) - 1
-        doomed = leftovers if blocked else leftovers | mine
-        if doomed or not blocked:
-            await self._write_turn(_Turn(self._me.zone, frozenset(doomed)))
-        for member_id in doomed:
-            await self._via.gateway.call("cluster/member/remove", {"ID": member_id}, Reply, repeatable=False)
-        if blocked:
-            if doomed:
-                await self._write_turn(_Turn())
-            absent = sorted(set(self._zones) - {member.name for member in voters})
-            raise Waiting(f"the member of {', '.join(absent)} to finish rejoining; start or replace its node")
+        blocked = bool(mine) and len(voters) - len(mine) < len(self._nodes) - 1
+        return _Plan(voters, leftovers if blocked else leftovers | mine, blocked)
+
+    async def _choose_witnesses(self, voters: list[_Member]) -> set[Node]:
+        """Find the sound members while my old one still exists, and go on through one of them."""
+        groups, witnesses = await self._compare(voters)
+        if len(groups) > 1:
+            log.warning("the copies of the refs differ: %s", describe(groups))
+        if not witnesses:
+            reason = f"a way to tell which copy of the refs is damaged: {describe(groups)}"
+            raise Disputed(reason) if await self._can_testify(voters) else Waiting(reason)
+        await self._comparer.lead_from(witnesses, set[Node]().union(*groups))
+        if self._via not in witnesses:
+            self._via = next(iter(witnesses))
+        return witnesses
+
+    async def _can_testify(self, voters: list[_Member]) -> bool:
+        """Whether a cold start could start my old member."""
+        try:
+            old = await asyncio.to_thread(wal.read_log, self._folder.etcd)
+        except wal.Damaged:
+            return False
+        return old is not None and any(member.id == old.member_id for member in voters)
+
+    async def _compare(self, voters: list[_Member], *extra: Node) -> tuple[list[set[Node]], set[Node]]:
+        """The groups among the other voters and `extra`, and the voters that are sound."""
+        zones = {member.name for member in voters}
+        others = [node for node in self._nodes if node != self._me and node.zone in zones]
+        for _ in range(_COMPARISONS):
+            present = sorted(await self._etcds.answering(others), key=lambda node: node != self._via)
+            groups = await self._comparer.alike([*present, *extra]) if present else []
+            voices = [voice for group in groups if (voice := group - set(extra))]
+            heard = sum(map(len, voices))
+            if heard > len(voters) // 2 or heard == len(others) > 0:
+                return groups, await self._comparer.witnesses(voices, complete=True)
+        raise Unavailable("too few members could be compared")
+
+    async def _confirm_turn(self, witnesses: set[Node]) -> None:
+        """A member that was damaged a moment ago could grant a turn that the others refuse."""
+        for node in list(witnesses - {self._via})[:1]:
+            [entry] = await self._etcds.to(node).get(_TURN_KEY)
+            held = entry and msgspec.json.decode(entry.value, type=_Turn).zone == self._me.zone
+            if not (entry and held and entry.revision == self._revision):
+                raise Unavailable(f"{node.name} does not confirm the turn to rejoin")
+
+    async def _join(self, etcd: Etcd, members: list[_Member]) -> None:
+        [mine] = [member for member in members if self._is_mine(member)]
+        self._folder.discard_etcd()
+        peers = {self._me.zone if each is mine else each.name: each.peer_urls[0] for each in members}
+        await etcd.start("etcd_trial", peers)
+        await self._catch_up(etcd, "etcd_trial")
+        self._folder.mark_checked()  # so that a database that arrives from now on is noticed
+        groups, witnesses = await self._compare([each for each in members if not each.learner], self._me)
+        await etcd.stop()
+        if self._folder.is_copy() or not any(self._me in group and group & witnesses for group in groups):
+            raise Unavailable(f"the new member's copy of the refs is not shown sound: {describe(groups)}")
+        await etcd.start("etcd")
+        await self._catch_up(etcd, "etcd")
+        while not await self._promote(mine.id):
+            if not etcd.running:
+                raise Unavailable("the new member stopped")
+            await asyncio.sleep(_POLL_S)
+        if len(groups) > 1:
+            with contextlib.suppress(Unavailable):
+                await self._comparer.ask_all(self._via)
+
+    async def _catch_up(self, etcd: Etcd, port: ClientPort) -> None:
+        target = (await self._status()).raft_index
+        deadline = monotonic() + _CATCH_UP_S
+        may_restart = port == "etcd_trial"
+        while True:
+            status = await self._etcds.to(self._me, port).gateway.status()
+            if status and status.raft_applied_index >= target:
+                return
+            if not status and may_restart and self._folder.has_applied_snapshot():
+                # A new member serves once it sees its own announcement in the log. If the snapshot
+                # swallowed that, it waits 6 s before it announces itself again. A restart is quicker.
+                may_restart = False
+                await etcd.start(port)
+            if not etcd.running or monotonic() > deadline:
+                raise Unavailable("the new member stopped, or never caught up")
+            await asyncio.sleep(_POLL_S)
 
     async def _await_turn(self) -> _Turn:
         """Wait until the turn is free, or its holder has stopped rewriting it."""
         changed_at = monotonic()
         while True:
-            [entry] = await self._via.get(_TURN_KEY)
+            [entry] = await self._etcds.to(self._via).get(_TURN_KEY)
             if entry is None:
                 return _Turn()
             if entry.revision != self._revision:
@@ -120,7 +212,9 @@ class Rejoin:
             await asyncio.sleep(_POLL_S)
 
     async def _write_turn(self, turn: _Turn) -> None:
-        revision = await self._via.commit({_TURN_KEY: self._revision}, {_TURN_KEY: msgspec.json.encode(turn)})
+        revision = await self._etcds.to(self._via).commit(
+            {_TURN_KEY: self._revision}, {_TURN_KEY: msgspec.json.encode(turn)}
+        )
         if revision is None:
             raise Unavailable("another zone took the turn to rejoin")
         self._revision = revision
@@ -128,14 +222,17 @@ class Rejoin:
     async def _promote(self, member_id: int) -> bool:
         # The leader refuses until it has seen the learner keep up. The list shows what came of it.
         with contextlib.suppress(Unavailable):
-            await self._via.gateway.call("cluster/member/promote", {"ID": member_id}, Reply, repeatable=False)
+            await self._call("cluster/member/promote", {"ID": member_id}, Reply)
         return any(member.id == member_id and not member.learner for member in await self._members())
 
     async def _members(self) -> list[_Member]:
-        return (await self._via.gateway.call("cluster/member/list", {}, _Members, repeatable=True)).members
+        return (await self._call("cluster/member/list", {}, _Members, repeatable=True)).members
 
     async def _status(self) -> Status:
-        return await self._via.gateway.call("maintenance/status", {}, Status, repeatable=True)
+        return await self._call("maintenance/status", {}, Status, repeatable=True)
+
+    async def _call(self, path: str, request: object, reply: type[R], repeatable: bool = False) -> R:
+        return await self._etcds.to(self._via).gateway.call(path, request, reply, repeatable=repeatable)
 
     def _is_mine(self, member: _Member) -> bool:
         return member.name == self._me.zone or peer_url(self._me) in member.peer_urls

@@ -5,10 +5,11 @@ import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
 
 import google_crc32c
 import msgspec
+
+from hedgerow.cluster.supervisor.protobuf import encode, fields, message
 
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = range(1, 6)
 _CONFIGURATION_CHANGE = 1
@@ -60,11 +61,11 @@ def commit_tail(folder: Path) -> None:
         raise Damaged("there is no log")
     file = max((folder / "member/wal").glob("*.wal"))
     records = list(_records([file]))
-    state = next(_message(data) for kind, data, _, _ in reversed(records) if kind == _STATE)
+    state = next(message(data) for kind, data, _, _ in reversed(records) if kind == _STATE)
     _, _, crc, end = records[-1]
     term, index = log.position
-    data = _encode(max(state[1], term), state[2], index)
-    record = _encode(_STATE, google_crc32c.extend(crc, data), data)
+    data = encode(max(state[1], term), state[2], index)
+    record = encode(_STATE, google_crc32c.extend(crc, data), data)
     padding = -len(record) % 8
     frame = len(record) | (0x80 | padding) << 56 if padding else len(record)
     with file.open("r+b") as output:
@@ -78,11 +79,11 @@ def commit_tail(folder: Path) -> None:
 def _snapshots(folder: Path) -> Iterator[_Snapshot]:
     """The places from which etcd might replay, in its order of preference."""
     for file in sorted(folder.glob("*.snap"), reverse=True):
-        envelope = _message(file.read_bytes())
+        envelope = message(file.read_bytes())
         if google_crc32c.value(envelope[2]) != envelope[1]:
             raise Damaged(f"{file.name} fails its checksum")
-        metadata = _message(_message(envelope[2])[2])
-        members = list(_fields(metadata[1]))
+        metadata = message(message(envelope[2])[2])
+        members = list(fields(metadata[1]))
         voters, learners = ([member for kind, member in members if kind == wanted] for wanted in (1, 2))
         yield _Snapshot(metadata[3], metadata[2], voters, learners)
     yield _Snapshot()
@@ -94,7 +95,7 @@ def _replay(files: list[Path], snapshot: _Snapshot) -> Log | None:
     recorded = False
     entries: list[tuple[int, bytes | None]] = []
     for kind, data, _, _ in _records(files):
-        record = _message(data)
+        record = message(data)
         if kind == _METADATA:
             member_id = record[1]
         elif kind == _STATE:
@@ -122,7 +123,7 @@ def _members(snapshot: _Snapshot, entries: list[tuple[int, bytes | None]]) -> tu
     for term, data in entries:
         if data is None:
             continue
-        change = _message(data)
+        change = message(data)
         kind, member = change[2], change[3]
         if kind == _ADD_LEARNER:
             learners.add(member)
@@ -148,7 +149,7 @@ def _records(files: list[Path]) -> Iterator[tuple[int, bytes, int, int]]:
             start, size, padding = at + 8, frame & (1 << 56) - 1, frame >> 56 & 7
             at = start + size + padding
             try:
-                record = _message(content[start : start + size])
+                record = message(content[start : start + size])
                 kind, data = record[1], record.get(3, b"")
                 if crc is None and kind == _CRC:
                     crc = record[2]
@@ -172,45 +173,3 @@ def _is_torn(content: bytes, start: int, end: int) -> bool:
         not any(content[max(sector, start) : min(sector + _SECTOR, end)])
         for sector in range(start - start % _SECTOR, end, _SECTOR)
     )
-
-
-def _encode(*fields: int | bytes) -> bytes:
-    """A protocol buffer whose fields are numbered from 1."""
-
-    def varint(value: int) -> bytes:
-        return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + varint(value >> 7)
-
-    return b"".join(
-        varint(number << 3) + varint(value)
-        if isinstance(value, int)
-        else varint(number << 3 | 2) + varint(len(value)) + value
-        for number, value in enumerate(fields, start=1)
-    )
-
-
-def _message(data: bytes) -> dict[int, Any]:
-    return dict(_fields(data))
-
-
-def _fields(data: bytes) -> Iterator[tuple[int, Any]]:
-    """The numbered fields of a protocol buffer. Raft's have only integers and byte strings."""
-    at = 0
-    while at < len(data):
-        tag = data[at]
-        value = shift = 0
-        while True:
-            at += 1
-            value |= (data[at] & 127) << shift
-            if data[at] < 128:
-                break
-            shift += 7
-            if shift > 63:
-                raise ValueError("an integer is too long")
-        at += 1
-        if tag & 7 == 0:
-            yield tag >> 3, value
-        elif tag & 7 == 2:
-            yield tag >> 3, data[at : at + value]
-            at += value
-        else:
-            raise ValueError("unknown wire type")
