@@ -28,11 +28,16 @@ all 15,010 objects ended with three good copies. The slowest put took 0.39 s and
 Power cuts, separate machines and more than six nodes were not tried.
 
 **A rollback during a put.** A node could fsync a copy, go back to an old disk, and catch up before any other zone had
-stored it. The put was then acknowledged with one real copy. So a put that took over a second, which a restart and a
-catch-up exceed, now has its earlier holders show their copies after the last one is stored.
+stored it. The put was then acknowledged with one real copy. So a keeper waits a second before it starts to catch up,
+and a put that took longer has each holder show its copy after the last one is stored. The first version assumed that no
+restart is quicker, and skipped the writer's own copy and the holder that answered last, which need not have stored last.
+
+**A damaged feed** hid names from every follower until its keeper restarted, while all nodes counted as whole. The keeper
+now checks the file against a running checksum, at a million names a second, and starts again if they differ.
 
 **Known gaps.**
 - A stand-in that is rolled back before its owner fetches leaves that zone without a copy until the owner returns.
+  Stand-ins are used only when the owners in a majority of zones have failed, so this takes more than a minority.
 - Repair fetches 16 objects at once and does not yield to clients.
 - A node that missed a deletion keeps its copy until the collector deletes it again. A name that is put again after its
   deletion is not repaired, which is sound only because deleted objects belong to closed epochs.

@@ -83,6 +83,22 @@ async def test_copies_that_go_bad_on_a_running_node_are_restored_with_no_reader(
     await eventually(restored)
 
 
+@pytest.mark.parametrize("harm", [lambda data: data[:-30], lambda data: data[:-1] + bytes([data[-1] ^ 1])])
+@with_rig
+async def test_a_damaged_feed_hides_no_copy(rig, harm):
+    rig.describe("a b c")
+    await rig.start("a b")
+    stored = await rig.fill(10)
+    for node in "ab":
+        await rig.until(node, lambda status: status.objects == 10)
+    await rig.stop("b")
+    shutil.rmtree(rig.folder / "b")
+    file = rig.folder / "a" / "repair" / "feed"
+    file.write_bytes(harm(file.read_bytes()))
+    await rig.start("b c")
+    await rig.settled(stored)
+
+
 @with_rig
 async def test_an_object_with_only_a_damaged_copy_is_never_absent(rig):
     rig.describe("a b c")

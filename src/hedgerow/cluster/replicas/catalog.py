@@ -51,7 +51,7 @@ class Catalog:
                 self._scan_epoch(epoch)
                 self._stamps[epoch] = stamp
         if self._feed.length > 2 * sum(self.counts.values()) + 10_000:
-            self._feed = FeedWriter(self._disk, map(self.names, sorted(self.counts)))
+            self._feed = FeedWriter(self._disk, map(self._listed, sorted(self.counts)))
         self._feed.end_scan()
 
     def names(self, epoch: int) -> Names:
@@ -98,8 +98,11 @@ class Catalog:
                 lacking += set(unpack(unknown[~here])) - self._disk.deleted(epoch)
         return lacking
 
+    def _listed(self, epoch: int) -> Names:
+        return np.sort(pack(self._disk.objects.list_names(epoch)))
+
     def _scan_epoch(self, epoch: int) -> None:
-        listed = np.sort(pack(self._disk.objects.list_names(epoch)))
+        listed = self._listed(epoch)
         known = self.names(epoch)
         new = _without(listed, known)
         if len(known) + len(new) > len(listed):

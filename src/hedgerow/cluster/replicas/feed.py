@@ -6,11 +6,13 @@ feed with a new id whenever it starts. A feed may still name copies that have si
 
 import os
 import struct
+import time
 from collections.abc import Iterable
 from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64
 
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest
@@ -21,6 +23,7 @@ Names: TypeAlias = NDArray[np.bytes_]
 
 RECORD = np.dtype("S24")
 PAGE_NAMES = 50_000
+VERIFIED_NAMES_A_SECOND = 1_000_000
 
 _HEADER = struct.Struct("<16sQ")
 """The feed's id, and the number of finished scans."""
@@ -49,6 +52,8 @@ class FeedWriter:
         self.length = 0
         self._id = os.urandom(16)
         self._scans = 0
+        self._checksum = xxh3_64()
+        self._verified_at = time.monotonic()
         self._path = disk.notes / "feed.new"
         self._path.write_bytes(_HEADER.pack(self._id, self._scans))
         for names in batches:
@@ -57,11 +62,25 @@ class FeedWriter:
 
     def append(self, names: Names) -> None:
         self._write_at(_HEADER.size + self.length * RECORD.itemsize, names.tobytes())
+        self._checksum.update(names.tobytes())
         self.length += len(names)
 
     def end_scan(self) -> None:
+        if time.monotonic() - self._verified_at > self.length / VERIFIED_NAMES_A_SECOND:
+            self._verify()
         self._scans += 1
         self._write_at(0, _HEADER.pack(self._id, self._scans))
+
+    def _verify(self) -> None:
+        """A name that is lost from the feed is one that no other node would ever fetch."""
+        found = xxh3_64()
+        with open(self._path, "rb") as file:
+            file.seek(_HEADER.size)
+            while chunk := file.read(1 << 20):
+                found.update(chunk)
+        if found.digest() != self._checksum.digest():
+            raise OSError(f"{self._path} is damaged")
+        self._verified_at = time.monotonic()
 
     def _write_at(self, offset: int, data: bytes) -> None:
         with open(self._path, "r+b") as file:

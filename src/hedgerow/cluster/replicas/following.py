@@ -16,6 +16,7 @@ from hedgerow.cluster.replicas.feed import RECORD, Names
 from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, ask
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.replicas.writing import RESTART_SECONDS
 from hedgerow.errors import Unavailable
 from hedgerow.tasks import map_limited
 
@@ -75,6 +76,7 @@ class Follower:
         async with asyncio.TaskGroup() as group:
             for source in self.sources:
                 group.create_task(self._follow(source))
+            await asyncio.sleep(RESTART_SECONDS if self.sources else 0)
             # One pass can miss a copy that moves between two machines of a zone. It moves only once.
             for _ in range(2 if len(self._placement.nodes) > len(self._placement.zones) else 1):
                 await self._catch_up()

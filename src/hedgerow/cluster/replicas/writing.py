@@ -18,7 +18,7 @@ BACKLOG_BYTES = 48 << 20
 
 LEAST_COST_BYTES = 32 << 10
 RESTART_SECONDS = 1.0
-"""No node goes back to an old disk, restarts and catches up in less."""
+"""A node that may have lost copies waits this long before it catches up, so a quicker put has ended by then."""
 
 
 class Writer:
@@ -37,11 +37,14 @@ class Writer:
         if monotonic() - began < RESTART_SECONDS:
             return
         # A node that lost its copy before the last one was stored may have caught up without finding any.
-        for node in holders[: self._placement.majority - 1]:
-            if node.name != self._me.name:
-                inspection = await ask(self._peers, node, "inspect", [name], Inspection)
-                if inspection.conditions != ["good"]:
-                    raise Unavailable(f"{node.name} lost object {name} while it was being stored")
+        # The order of the answers does not tell which was last.
+        for node in holders[: self._placement.majority]:
+            if node.name == self._me.name:
+                conditions = await self._disk.inspect([name])
+            else:
+                conditions = (await ask(self._peers, node, "inspect", [name], Inspection)).conditions
+            if conditions != ["good"]:
+                raise Unavailable(f"{node.name} lost object {name} while it was being stored")
 
     async def _spread(self, name: str, body: bytes) -> list[Node]:
         """The nodes of a majority of zones that took the object, in the order of their answers."""
