@@ -90,22 +90,33 @@ class Cluster(ABC):
                 raise Stalled(f"not whole after {RECOVERY_LIMIT_S} s: {status}")
             time.sleep(0.2)
 
-    def leader(self) -> int | None:
-        """The node whose etcd member leads."""
+    def _ask_etcd(self, node: int, call: str, **fields: str) -> Any:
         secrets = self.folder / "secrets"
         context = ssl.create_default_context(cafile=secrets / "ca.pem")
         context.load_cert_chain(secrets / "node.pem", secrets / "node.key")
         opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         )
-        for node, target in zip(self.nodes, self.target.nodes(), strict=True):
-            host, port = target.url.partition("://")[2].split(":")
-            url = f"https://{host}:{int(port) + ETCD_PORT_OFFSET}/v3/maintenance/status"
-            with contextlib.suppress(OSError), opener.open(url, b"{}", timeout=1) as response:
-                status = json.load(response)
+        host, port = self.target.nodes()[node - 1].url.partition("://")[2].split(":")
+        url = f"https://{host}:{int(port) + ETCD_PORT_OFFSET}/v3/maintenance/{call}"
+        with opener.open(url, json.dumps(fields).encode(), timeout=1) as response:
+            return json.load(response)
+
+    def leader(self) -> int | None:
+        """The node whose etcd member leads."""
+        for node in self.nodes:
+            with contextlib.suppress(OSError):
+                status = self._ask_etcd(node, "status")
                 if status.get("leader") == status["header"]["member_id"]:
                     return node
         return None
+
+    def elect(self, node: int) -> bool:
+        """Asks etcd's leader to hand over to a node's member. Returns whether that leads now."""
+        with contextlib.suppress(OSError):
+            member = self._ask_etcd(node, "status")["header"]["member_id"]
+            self._ask_etcd(self.leader() or node, "transfer-leadership", targetID=member)
+        return self.leader() == node
 
     def home(self, branch: str) -> int | None:
         """The node that queues a busy branch's merges."""

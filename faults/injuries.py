@@ -1,24 +1,25 @@
 """Each kind of fault, as a context that holds it on one node and then takes its cause away."""
 
 import contextlib
-import os
 import random
 import shutil
 import signal
 import subprocess
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
 from functools import partial
 from pathlib import Path
 
 import psutil
 
+from faults import files, revisions
 from faults.clusters import DISK_BYTES, Cluster, IsolatedCluster
 from faults.network import CLIENTS
 
 Injury = Callable[..., AbstractContextManager[None]]
-FILES_DAMAGED = 40
-NEWEST_FILES = 400
+FLIP_EVERY_S = 0.02
 
 
 @contextmanager
@@ -79,13 +80,9 @@ def _saved(data: Path) -> Path:
 
 
 def save_disk(data: Path) -> None:
-    """Copies a running node's folder, for `put_back` to use later. Objects never change, so they are linked."""
+    """Copies a running node's folder, for `put_back` to use later. A link would follow a file that grows."""
     shutil.rmtree(_saved(data), ignore_errors=True)
-    _saved(data).mkdir()
-    for entry in data.iterdir():
-        subprocess.run(
-            ["cp", "-al" if entry.name == "objects" else "-a", entry, _saved(data)], capture_output=True
-        )
+    subprocess.run(["cp", "-a", data, _saved(data)], capture_output=True)
 
 
 def wipe(data: Path) -> None:
@@ -106,36 +103,32 @@ def swap_disk(
         yield
 
 
-def _flip(path: Path, rng: random.Random) -> None:
-    with open(path, "r+b", buffering=0) as file:
-        # etcd's log is allocated ahead, so aim at the part that is in use.
-        size = len(file.read().rstrip(b"\0"))
-        for _ in range(min(size, 1 + size // 4096, 300)):
-            place = rng.randrange(size)
-            if byte := os.pread(file.fileno(), 1, place):
-                os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << rng.randrange(8)]), place)
-
-
-def _truncate(path: Path, rng: random.Random) -> None:
-    os.truncate(path, int(len(path.read_bytes().rstrip(b"\0")) * rng.random()))
+@contextmanager
+def damage(cluster: Cluster, node: int, rng: random.Random, part: str, harm: files.Harm) -> Iterator[None]:
+    """Harms files under a running node, or under a stopped one."""
+    with kill(cluster, node, rng) if rng.random() < 0.4 else contextlib.nullcontext():
+        files.damage(cluster.data(node) / part, harm, rng)
+        yield
 
 
 @contextmanager
-def damage(
-    cluster: Cluster, node: int, rng: random.Random, part: str, harm: Callable[[Path, random.Random], None]
-) -> Iterator[None]:
-    """Harms files under a running node, or under a stopped one. New files are the likeliest to be read."""
-    with kill(cluster, node, rng) if rng.random() < 0.4 else contextlib.nullcontext():
-        files = []
-        for folder, _, names in os.walk(cluster.data(node) / part):
-            for path in (Path(folder, name) for name in names):
-                with contextlib.suppress(FileNotFoundError):
-                    files.append((path.stat().st_mtime, path))
-        newest = sorted(files)[-NEWEST_FILES:]
-        for _, path in rng.sample(newest, min(len(newest), rng.randint(1, FILES_DAMAGED))):
-            with contextlib.suppress(FileNotFoundError):
-                harm(path, rng)
-        yield
+def flip_revisions(cluster: Cluster, node: int, rng: random.Random, aim: revisions.Aim) -> Iterator[None]:
+    """Keeps flipping under a running member, since a hot key's newest record is soon replaced."""
+    keys = b"|".join(rng.sample(revisions.HOT_KEYS, rng.randint(1, len(revisions.HOT_KEYS))))
+    flipper = revisions.Flipper(cluster.data(node), keys, aim, random.Random(rng.random()))
+    lifted = threading.Event()
+
+    def keep_flipping() -> None:
+        while not lifted.wait(FLIP_EVERY_S):
+            flipper.strike()
+
+    with ThreadPoolExecutor() as pool:
+        flipping = pool.submit(keep_flipping)
+        try:
+            yield
+        finally:
+            lifted.set()
+        flipping.result()
 
 
 OUTAGES: dict[str, Injury] = {
@@ -148,9 +141,13 @@ OUTAGES: dict[str, Injury] = {
     "old disk": partial(swap_disk, swap=put_back),
 }
 DAMAGE: dict[str, Injury] = {
-    f"{name} {part}": partial(damage, part=part, harm=harm)
-    for name, harm in (("flip", _flip), ("truncate", _truncate))
-    for part in ("objects", "index", "etcd")
+    **{
+        f"{harm.__name__} {part}": partial(damage, part=part, harm=harm)
+        for harm in (files.flip, files.truncate, files.delete)
+        for part in ("objects", "index", "etcd", "repair")
+    },
+    "flip mod_revision": partial(flip_revisions, aim=revisions.mod_revision),
+    "flip revision key": partial(flip_revisions, aim=revisions.revision_key),
 }
 NEED_ISOLATION: dict[str, Injury] = {
     "cut from all": partial(cut, way="all"),

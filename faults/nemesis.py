@@ -1,8 +1,10 @@
 """Chooses faults from a seed, and keeps them to a minority of the nodes."""
 
+import contextlib
 import random
 import signal
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
@@ -12,9 +14,17 @@ from faults.scenarios import Plan
 
 RESTART = "restart all"
 RESTART_WITH_BAD_DISKS = "restart all, bad disks"
+WAKE = "wake while others are cut off"
+# Damage to etcd's leader, and then a fault on another node before anything need have noticed it.
+PAIRS = {
+    "flip mod_revision, kill another": ("flip mod_revision", "kill"),
+    "flip revision key, kill another": ("flip revision key", "kill"),
+    "flip etcd, fill another": ("flip etcd", "full disk"),
+}
 HOLD_S = (3.2, 4.5)  # longer than the gap that is allowed, so that healing cannot hide a missed failover
 SHORT_HOLD_S = (0.1, 1.5)
 LONG_HOLD_S = (5.0, 20.0)
+AWAKE_S = 8.0
 
 
 @dataclass
@@ -33,15 +43,20 @@ class Episode:
     faults: list[Fault] = field(default_factory=list)
     start: float = field(default_factory=time.monotonic)
     end: float = 0.0
+    name: str = ""  # of a set sequence of faults
+    no_majority: tuple[float, float] = (0.0, 0.0)  # No merge is due in this span.
 
 
 class Nemesis:
     def __init__(self, cluster: Cluster, plan: Plan, only: tuple[str, ...] = ()) -> None:
         self._cluster, self._plan, self._rng = cluster, plan, random.Random(f"nemesis/{plan.seed}")
         self._injuries = injuries.OUTAGES | injuries.DAMAGE
+        sequences = [RESTART, RESTART_WITH_BAD_DISKS]
         if isinstance(cluster, IsolatedCluster):
             self._injuries |= injuries.NEED_ISOLATION
-        self._kinds = list(only or [*self._injuries, "kill", "pause", RESTART, RESTART_WITH_BAD_DISKS])
+            sequences.append(WAKE)
+        sequences += [name for name, (_, second) in PAIRS.items() if second in self._injuries]
+        self._kinds = list(only or [*self._injuries, "kill", "pause", *sequences])
         self._deck: list[str] = []
         # Damage can lie unnoticed, so it is kept to one minority for the whole run.
         self._fragile = self._rng.sample(cluster.nodes, cluster.minority)
@@ -67,6 +82,10 @@ class Nemesis:
         if not self._deck:
             self._deck = rng.sample(self._kinds, len(self._kinds))
         kind = self._deck.pop()
+        if kind == WAKE:
+            return self._wake_while_cut(episode)
+        if kind in PAIRS:
+            return self._pair(episode, kind)
         alone = rng.random() < 0.5
         if kind in (RESTART, RESTART_WITH_BAD_DISKS):
             self._restart_all(episode, kind)
@@ -111,12 +130,50 @@ class Nemesis:
             found = self._cluster.leader() if aim == "leader" else self._cluster.home(self._plan.bulk_trunk)
         return Fault(kind, found, aim) if found else Fault(kind, anyone)
 
-    def _inflict(self, episode: Episode, fault: Fault, hold: tuple[float, float], rng: random.Random) -> None:
+    @contextlib.contextmanager
+    def _holding(self, episode: Episode, fault: Fault, rng: random.Random) -> Iterator[None]:
         fault.start = time.monotonic()
         episode.faults.append(fault)
         with self._injuries[fault.kind](self._cluster, fault.node, rng):
-            time.sleep(rng.uniform(*hold))
+            yield
         fault.lifted = time.monotonic()
+
+    def _inflict(self, episode: Episode, fault: Fault, hold: tuple[float, float], rng: random.Random) -> None:
+        with self._holding(episode, fault, rng):
+            time.sleep(rng.uniform(*hold))
+
+    def _pair(self, episode: Episode, name: str) -> None:
+        """A member that rejoins takes its copy of the refs from the leader."""
+        rng, episode.name = self._rng, name
+        first, second = PAIRS[name]
+        node = rng.choice(self._fragile)
+        other = rng.choice([other for other in self._cluster.nodes if other not in self._fragile])
+        damage = Fault(first, node, "leader" if self._cluster.elect(node) else "any")
+        if rng.random() < 0.5:
+            self._inflict(episode, damage, SHORT_HOLD_S, rng)
+            self._inflict(episode, Fault(second, other), HOLD_S, rng)
+        else:  # The damage comes while the other is away, and goes on while it returns.
+            with contextlib.ExitStack() as stack:
+                with self._holding(episode, Fault(second, other), rng):
+                    stack.enter_context(self._holding(episode, damage, rng))
+                    time.sleep(rng.uniform(*SHORT_HOLD_S))
+                time.sleep(rng.uniform(*HOLD_S))
+
+    def _wake_while_cut(self, episode: Episode) -> None:
+        """A node falls far behind, and a majority needs it from the moment that it wakes."""
+        rng, cluster, episode.name = self._rng, self._cluster, WAKE
+        sleeper = self._aim("pause")
+        with contextlib.ExitStack() as cuts:
+            with self._holding(episode, sleeper, rng):
+                time.sleep(rng.uniform(*LONG_HOLD_S))
+                others = rng.sample([n for n in cluster.nodes if n != sleeper.node], cluster.minority)
+                lost = time.monotonic()
+                for node in others:
+                    cut = Fault(rng.choice(("cut from all", "cut from peers")), node)
+                    cuts.enter_context(self._holding(episode, cut, rng))
+                time.sleep(rng.choice((0, rng.uniform(*HOLD_S))))
+            episode.no_majority = (lost, time.monotonic())
+            time.sleep(AWAKE_S)
 
     def _restart_all(self, episode: Episode, kind: str) -> None:
         cluster, fault = self._cluster, Fault(kind, 0, start=time.monotonic())

@@ -13,7 +13,7 @@ import msgspec
 
 from faults import workers
 from faults.clusters import Cluster, Stalled
-from faults.nemesis import Episode, Nemesis
+from faults.nemesis import PAIRS, Episode, Nemesis
 from faults.report import Verdict, judge
 from faults.scenarios import Plan
 
@@ -41,15 +41,15 @@ class Summary(msgspec.Struct):
         return [
             kind
             for kind, gaps in self.gaps.items()
-            if kind != SEVERAL and not kind.startswith("restart") and max(gaps) > GAP_LIMIT_S
+            if kind not in (SEVERAL, *PAIRS) and not kind.startswith("restart") and max(gaps) > GAP_LIMIT_S
         ]
 
     def __str__(self) -> str:
-        lines = [f"{'fault':28}{'made':>6}{'timed':>7}{'median gap':>12}{'longest':>9}"]
+        lines = [f"{'fault':32}{'made':>6}{'timed':>7}{'median gap':>12}{'longest':>9}"]
         for kind in sorted({*self.faults, *self.gaps}):
             gaps = sorted(self.gaps.get(kind, []))
             timing = f"{len(gaps):7}{gaps[len(gaps) // 2]:10.2f} s{gaps[-1]:7.2f} s" if gaps else ""
-            lines.append(f"{kind:28}{self.faults.get(kind, ''):>6}{timing}")
+            lines.append(f"{kind:32}{self.faults.get(kind, ''):>6}{timing}")
         lines.append(f"{sum(self.faults.values())} faults, aimed at {self.aims}; {self.calls} calls")
         lines.append(
             f"{len(self.failures)} failures; gaps over {GAP_LIMIT_S} s with one node down: {self.slow()}"
@@ -64,6 +64,14 @@ def _longest_gaps(episodes: list[Episode], gaps: list[tuple[float, float]]) -> l
     """
     longest = [0.0] * len(episodes)
     periods = list(itertools.pairwise([*(episode.start for episode in episodes), math.inf]))
+    for episode in episodes:
+        lost, regained = episode.no_majority
+        gaps = [
+            part
+            for start, end in gaps
+            for part in ((start, min(end, lost)), (max(start, regained), end))
+            if part[0] < part[1]
+        ]
     for start, end in gaps:
         shares = [min(end, until) - max(start, since) for since, until in periods]
         most = max(shares, default=0.0)
@@ -78,7 +86,7 @@ def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> 
         for fault in episode.faults:
             faults[fault.kind] += 1
             aims[fault.aim] += 1
-        longest[episode.faults[0].kind if len(episode.faults) == 1 else SEVERAL].append(gap)
+        longest[episode.name or (episode.faults[0].kind if len(episode.faults) == 1 else SEVERAL)].append(gap)
     failures = stalls + verdict.violations + verdict.errors
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
