@@ -13,6 +13,7 @@ THREADS = 16
 REPLAYS = 500
 BRANCH_READS = 100
 NODE_TIMEOUT_S = 60.0
+REPAIR_LIMIT_S = 60.0
 
 
 def audit(target: Target, folder: Path) -> list[Request]:
@@ -39,8 +40,11 @@ def audit(target: Target, folder: Path) -> list[Request]:
         send([Request("result", request.ref, about=request.op_id or "") for request in unknown])
         send(unknown)
         send(list({call.request for call in calls if call.request.kind == "enrich"}))
-        for kind in ("gc", "gc", "check"):
-            client.insist(Request(kind))
+        for _ in range(2):
+            client.insist(Request("gc"))
+        deadline = time.monotonic() + REPAIR_LIMIT_S
+        while client.insist(Request("check")).unrepaired and time.monotonic() < deadline:
+            time.sleep(1)
         send([Request("result", request.ref, about=request.op_id or "") for request in operations])
         send(some(operations, REPLAYS))
 

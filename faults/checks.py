@@ -17,6 +17,8 @@ REFUSALS = {
     "attach": {"Conflict", "NotFound"},
     "merge": {"Conflict", "NotFound"},
     "delete": {"NotMerged"},
+    "dry run": {"Conflict", "NotFound"},
+    "ensure": set(),
 }
 
 
@@ -29,7 +31,9 @@ def check(calls: list[Call]) -> list[Violation]:
     for space, own in spaces.items():
         history = History(own)
         own_rules = (
-            [check_garden] if is_garden(space) else [History.order, _heads, _logs, _deletes, check_contents]
+            [check_garden]
+            if is_garden(space)
+            else [History.order, _heads, _logs, _ancestries, _lists, _deletes, check_contents]
         )
         for rule in (_errors, _replays, _names, _pins, _garbage, *own_rules):
             rule(history)
@@ -48,8 +52,8 @@ def _errors(history: History) -> None:
     for call in history.calls:
         if call.reply and call.reply.error in (CRASH, "InvalidInput", "Unauthorized", "HedgerowError"):
             history.blame(1, f"{call.request} at {call.start:.3f} failed: {call.reply.message}")
-    for op in history.operations.values():
-        if op.reply.error and op.reply.error not in REFUSALS[op.request.kind] | {CRASH}:
+    for op in [*history.operations.values(), *(op for op in history.reads if op.request.kind != "result")]:
+        if op.reply.error and op.reply.error not in REFUSALS.get(op.request.kind, {"NotFound"}) | {CRASH}:
             history.blame(2, f"{op} got {op.reply}")
 
 
@@ -107,6 +111,37 @@ def _logs(history: History) -> None:
         for move in line.moves:
             if move.end < op.start and move.reply.id not in present:
                 history.blame(1, f"{move} is not in the log")
+
+
+def _ancestries(history: History) -> None:
+    """A log with what merges brought in has each ancestor once, and after its children."""
+    for op in history.reads:
+        if op.request.kind != "ancestry" or op.reply.error:
+            continue
+        logged = op.reply.commits
+        places = {commit.id: place for place, commit in enumerate(logged)}
+        if len(places) < len(logged) or places.keys() != history.reach([logged[0].id]):
+            history.blame(1, f"{op} is not each commit that its head reaches, once")
+        elif any(
+            places.get(parent, -1) < places[commit.id] for commit in logged for parent in commit.parents
+        ):
+            history.blame(1, f"{op} has a commit before its child")
+
+
+def _lists(history: History) -> None:
+    """A listing under load has each ref that was there throughout, and none that was not there at all."""
+    lives = [(ref.partition("#")[0], line.created, line.deleted) for ref, line in history.lines.items()]
+    lives += [(name, pin, None) for name, pin in history.pins.items()]
+    for op in history.reads:
+        if op.request.kind != "list" or op.reply.error:
+            continue
+        sure = {n for n, made, gone in lives if made.end < op.start and not (gone and gone.start < op.end)}
+        possible = {
+            n for n, made, gone in lives if made.start < op.end and not (gone and gone.end < op.start)
+        }
+        listed = set(op.reply.names)
+        if wrong := sure - listed | listed - possible:
+            history.blame(4, f"{op} is wrong about {sorted(wrong)[:4]}")
 
 
 def _maker(history: History, ref: str) -> Operation | None:
@@ -168,6 +203,8 @@ def _deletes(history: History) -> None:
         line = history.lines.get(op.request.ref)
         if op.request.kind != "delete" or line is None:
             continue
+        if not op.reply.error and line.heads and op.reply.last_head != line.heads[-1]:
+            history.blame(4, f"{op} found {op.reply.last_head}, which was not the last head")
         if op.reply.error == "NotMerged":
             if op.request.force or not _may_hold_unmerged(history, line, op):
                 history.blame(5, f"{op} was refused, with nothing to lose")
@@ -177,13 +214,23 @@ def _deletes(history: History) -> None:
 
 def _pins(history: History) -> None:
     digests: dict[str, Operation] = {}
+    fingerprints: dict[tuple[str, str], tuple[Operation, int]] = {}
     for op in history.reads:
         if op.reply.digest and digests.setdefault(op.reply.id, op).reply.digest != op.reply.digest:
             history.blame(4, f"{op} and {digests[op.reply.id]} read different digests of one commit")
+        for way, found in op.reply.fingerprints:
+            first, expected = fingerprints.setdefault((op.reply.id, way), (op, found))
+            if found != expected:
+                history.blame(4, f"{op} and {first} read different bytes of one commit, by {way}")
 
 
 def _garbage(history: History) -> None:
-    """The store is checked when it is idle, after a collection."""
+    """The store is checked when it is idle, after a collection, and again until repair has had its time."""
+    checks = [op for op in history.reads if op.request.kind == "check"]
+    if checks and checks[-1].reply.unrepaired:
+        history.blame(
+            1, f"{checks[-1].reply.unrepaired} objects were not repaired: {checks[-1].reply.message}"
+        )
     for op in history.reads:
         if op.reply.missing or op.reply.orphaned:
             history.blame(

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import hedgerow
-from faults import enrichment, samples
+from faults import enrichment, samples, study
 from faults.record import NO_ANSWER, Recorder, Reply, Request
 
 CRASH = "Crash"
@@ -44,13 +44,19 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return store.create_branch(name, source=source or None, op_id=op_id)
         case "import":
             # `store.branch` would refuse the name of a deleted branch before the op id could be replayed.
-            rows = samples.rows(request.space, request.blocks)
+            rows = samples.rearranged(samples.rows(request.space, request.blocks))
             return hedgerow.Branch(store, name).import_rows(rows, op_id=op_id)
         case "attach":
-            keys = samples.keys(request.space, request.blocks, request.producer, request.keys)
+            keys = samples.rearranged(
+                samples.keys(request.space, request.blocks, request.producer, request.keys)
+            )
             return hedgerow.Branch(store, name).attach(request.producer, keys, request.force, op_id=op_id)
         case "merge":
             return store.merge(source, into=name, prefer=request.prefer, op_id=op_id)
+        case "dry run":
+            return store.merge(source, into=name, prefer=request.prefer, dry_run=True)
+        case "ensure":
+            return store.create_branch(name, exist_ok=True)
         case "pin":
             return store.pin(source, name, op_id=op_id)
         case "delete":
@@ -62,9 +68,17 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return enrichment.harvest(store.snapshot(name))
         case "read":
             return samples.read(request.space, store.snapshot(name))
-        case "log":
-            return Reply(commits=tuple(_describe(commit) for commit in store.log(name)))
-        case "names":
+        case "study":
+            return study.study(store, request.space, store.snapshot(name))
+        case "diff":
+            cells = store.diff(source, name).read_all().to_pylist()
+            return Reply(
+                columns=samples.sum_up_changes((c["change"], samples.column_of(c), c["id"]) for c in cells)
+            )
+        case "log" | "ancestry":
+            commits = store.log(name, merged=request.kind == "ancestry")
+            return Reply(commits=tuple(_describe(commit) for commit in commits))
+        case "names" | "list":
             return Reply(names=tuple(n for n in [*store.branches(), *store.pins()] if name in n))
         case "result":
             result = store.result(request.about)
@@ -73,7 +87,12 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return store.gc()
         case "check":
             found = store.check()
-            return Reply(message=str(found.findings[:5]), missing=found.missing, orphaned=found.orphaned)
+            return Reply(
+                message=str(found.findings[:5]),
+                missing=found.missing,
+                orphaned=found.orphaned,
+                unrepaired=found.damaged + found.short_of_copies,
+            )
         case "enrich":
             report = store.enrich(name, enrichment.PRODUCER, enrichment.KEYS, enrichment.produce, ["id", "n"])
             return Reply(added=report.committed)
@@ -87,12 +106,14 @@ def _describe(answer: Any) -> Reply:
             return Reply(id=id, parents=tuple(parents), op_id=op_id, added=added, unchanged=unchanged)
         case hedgerow.Snapshot():
             return Reply(id=answer.id)
+        case str():
+            return Reply(last_head=answer)
         case hedgerow.Conflict():
-            cells = tuple(
-                (cell["id"], f"{cell['producer']}/{cell['key']}" if cell["key"] else samples.ROW)
-                for cell in answer.cells.select(["id", "producer", "key"]).to_pylist()
-            )
-            return Reply(error="Conflict", total=answer.total, cells=cells)
+            listed = answer.cells.to_pylist()
+            cells = tuple((cell["id"], samples.column_of(cell)) for cell in listed)
+            sides = tuple((cell["into_value"], cell["source_value"]) for cell in listed)
+            only_keys = all(cell["key"] for cell in listed)
+            return Reply(error="Conflict", total=answer.total, cells=cells, sides=sides if only_keys else ())
         case hedgerow.HedgerowError():
             return Reply(error=type(answer).__name__, message=str(answer))
         case Exception():

@@ -5,17 +5,25 @@ from collections.abc import Iterator
 from graphlib import TopologicalSorter
 
 from faults import model, samples
-from faults.history import MOVES, History, Operation
+from faults.history import MOVES, SNAPSHOTS, History, Operation
 from faults.model import Outcome, State
+from faults.record import Block
 
 LISTED_CONFLICTS = 1000
+CHECKED_SIDES_STEP = 7
 
 
 def check_contents(history: History) -> None:
     states = _replay(history)
     for op in history.reads:
-        if op.request.kind in ("head", "read") and op.reply.id in states:
+        if op.request.kind in SNAPSHOTS and op.reply.id in states:
             _check_read(history, op, states[op.reply.id])
+        elif op.request.kind == "diff" and not op.reply.error:
+            _check_diff(history, op, states)
+        elif op.request.kind == "dry run" and not op.reply.error and states.keys() >= {*op.reply.parents}:
+            outcome = _outcome(op, *(states[parent] for parent in op.reply.parents))
+            if outcome.conflicts or outcome.added != op.reply.added:
+                history.blame(5, f"{op} foretold {op.reply.added} added, which a merge would not give")
     for op in [*history.operations.values(), *history.reads]:
         if op.request.kind == "result":
             continue
@@ -29,7 +37,7 @@ def check_contents(history: History) -> None:
 
 
 def _outcome(op: Operation, *states: State) -> Outcome:
-    if op.request.kind == "merge":
+    if op.request.kind in ("merge", "dry run"):
         return model.merge(states[0], states[-1], op.request)
     return model.write(states[0], op.request)
 
@@ -55,7 +63,7 @@ def _replay(history: History) -> dict[str, State]:
         states[commit] = states[reply.parents[0]].updated(outcome.changes)
         promise = 3 if op.request.kind == "attach" else 5
         if outcome.conflicts or outcome.lacks_rows:
-            history.blame(promise, f"{op} should have been refused: {outcome.conflicts[:4]}")
+            history.blame(promise, f"{op} should have been refused: {list(outcome.conflicts)[:4]}")
         elif reply.added != outcome.added:
             history.blame(promise, f"{op} added {reply.added}, not {outcome.added}")
         elif op.request.kind != "merge" and reply.unchanged != outcome.unchanged:
@@ -70,9 +78,26 @@ def _check_read(history: History, op: Operation, state: State) -> None:
         history.blame(4, f"{op}: {flaw}")
     if op.reply.rows != state.rows():
         history.blame(5, f"{op} counted {op.reply.rows} rows in {op.reply.id}, not {state.rows()}")
-    elif op.request.kind == "read":
+    elif op.request.kind != "head":
         for column in {name for name, _, _ in set(op.reply.columns) ^ set(state.columns())}:
             history.blame(5 if column == samples.ROW else 3, f"{op} read a wrong {column} in {op.reply.id}")
+
+
+def _check_diff(history: History, op: Operation, states: dict[str, State]) -> None:
+    """Both sides are pins, so each has one state."""
+    sides = (_candidates(history, ref, op, states) for ref in (op.request.source or "", op.request.ref))
+    for old, new in itertools.product(*sides):
+        changes = (
+            (change, column, id) for change, (block, column) in model.diff(old, new) for id in _ids(op, block)
+        )
+        if op.reply.columns != (expected := samples.sum_up_changes(changes)):
+            history.blame(4, f"{op} found {op.reply.columns}, not {expected}")
+
+
+def _ids(op: Operation, block: Block) -> dict[str, int]:
+    """A block's ids, each with its sample's number."""
+    numbers = samples.numbers_of(block)
+    return dict(zip(samples.ids_of(op.request.space, numbers).to_pylist(), numbers.tolist(), strict=True))
 
 
 def _candidates(history: History, ref: str, op: Operation, states: dict[str, State]) -> list[State]:
@@ -97,21 +122,27 @@ def _outcomes(history: History, op: Operation, states: dict[str, State]) -> Iter
 
 
 def _names(op: Operation, outcome: Outcome) -> bool:
-    """Whether a refusal names exactly these conflicts."""
+    """Whether a refusal names exactly these conflicts, with the values of both sides."""
     if op.reply.total != sum(block.size for block, _ in outcome.conflicts):
         return False
     cells = {
-        (id, column)
-        for block, column in outcome.conflicts
-        for id in samples.ids_of(op.request.space, samples.numbers_of(block)).to_pylist()
+        (id, column): (number, variants)
+        for (block, column), variants in outcome.conflicts.items()
+        for id, number in _ids(op, block).items()
     }
     named = set(op.reply.cells)
-    return bool(named) and named <= cells and len(named) >= min(len(cells), LISTED_CONFLICTS)
+    if not (named and named <= cells.keys() and len(named) >= min(len(cells), LISTED_CONFLICTS)):
+        return False
+    for cell, sides in list(zip(op.reply.cells, op.reply.sides, strict=False))[::CHECKED_SIDES_STEP]:
+        number, variants = cells[cell]
+        if sides != tuple(samples.value_of(cell[1], number, variant) for variant in variants):
+            return False
+    return True
 
 
 def _may_be_missing(history: History, op: Operation, states: dict[str, State]) -> bool:
     request = op.request
-    needed = [request.source, None if request.kind in ("create", "pin") else request.ref]
+    needed = [request.source, None if request.kind in ("create", "pin", "ensure") else request.ref]
     if any(_may_be_gone(history, ref, op) for ref in needed if ref):
         return True
     return request.kind in MOVES and any(outcome.lacks_rows for outcome in _outcomes(history, op, states))

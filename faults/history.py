@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from faults.record import Call, Reply, Request
 
 MOVES = ("import", "attach", "merge")
+SNAPSHOTS = ("head", "read", "study")
 
 
 @dataclass(frozen=True)
@@ -142,12 +143,14 @@ class History:
         request, reply = op.request, op.reply
         if reply.error:
             return
-        if request.kind in (*MOVES, "head", "read"):
+        if request.kind in (*MOVES, *SNAPSHOTS):
             yield request.ref, reply.id
-        if request.kind == "log":
+        if request.kind in ("log", "ancestry"):
             yield request.ref, reply.commits[0].id
-        if request.kind in ("merge", "pin") and request.source:
-            yield request.source, reply.parents[-1] if request.kind == "merge" else reply.id
+        if request.kind == "dry run":
+            yield request.ref, reply.parents[0]
+        if request.kind in ("merge", "dry run", "pin") and request.source:
+            yield request.source, reply.id if request.kind == "pin" else reply.parents[-1]
 
     def _order(self, ref: str, line: Line) -> None:
         """Acknowledged commits must form one chain: two with the same parent mean that one was overwritten."""

@@ -81,7 +81,7 @@ class State:
 @dataclass
 class Outcome:
     changes: dict[Cell, Revision] = field(default_factory=dict)
-    conflicts: list[Cell] = field(default_factory=list)
+    conflicts: dict[Cell, tuple[int, int]] = field(default_factory=dict)  # the variants of both sides
     lacks_rows: bool = False
     added: int = 0
     unchanged: int = 0
@@ -105,7 +105,7 @@ def write(state: State, request: Request) -> Outcome:
                 outcome.changes[cell] = Revision(variant, minted, old.names | old.past)
                 outcome.added += block.size
             else:
-                outcome.conflicts.append(cell)
+                outcome.conflicts[cell] = old.variant, variant
     return outcome
 
 
@@ -125,10 +125,19 @@ def merge(into: State, source: State, request: Request) -> Outcome:
             past = ours.names | ours.past | theirs.names | theirs.past
             result = Revision(winner.variant, minted, past)
         else:
-            outcome.conflicts.append(cell)
+            outcome.conflicts[cell] = ours.variant, theirs.variant
             continue
         if result != ours:
             outcome.changes[cell] = result
         if ours is None or result.variant != ours.variant:
             outcome.added += size
     return outcome
+
+
+def diff(old: State, new: State) -> Iterator[tuple[str, Cell]]:
+    for cell, revision in new.differences(old):
+        if (before := old.get(cell)) is None:
+            yield "added", cell
+        elif before.variant != revision.variant:
+            yield "changed", cell
+    yield from (("removed", cell) for cell, _ in old.differences(new) if new.get(cell) is None)

@@ -11,6 +11,7 @@ import msgspec
 Kind = Literal[
     "create", "import", "attach", "merge", "pin", "delete",
     "head", "read", "log", "result", "names", "gc", "check", "enrich",
+    "study", "ancestry", "list", "diff", "dry run", "ensure",
 ]  # fmt: skip
 NO_ANSWER = "Unavailable"
 
@@ -54,14 +55,18 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=
     unchanged: int = 0
     total: int = 0  # conflicts
     cells: tuple[tuple[str, str], ...] = ()  # conflicts: sample id and column
+    sides: tuple[tuple[int | None, int | None], ...] = ()  # their values, if all are keys
+    last_head: str = ""  # of a deleted branch
     rows: int = 0
     columns: tuple[tuple[str, int, int], ...] = ()  # name, count, checksum
     digest: str = ""
+    fingerprints: tuple[tuple[str, int], ...] = ()  # of the bytes of each way to scan
     flaws: tuple[str, ...] = ()  # ways in which a snapshot contradicted itself
     commits: tuple["Reply", ...] = ()
     names: tuple[str, ...] = ()
     missing: int = 0  # objects
     orphaned: int = 0
+    unrepaired: int = 0  # damaged, or short of copies
     absent: bool = False  # `result` knew nothing
 
 

@@ -1,7 +1,9 @@
 """The data that clients write, as a function of sample numbers, and checksums of what they read back."""
 
+import random
 import zlib
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Sequence
 from functools import cache
 from typing import Any
 
@@ -61,6 +63,40 @@ def keys(space: str, blocks: Sequence[tuple[Block, int]], producer: str, names: 
     return pa.table({"id": ids_of(space, numbers), **columns})
 
 
+def rearranged(table: pa.Table) -> pa.Table:
+    """The same data, in other chunks and another order of columns each time, as a job that is run again may send it."""
+    cut = random.randrange(len(table))
+    columns = random.sample(table.column_names, table.num_columns)
+    return pa.concat_tables([table.slice(0, cut), table.slice(cut)]).select(columns)
+
+
+def value_of(column: str, number: int, variant: int) -> int | None:
+    if variant == NULL_VARIANT:
+        return None
+    return int(_values(column, np.array([number], np.uint64), np.array([variant], np.uint64))[0])
+
+
+def column_of(cell: dict[str, Any]) -> str:
+    """Of a record in a conflict or a diff."""
+    return f"{cell['producer']}/{cell['key']}" if cell["key"] else ROW
+
+
+def sum_up_changes(changes: Iterable[tuple[str, str, str]]) -> tuple[tuple[str, int, int], ...]:
+    """Counts and checksums the ids of each kind of change to each column."""
+    counts, sums = Counter[str](), Counter[str]()
+    for change, column, id in changes:
+        counts[f"{change} {column}"] += 1
+        sums[f"{change} {column}"] += int(id)
+    return tuple(sorted((name, count, sums[name] % WORD) for name, count in counts.items()))
+
+
+def fingerprint(batches: Iterable[pa.RecordBatch], before: int = 0) -> int:
+    """Covers what a digest leaves out: the batches' boundaries, and the bytes under nulls."""
+    for batch in batches:
+        before = zlib.crc32(batch.serialize(), before)
+    return before
+
+
 def _checksum(numbers: Numbers, values: Numbers) -> int:
     """A sum, so that it ignores order but not a duplicate, and ties each value to its sample."""
     return int(mix(numbers ^ values).sum())
@@ -79,8 +115,9 @@ def read(space: str, snapshot: Any) -> Reply:
     names = [name for name in snapshot.schema.names if name == ROW or "/" in name]
     sums = dict.fromkeys(names, 0)
     flaws: set[str] = set()
-    scanned, last = 0, None
+    scanned, last, bytes_read = 0, None, 0
     for batch in snapshot.scan():
+        bytes_read = fingerprint([batch], bytes_read)
         if not batch.num_rows:
             continue
         scanned, last = scanned + batch.num_rows, batch
@@ -104,5 +141,10 @@ def read(space: str, snapshot: Any) -> Reply:
             flaws.add(f"missing() and count() disagree on {name}")
     columns = tuple(sorted((name, counts[name], sums[name] % WORD) for name in names if counts[name]))
     return Reply(
-        id=snapshot.id, rows=scanned, columns=columns, digest=snapshot.digest(), flaws=tuple(sorted(flaws))
+        id=snapshot.id,
+        rows=scanned,
+        columns=columns,
+        digest=snapshot.digest(),
+        fingerprints=(("scan", bytes_read),),
+        flaws=tuple(sorted(flaws)),
     )

@@ -35,6 +35,10 @@ class Plan:
         return self.elapsed < self.seconds
 
     @property
+    def arena(self) -> int:
+        return int(self.elapsed // ARENA_SECONDS)
+
+    @property
     def bulk_trunk(self) -> str:
         return f"{self.run}/bulk/main"
 
@@ -111,6 +115,27 @@ def garden(actor: Actor) -> None:
         send(Request("read", trunk))
 
 
+def research(actor: Actor) -> None:
+    """Looks at what the contenders are making, or made long ago, through one node at a time."""
+    plan, rng = actor.plan, actor.rng
+
+    def ask(kind: Kind, ref: str, source: str | None = None) -> Reply:
+        return actor.client.once(Request(kind, ref, source), rng.randrange(actor.client.node_count))
+
+    while plan.running:
+        space = f"{plan.run}/arena{rng.choice((plan.arena, rng.randint(0, plan.arena)))}"
+        names = ask("list", f"{space}/").names
+        if pins := [name for name in names if "/pin-" in name]:
+            # The same few, so that each is read again, from other nodes.
+            ask("study", rng.choice(pins[:3]))
+            ask("diff", rng.choice(pins), rng.choice(pins))
+        if trunks := [name for name in names if name.endswith(("/left", "/right"))]:
+            trunk = rng.choice(trunks)
+            ask("dry run", trunk, rng.choice(pins + trunks))
+            ask(rng.choice(("ancestry", "ensure", "study")), trunk)
+        actor.rest(0.5)
+
+
 class Contender:
     """Fights with others over the two trunks and the few samples of an arena. A new arena opens every so often."""
 
@@ -140,7 +165,7 @@ class Contender:
             self._actor.rest(0.1)
 
     def _enter_arena(self) -> None:
-        arena = int(self._actor.plan.elapsed // ARENA_SECONDS)
+        arena = self._actor.plan.arena
         space = f"{self._actor.plan.run}/arena{arena}"
         if space != self._space:
             self._space, self._commits, self._blocks = space, [], []

@@ -33,6 +33,7 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
         else:
             jobs = [pool.submit(Contender(next(actors)).run) for _ in range(CONTENDERS)]
             jobs.append(pool.submit(scenarios.garden, next(actors)))
+            jobs.append(pool.submit(scenarios.research, next(actors)))
         if number == 0:
             jobs += [pool.submit(scenarios.watch, next(actors)) for _ in range(client.node_count)]
             jobs.append(pool.submit(scenarios.collect, next(actors)))
