@@ -14,10 +14,11 @@ REPLAYS = 500
 BRANCH_READS = 100
 NODE_TIMEOUT_S = 60.0
 REPAIR_LIMIT_S = 60.0
+GC_LIMIT_S = 120.0
 
 
-def audit(target: Target, folder: Path) -> list[Request]:
-    """Returns the reads that some node, asked alone, did not answer."""
+def audit(target: Target, folder: Path) -> list[str]:
+    """Returns a violation for each thing that the store did not answer."""
     calls = record.load(folder)
     run = calls[0].request.ref.split("/")[0]
     recorder = Recorder(folder / f"audit{time.time_ns()}.calls")
@@ -40,8 +41,8 @@ def audit(target: Target, folder: Path) -> list[Request]:
         send([Request("result", request.ref, about=request.op_id or "") for request in unknown])
         send(unknown)
         send(list({call.request for call in calls if call.request.kind == "enrich"}))
-        for _ in range(2):
-            client.insist(Request("gc"))
+        limit = max(GC_LIMIT_S, calls[-1].start - calls[0].start)  # A longer load leaves more to mark.
+        collected = all(client.answers_within(Request("gc"), limit) for _ in range(2))
         deadline = time.monotonic() + REPAIR_LIMIT_S
         while client.insist(Request("check")).unrepaired and time.monotonic() < deadline:
             time.sleep(1)
@@ -60,5 +61,11 @@ def audit(target: Target, folder: Path) -> list[Request]:
         send([Request("read", ref) for ref in trunks])
         reads = [(Request("read", pin), node) for pin in pins for node in range(client.node_count)]
         replies = list(pool.map(lambda read: client.once(*read), reads))
+    silent = [
+        read for (read, _), reply in zip(reads, replies, strict=True) if reply.error == record.NO_ANSWER
+    ]
+    violations = [f"promise 4: a node did not answer {read}" for read in silent]
+    if not collected:  # The record stays open for its reply.
+        return [*violations, f"promise 6: gc() on an idle store did not end within {limit:.0f} s"]
     recorder.close()
-    return [read for (read, _), reply in zip(reads, replies, strict=True) if reply.error == record.NO_ANSWER]
+    return violations

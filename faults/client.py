@@ -143,6 +143,20 @@ class Client:
         self._recorder.end(number, reply)
         return reply
 
+    def answers_within(self, request: Request, seconds: float) -> bool:
+        """For `gc` and `check`, which wait for as long as it takes. One that runs late is left running."""
+        answered = threading.Event()
+
+        def send() -> None:
+            with contextlib.suppress(TimeoutError):
+                self.insist(request)
+                answered.set()
+
+        thread = threading.Thread(target=send, daemon=True)
+        thread.start()
+        thread.join(seconds)
+        return answered.is_set()
+
     def _connect(self, route: int) -> hedgerow.Store:
         if route not in self._stores:
             target, timeout = self._routes[route]

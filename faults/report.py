@@ -55,7 +55,7 @@ class Verdict:
 def judge(target: Target, folder: Path) -> Verdict:
     """Audits the store that a record was made from, which must be idle with every node up, and checks it all."""
     try:
-        violations = [f"promise 4: a node did not answer {read}" for read in audit(target, folder)]
+        violations = audit(target, folder)
     except TimeoutError as error:
         violations = [f"promise 1: {error}"]
     calls = record.load(folder)

@@ -99,7 +99,7 @@ def watch(actor: Actor) -> None:
 
 def collect(actor: Actor) -> None:
     while actor.plan.running:
-        actor.client.once(Request("gc"))
+        actor.client.answers_within(Request("gc"), actor.plan.seconds - actor.plan.elapsed)
         actor.rest(actor.rng.uniform(3, 12))
 
 

@@ -1,12 +1,13 @@
 """The checker passes an honest store, and catches a broken promise of each kind."""
 
 import shutil
+import threading
 
 import pytest
 from msgspec.structs import replace
 
 import hedgerow
-from faults import record, samples
+from faults import audit, record, samples
 from faults.checks import check
 from faults.client import Client, Target
 from faults.nemesis import Episode
@@ -15,6 +16,7 @@ from faults.report import judge
 from faults.trial import _longest_gaps
 
 TRUNK, WORK, PIN, GARDEN = "run/space/main", "run/space/work", "run/space/pin", "run/garden/main"
+LATER, LATER_PIN = "run/space/later", "run/space/later-pin"
 ONE, TWO = Block(0, 5), Block(1000, 3)
 KEY = {"producer": "p", "keys": ("a",)}
 SCRIPT = {
@@ -36,6 +38,16 @@ SCRIPT = {
     "plant": Request("import", GARDEN, blocks=((Block(0, 300), 1),)),
     "enrich": Request("enrich", GARDEN),
     "harvest": Request("read", GARDEN),
+    "second branch": Request("create", LATER, TRUNK),
+    "replace": Request("attach", LATER, blocks=((ONE, 3),), force=True, **KEY),
+    "second pin": Request("pin", LATER_PIN, LATER),
+    "dry run": Request("dry run", TRUNK, LATER),
+    "diff": Request("diff", LATER_PIN, PIN),
+    "study": Request("study", PIN),
+    "study again": Request("study", PIN),
+    "ancestry": Request("ancestry", TRUNK),
+    "ensure": Request("ensure", TRUNK),
+    "list": Request("list", "run/space/"),
 }
 
 
@@ -44,8 +56,8 @@ def play(folder, steps=SCRIPT, name="script"):
     recorder = Recorder(folder / "record" / f"{name}.calls")
     client = Client(Target(str(folder / "store")), recorder)
     for step, request in steps.items():
-        is_read = request.kind in ("head", "read", "enrich", "check")
-        client.once(request if is_read else replace(request, op_id=step))
+        writes = request.kind in ("create", "import", "attach", "merge", "pin", "delete")
+        client.once(replace(request, op_id=step) if writes else request)
     recorder.close()
 
 
@@ -109,6 +121,14 @@ def shorter_log(ref):
     )
 
 
+def ancestry(change):
+    return lambda by_step: change(by_step["ancestry"].reply.commits)
+
+
+def other_bytes(call, way):
+    return replace(call.reply, fingerprints=((way, 0),)) if call.request.ref == PIN else None
+
+
 LIES = {
     "a commit leaves a garden's log": (1, shorter_log(GARDEN)),
     "a commit leaves the log": (1, shorter_log(TRUNK)),
@@ -133,6 +153,22 @@ LIES = {
     "a conflict names the wrong cell": (5, lie("conflict", cells=(("1", "p/a"),))),
     "a pin dangles": (6, lie("read", error="NotFound")),
     "orphans remain": (6, lie_once("check", lambda c: replace(c.reply, orphaned=1))),
+    "a copy stays damaged": (1, lie_once("check", lambda c: replace(c.reply, unrepaired=1))),
+    "a merged commit leaves the log": (1, lie("ancestry", commits=ancestry(lambda log: log[:1] + log[2:]))),
+    "a commit is logged twice": (1, lie("ancestry", commits=ancestry(lambda log: log + log[-1:]))),
+    "a log is out of order": (1, lie("ancestry", commits=ancestry(lambda log: log[:1] + log[:0:-1]))),
+    "exist_ok is refused": (2, lie_once("ensure", lambda c: record.Reply(error="AlreadyExists"))),
+    "a listing misses a ref": (4, lie_once("list", lambda c: replace(c.reply, names=c.reply.names[1:]))),
+    "a listing is stale": (4, lie_once("list", lambda c: replace(c.reply, names=(*c.reply.names, WORK)))),
+    "a delete finds an old head": (4, lie("delete", last_head=lambda steps: steps["import"].reply.id)),
+    "a diff misses a change": (4, lie("diff", columns=())),
+    "a scan's bytes change": (4, lie_once("read", lambda c: other_bytes(c, "scan"))),
+    "a shuffle changes": (4, lie_once("study", lambda c: other_bytes(c, "shard 0, shuffle 7"))),
+    "a dry run miscounts": (5, lie("dry run", added=4)),
+    "a conflict swaps its sides": (
+        5,
+        lie("conflict", sides=lambda steps: tuple(pair[::-1] for pair in steps["conflict"].reply.sides)),
+    ),
 }
 
 
@@ -164,6 +200,13 @@ def test_a_stall_counts_whenever_it_falls():
     assert _longest_gaps(episodes, [(9, 22)]) == [6, 13]
 
 
+def test_only_the_time_without_a_majority_is_left_out_of_a_stall():
+    episodes = [Episode(start=0, end=30, no_majority=(10, 14))]
+    assert _longest_gaps(episodes, [(9, 19)]) == [5]
+    assert _longest_gaps(episodes, [(4, 15)]) == [6]
+    assert _longest_gaps(episodes, [(20, 27)]) == [7]
+
+
 def test_a_store_that_goes_back_in_time_is_caught(tmp_path):
     steps = list(SCRIPT.items())
     play(tmp_path, dict(steps[:9]))
@@ -178,6 +221,76 @@ def test_a_store_that_ignores_op_ids_is_caught(tmp_path, monkeypatch):
     merge = hedgerow.Store.merge
     monkeypatch.setattr(hedgerow.Store, "merge", lambda *args, op_id, **options: merge(*args, **options))
     assert 2 in broken(verdict(tmp_path).violations)
+
+
+def test_a_store_that_tells_requests_apart_by_their_layout_is_caught(tmp_path, monkeypatch):
+    import_rows, layouts = hedgerow.Branch.import_rows, {}
+
+    def fussy(branch, data, op_id):
+        layout = data.column_names, [len(batch) for batch in data.to_batches()]
+        if layouts.setdefault(op_id, layout) != layout:
+            raise hedgerow.OpIdReused(op_id)
+        return import_rows(branch, data, op_id=op_id)
+
+    monkeypatch.setattr(hedgerow.Branch, "import_rows", fussy)
+    play(tmp_path)
+    assert 2 in broken(verdict(tmp_path).violations)
+
+
+def scanning(**changes):
+    """Changes each of these arguments of a scan, where it is given."""
+    scan = hedgerow.Snapshot.scan
+
+    def wrong(snapshot, **options):
+        return scan(
+            snapshot, **options | {name: changes[name](options[name]) for name in changes & options.keys()}
+        )
+
+    return hedgerow.Snapshot, "scan", wrong
+
+
+def spoiling(owner, name, spoil):
+    method = getattr(owner, name)
+    return owner, name, lambda *args, **options: spoil(method(*args, **options))
+
+
+def in_reverse_order_of_columns():
+    scan = hedgerow.Snapshot.scan
+
+    def wrong(snapshot, **options):
+        return scan(snapshot, snapshot.schema.names[::-1], **options)
+
+    return hedgerow.Snapshot, "scan", wrong
+
+
+WRONG_READS = {
+    "shards do not add up": scanning(shard=lambda shard: (0, shard[1])),
+    "shards differ by more": scanning(shard=lambda shard: (shard[0], 3) if shard[0] else (0, 1)),
+    "a resumed scan": scanning(start=lambda start: start - 1),
+    "a filtered scan": scanning(where=lambda where: ~where),
+    "columns are out of order": in_reverse_order_of_columns(),
+    "take()": spoiling(hedgerow.Snapshot, "take", lambda table: table.sort_by("n")),
+    "keys()": spoiling(hedgerow.Snapshot, "keys", lambda keys: {}),
+    "history()": spoiling(hedgerow.Store, "history", lambda origins: origins * 2),
+}
+
+
+@pytest.mark.parametrize("flaw", WRONG_READS)
+def test_a_store_that_reads_wrongly_in_one_way_is_caught(tmp_path, monkeypatch, flaw):
+    monkeypatch.setattr(*WRONG_READS[flaw])
+    monkeypatch.setattr(hedgerow.Snapshot, "digest", lambda snapshot: "")  # It would notice first.
+    play(tmp_path)
+    assert any(flaw in violation.what for violation in check(record.load(tmp_path / "record")))
+
+
+def test_a_collection_that_never_ends_is_caught(tmp_path, monkeypatch):
+    play(tmp_path)
+    judged = threading.Event()
+    monkeypatch.setattr(audit, "GC_LIMIT_S", 0)
+    monkeypatch.setattr(hedgerow.Store, "gc", lambda store: judged.wait())
+    violations = verdict(tmp_path).violations
+    judged.set()
+    assert any("gc() on an idle store" in violation for violation in violations)
 
 
 def test_a_store_that_settles_conflicts_silently_is_caught(tmp_path, monkeypatch):
