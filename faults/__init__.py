@@ -3,5 +3,5 @@
 Only hedgerow's public interface is used here. `docs/promises.md` has the commands.
 
     scenarios -> client -> record -> history + model -> checks
-    nemesis -> cluster -> network
+    nemesis -> injuries -> cluster, network, files, revisions
 """
