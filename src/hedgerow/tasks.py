@@ -29,8 +29,8 @@ async def offload(size_bytes: int, work: Callable[..., T], *args: Any) -> T:
 async def map_limited(work: Callable[[T], Awaitable[U]], items: Iterable[T], at_once: int = 32) -> list[U]:
     """Apply `work` to each item, a few at a time. The first failure stops the rest."""
     queue = list(items)
-    if len(queue) == 1:
-        return [await work(queue[0])]
+    if len(queue) <= 1:
+        return [await work(queue[0])] if queue else []
     results: list[Any] = [None] * len(queue)
     positions = iter(range(len(queue)))
 

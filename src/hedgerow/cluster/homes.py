@@ -1,25 +1,31 @@
 """Homes in a cluster: the first healthy node, in an order that every node computes alike."""
 
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.engine.core import LocalHomes
-from hedgerow.engine.log import Fence
+from hedgerow.engine.log import BLOCK, Fence, Log
 from hedgerow.engine.queue import Proposal
+from hedgerow.errors import Unavailable
 from hedgerow.format.segment import Segment
 from hedgerow.outcomes import Commit
+from hedgerow.storage.objects import Objects
+from hedgerow.storage.refs import Refs
 
 _LOG = ""
 """The name by which the log's home is chosen. No ref can have it."""
+_HEDGE_SECONDS = 0.1
 
 _encode = msgspec.msgpack.encode
 _APPEND = msgspec.msgpack.Decoder(tuple[Segment, Fence])
 _NUMBER = msgspec.msgpack.Decoder(int | None)
 _PROPOSAL = msgspec.msgpack.Decoder(Proposal)
+_SEGMENTS = msgspec.msgpack.Decoder(list[Segment | None])
 _LANDED = msgspec.msgpack.Decoder(Commit | None)
 
 
@@ -52,6 +58,25 @@ class ClusterHomes:
         return landed
 
 
+def relay_log(cluster: Cluster, peers: Peers, refs: Refs, objects: Objects, cache_bytes: int) -> Log:
+    """A log that takes its newest entries from the memory of the log's home, which spares the ref store."""
+    homes = candidates(cluster, _LOG)
+
+    async def from_home(first: int) -> list[Segment | None]:
+        home = peers.healthy_first(homes, "home")[0]
+        if entries := _SEGMENTS.decode(await peers.call(home, "home", "recent", b"%d" % first)):
+            return entries
+        raise Unavailable(f"{home.name} did not append segment {first} lately")
+
+    async def upstream(first: int, _: int) -> list[Segment | None]:
+        return await first_answer(
+            [partial(from_home, first), partial(log.read, first, BLOCK)], _HEDGE_SECONDS
+        )
+
+    log = Log(refs, objects, cache_bytes, upstream)
+    return log
+
+
 def home_handlers(local: LocalHomes) -> Mapping[str, Handler]:
     async def append(body: bytes) -> bytes:
         return _encode(await local.append(*_APPEND.decode(body)))
@@ -59,7 +84,10 @@ def home_handlers(local: LocalHomes) -> Mapping[str, Handler]:
     async def land(body: bytes) -> bytes:
         return _encode(await local.land(_PROPOSAL.decode(body)))
 
+    async def recent(body: bytes) -> bytes:
+        return _encode(local.sequencer.recent(int(body)))
+
     async def queues(_: bytes) -> bytes:
         return _encode(local.queues.lengths())
 
-    return {"append": append, "land": land, "queues": queues}
+    return {"append": append, "land": land, "recent": recent, "queues": queues}

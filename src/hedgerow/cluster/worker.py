@@ -18,7 +18,7 @@ from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.enriching import ClusterCoordinator, RunHome
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
-from hedgerow.cluster.homes import ClusterHomes, candidates, home_handlers
+from hedgerow.cluster.homes import ClusterHomes, candidates, home_handlers, relay_log
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.logs import log_as_json
 from hedgerow.cluster.refs import connect_refs
@@ -57,15 +57,16 @@ async def run_blobs(cluster: Cluster, me: Node, peers: Peers) -> None:
 async def run_index(cluster: Cluster, me: Node, peers: Peers) -> None:
     refs = _relayed(cluster, me, peers)
     store = await _when_available(lambda: open_store(refs))
-    server = ShardServer(cluster, me, store, Log(refs, open_objects(cluster, me, peers), 0, refs.entries))
-    await serve(cluster, me, "index", server.handlers())
+    objects = open_objects(cluster, me, peers)
+    server = ShardServer(cluster, me, store, Log(refs, objects, 0, refs.entries), objects)
+    await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 
 
 async def run_home(cluster: Cluster, me: Node, peers: Peers) -> None:
     refs, objects = connect_refs(cluster, me), open_objects(cluster, me, peers)
     homes = LocalHomes(refs, Commits(objects, _SMALL_CACHE_BYTES))
-    relay = relay_handlers(refs, Log(refs, objects, _SMALL_CACHE_BYTES))
+    relay = relay_handlers(refs, relay_log(cluster, peers, refs, objects, _SMALL_CACHE_BYTES))
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     await serve(
         cluster, me, "home", {**home_handlers(homes), **relay, **runs.handlers(), **metrics.handlers()}

@@ -19,7 +19,7 @@ from hedgerow.format import VERSION, check_version, records
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, Store, decode, encode
 from hedgerow.format.segment import Segment
-from hedgerow.index.shard import Index
+from hedgerow.index.interface import Index
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs

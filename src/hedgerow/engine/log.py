@@ -2,7 +2,7 @@
 
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable
-from itertools import accumulate, chain
+from itertools import accumulate, chain, takewhile
 from typing import TypeAlias
 
 import msgspec
@@ -11,7 +11,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
-from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.storage.objects import Bytes, Objects, Span, matches
 from hedgerow.storage.refs import Refs, prefix_end
 from hedgerow.tasks import Batcher, Cache, Waiting, map_limited
 
@@ -21,6 +21,8 @@ _ENTRY_BYTES = 600
 _LEAST_CACHE_BYTES = 64 * BLOCK * _ENTRY_BYTES
 _BATCH_BYTES = 512 << 10
 _FOLLOW_BYTES = 16 << 20
+_OWN_ENTRIES = 256
+_RECENT_ENTRIES = 4096
 
 
 class Fence(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -46,6 +48,11 @@ class Log:
         self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
         self._upstream = upstream
         self._extensions: Cache[bool] = Cache(0)
+        self._own: Cache[Segment] = Cache(_OWN_ENTRIES)
+
+    def remember(self, number: int, segment: Segment) -> None:
+        """Keep an entry that this process has appended, since the merge that follows will ask for it."""
+        self._own.put(number, segment, 1)
 
     async def read(self, first: int, parts: int = 64) -> list[Segment | None]:
         """The current entries from number `first`: at least one, unless the log ends before it."""
@@ -66,9 +73,12 @@ class Log:
     async def get(self, numbers: Iterable[int]) -> dict[int, Segment]:
         """The entries of these segments. A collected one may be left out."""
         wanted: dict[int, list[int]] = {}
-        for number in numbers:
-            wanted.setdefault(number // BLOCK, []).append(number)
         found: dict[int, Segment] = {}
+        for number in numbers:
+            if own := self._own.get(number):
+                found[number] = own
+            else:
+                wanted.setdefault(number // BLOCK, []).append(number)
 
         async def fill(index: int) -> None:
             block = await self._block(index, max(wanted[index]))
@@ -84,28 +94,37 @@ class Log:
         read = [await self._block(index, min(last, (index + 1) * BLOCK - 1)) for index in blocks]
         return list(chain.from_iterable(read))[first % BLOCK :]
 
-    async def claims(self, slots: range, first: int, upto: int) -> list[Bytes]:
-        """The stored claims, in these slots, of the next segments from `first`. The log is known to reach `upto`."""
-        spans, room = [], _FOLLOW_BYTES
+    async def claims(
+        self, slots: range, first: int, upto: int, at_hand: Callable[[str], Bytes | None] = lambda _: None
+    ) -> list[Bytes]:
+        """The stored claims, in these slots, of the next segments from `first`. The log is known to reach `upto`.
+
+        `at_hand` may have those of an object, which are then checked and not fetched.
+        """
+        found: list[Bytes] = []
+        lacking: dict[int, tuple[str, Span]] = {}
+        room = _FOLLOW_BYTES
         for entry in await (
             self._upstream(first, upto) if self._upstream and first <= upto else self.read(first)
         ):
-            span = entry.claims_span(slots) if entry else None
-            spans.append((entry.object, span) if entry and span and span.length else None)
-            room -= span.length if span else 0
-            if room < 0:
-                break
+            found.append(b"")
+            if entry and (span := entry.claims_span(slots)).length:
+                if (data := at_hand(entry.object)) and matches(entry.object, span, data):
+                    found[-1] = data
+                else:
+                    lacking[len(found) - 1] = entry.object, span
+                if (room := room - span.length) < 0:
+                    break
 
-        async def fetch(at: int) -> Bytes:
-            wanted = spans[at]
+        async def fetch(at: int) -> None:
             try:
-                return await self._objects.get(*wanted) if wanted else b""
+                found[at] = await self._objects.get(*lacking[at])
             except Unavailable:
-                if (await self.read(first + at, 1))[0]:
+                if (await self.read(first + at, 1))[0]:  # Otherwise it was collected after we read its entry.
                     raise
-                return b""  # It was collected after we read its entry.
 
-        return await map_limited(fetch, range(len(spans)), BLOCK // 2)
+        await map_limited(fetch, lacking, BLOCK // 2)
+        return found
 
     async def collected(self, first: int, last: int) -> bytes:
         """A byte for each of these segments, which is set if it has been collected."""
@@ -147,6 +166,11 @@ class Sequencer:
         self._refs = refs
         self._appends: Batcher[tuple[Segment, Fence], int | None] = Batcher(self._append_all)
         self._end: tuple[int, int] | None = None
+        self._recent: Cache[Segment] = Cache(_RECENT_ENTRIES)
+
+    def recent(self, first: int) -> list[Segment | None]:
+        """The consecutive entries from `first` that were lately appended here, if any, up to a block of them."""
+        return list(takewhile(bool, map(self._recent.get, range(first, first + BLOCK))))
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
         """The segment's number, or None if its epoch has closed."""
@@ -169,6 +193,7 @@ class Sequencer:
             if landed := await self._refs.commit({records.LOG_END: revision, **fence.guard()}, changes):
                 self._end = last, landed
                 for number, waiting in enumerate(batch, part.first):
+                    self._recent.put(number, waiting.item[0], 1)
                     waiting.answer.set_result(number)
                 return []
         end, is_open = await self._refs.get(records.LOG_END, *fence.guard())

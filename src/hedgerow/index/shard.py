@@ -7,11 +7,11 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic
-from typing import Protocol
 
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index import run
+from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Run
 from hedgerow.storage.objects import Bytes
 from hedgerow.tasks import offload, spawn
@@ -30,12 +30,7 @@ _THREADED_SECONDS = 10
 logger = logging.getLogger(__name__)
 
 
-class Index(Protocol):
-    async def probe(self, claims: Claims, upto: int) -> Matches:
-        """Every matching claim of the segments up to number `upto`, and maybe some of later ones."""
-
-
-class Shard:
+class Shard(Index):
     """Files and memory hold a chain of runs over an unbroken start of the log.
 
     A file is a fact about the log, whoever wrote it and however old it is, so processes can share the folder.

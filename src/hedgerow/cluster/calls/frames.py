@@ -24,6 +24,8 @@ class Kind(IntEnum):
     UNAVAILABLE = 4
     ABSENT = 5
     ALIVE = 6
+    TELL = 7
+    """A call that wants no answer."""
 
 
 class Framed(asyncio.Protocol):

@@ -25,6 +25,7 @@ CALL_SECONDS = 300
 
 MAX_CALLS = 8192
 MAX_UNSENT_BYTES = 256 << 20
+_TELL_UNSENT_BYTES = 4 << 20
 
 
 class Link:
@@ -62,6 +63,16 @@ class Link:
         if self._watchdog is None:
             self._watchdog = loop.create_task(self._watch())
         return reply
+
+    def tell(self, method: str, body: Bytes) -> None:
+        """Send what may be lost. It is dropped unless the connection is open and keeping up."""
+        transport = self._connection and self._connection.transport
+        if self.suspect:
+            return
+        if not (self._connection and transport):
+            self._ping()
+        elif transport.get_write_buffer_size() < _TELL_UNSENT_BYTES:
+            self._connection.send(Kind.TELL, 0, method.encode(), body)
 
     async def close(self) -> None:
         tasks = [task for task in (self._watchdog, self._connecting) if task]

@@ -42,11 +42,11 @@ class Peers:
 
         Cancelling the call does not stop the handler.
         """
-        key = node.name, role, len(body) > BULK_BYTES
-        link = self._links.get(key)
-        if link is None:
-            link = self._links[key] = Link(node, role, self._secret, self._tls)
-        return await link.call(method, body)
+        return await self._link(node, role, body).call(method, body)
+
+    def tell(self, node: Node, role: Role, method: str, body: Bytes) -> None:
+        """Give a node a hint, which may never arrive."""
+        self._link(node, role, body).tell(method, body)
 
     def is_suspect(self, node: Node, role: Role) -> bool:
         """Whether the process failed to answer, and has not been heard from since."""
@@ -73,6 +73,13 @@ class Peers:
     async def close(self) -> None:
         links, self._links = self._links, {}
         await asyncio.gather(*(link.close() for link in links.values()))
+
+    def _link(self, node: Node, role: Role, body: Bytes) -> Link:
+        key = node.name, role, len(body) > BULK_BYTES
+        link = self._links.get(key)
+        if link is None:
+            link = self._links[key] = Link(node, role, self._secret, self._tls)
+        return link
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float | None) -> T:

@@ -16,6 +16,7 @@ from hedgerow.storage.objects import Absent, Bytes
 from hedgerow.tasks import spawn
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Bytes]]
+Hint: TypeAlias = Callable[[bytes], None]
 
 HELD_BYTES = 512 << 20
 """Once the requests in progress, or one caller's unsent answers, add up to this, more are refused."""
@@ -27,9 +28,10 @@ log = logging.getLogger(__name__)
 
 
 class Listener:
-    def __init__(self, secret: str, handlers: Mapping[str, Handler]) -> None:
+    def __init__(self, secret: str, handlers: Mapping[str, Handler], hints: Mapping[str, Hint]) -> None:
         self.secret = secret.encode()
         self.handlers = {method.encode(): handler for method, handler in handlers.items()}
+        self.hints = {method.encode(): hint for method, hint in hints.items()}
         self.held_bytes = 0
         self.is_closed = False
         self.callers: set[_Caller] = set()
@@ -77,8 +79,10 @@ class _Caller(Framed):
             self._stranger, self.max_body_bytes = None, Framed.max_body_bytes
         if kind == Kind.CALL:
             spawn(self._answer(number, method, body))
-        else:
+        elif kind != Kind.TELL:
             self.send(Kind.ALIVE)
+        elif hint := self._listener.hints.get(method):
+            hint(body)
 
     async def _answer(self, number: int, method: bytes, body: bytes) -> None:
         listener = self._listener
@@ -101,10 +105,12 @@ class _Caller(Framed):
             listener.held_bytes -= len(body)
 
 
-async def serve(cluster: Cluster, me: Node, role: Role, handlers: Mapping[str, Handler]) -> Listener:
+async def serve(
+    cluster: Cluster, me: Node, role: Role, handlers: Mapping[str, Handler], hints: Mapping[str, Hint] = {}
+) -> Listener:
     """Start listening, and return. Several processes may serve the same role on one port."""
     secrets = Secrets(Path(cluster.secrets))
-    listener = Listener(secrets.peer_secret, handlers)
+    listener = Listener(secrets.peer_secret, handlers, hints)
     listener.server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(listener),
         me.listen_host(),

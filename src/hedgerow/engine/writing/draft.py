@@ -77,17 +77,17 @@ class Draft:
         size_bytes = sum(column.nbytes for column in columns.values())
         args = fence.epoch, self.attempt.intent.op_id, producer, keys, columns, claims
         segment, data = await offload(size_bytes, segments.encode, *args)
+        self.engine.index.announce(segment, data)
         await self.engine.objects.put(segment.object, data)
         if (number := await self.engine.homes.append(segment, fence)) is None:
             raise Stale
+        self.engine.log.remember(number, segment)
         return await self.examine(number, segment, claims, number - 1)
 
     async def examine(self, number: int, segment: Segment, claims: Claims, upto: int) -> Candidate:
         """Find a segment's rivals: at least those that are live in the branch, or numbered up to `upto`."""
-        matches = await self.engine.index.probe(claims, max(upto, self.target.manifest.last))
-        others = await self.engine.log.get(
-            other for other in distinct(matches.numbers()).tolist() if other != number
-        )
+        met = await self.engine.index.overlapping(segment, claims, max(upto, self.target.manifest.last))
+        others = await self.engine.log.get(other for other in met if other != number)
         rivals = [
             other
             for other, entry in others.items()

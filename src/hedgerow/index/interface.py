@@ -1,0 +1,21 @@
+"""What the engine asks of the index."""
+
+from abc import ABC, abstractmethod
+
+from hedgerow.format.claims import Claims, Matches, distinct
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Bytes
+
+
+class Index(ABC):
+    @abstractmethod
+    async def probe(self, claims: Claims, upto: int) -> Matches:
+        """Every matching claim of the segments up to number `upto`, and maybe some of later ones."""
+
+    async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
+        """The numbers of the segments that a probe for all of this one's claims would meet."""
+        numbers: list[int] = distinct((await self.probe(claims, upto)).numbers()).tolist()
+        return numbers
+
+    def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027
+        """Say that this segment is about to be logged. Nothing depends on it."""
