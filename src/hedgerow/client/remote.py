@@ -50,8 +50,8 @@ class Remote:
             raise InvalidInput(f"the data cannot be sent: {error}") from None
         if len(body) > limits.MAX_WRITE_BYTES:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {len(body):,}")
-        # Reads go back to the process whose caches they warmed. Writes take turns, which spreads them.
-        connection, address = self._choose(newest=request.access == "read")
+        # Uploads take turns, which spreads them. All else goes back to the process whose caches are warm for it.
+        connection, address = self._choose(newest=request.access == "read" or data is None)
         try:
             patience = PATIENCE_SECONDS * self._patience
             connection = connection or Connection(address, self._tls, patience)

@@ -55,7 +55,7 @@ class Mark:
 
 async def read_commits(engine: Engine, name: str) -> list[StoredCommit]:
     """A pack's commits, past the cache: a walk would empty it, and it could hide a loss."""
-    return pack.decode(name, await engine.objects.get(name)).commits
+    return list(pack.decode(name, await engine.objects.get(name)).commits)
 
 
 async def heads(engine: Engine) -> set[str]:

@@ -25,6 +25,8 @@ from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs
 from hedgerow.tasks import Cache
 
+_MERGES_REMEMBERED = 256
+
 
 class Homes(Protocol):
     """Reaches the one place where appends to the log, or changes to a branch, are batched."""
@@ -62,6 +64,8 @@ class Engine:
     bundles: Bundles
     views: Cache[Version]
     tables: Tables
+    merged: Cache[bool]
+    """The lines that this process has lately merged, each with the head that it took in."""
 
     @classmethod
     async def open(
@@ -91,6 +95,7 @@ class Engine:
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
             Tables(objects, cache_bytes // 16),
+            Cache(_MERGES_REMEMBERED),
         )
 
     async def read(

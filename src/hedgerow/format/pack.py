@@ -4,8 +4,9 @@ A pointer is a pack's name and then a position in hex. A commit's id is the poin
 its own name, so as stored, a pointer within the pack is the position alone.
 """
 
+from collections.abc import Callable, Sequence
 from datetime import datetime
-from typing import TypeAlias
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from hedgerow.format import VERSION, check_version
 from hedgerow.storage.objects import Bytes
 
+T = TypeVar("T")
 Pointer: TypeAlias = str
 _NAME_LENGTH = 48
 
@@ -68,14 +70,41 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     manifest: Manifest
 
 
-class Pack(msgspec.Struct, frozen=True, array_like=True):
+class _Lazy(Sequence[T]):
+    """Items that are decoded when first used. Most readers of a trunk's pack want one commit of many."""
+
+    def __init__(self, encoded: list[msgspec.Raw], decode: Callable[[msgspec.Raw], T]) -> None:
+        self._items: list[Any] = encoded
+        self._decode = decode
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __getitem__(self, position: Any) -> Any:
+        if type(item := self._items[position]) is msgspec.Raw:
+            item = self._items[position] = self._decode(item)
+        return item
+
+
+class Pack(NamedTuple):
+    commits: Sequence[StoredCommit]
+    nodes: Sequence[Node]
+
+
+class _Stored(msgspec.Struct, array_like=True):
     version: int
-    commits: list[StoredCommit]
-    nodes: list[Node]
+    commits: list[msgspec.Raw]
+    nodes: list[msgspec.Raw]
 
 
 class _Version(msgspec.Struct, array_like=True):
     version: int
+
+
+_VERSION = msgspec.msgpack.Decoder(_Version)
+_STORED = msgspec.msgpack.Decoder(_Stored)
+_COMMIT = msgspec.msgpack.Decoder(StoredCommit)
+_NODE: msgspec.msgpack.Decoder[Node] = msgspec.msgpack.Decoder(Node)
 
 
 def pointer(pack: str, position: int) -> Pointer:
@@ -87,26 +116,28 @@ def split(pointer: Pointer) -> tuple[str, int]:
 
 
 def encode(commits: list[StoredCommit], nodes: list[Node]) -> bytes:
-    return msgspec.msgpack.encode(Pack(VERSION, commits, nodes))
+    return msgspec.msgpack.encode((VERSION, commits, nodes))
 
 
 def decode(name: str, data: Bytes) -> Pack:
     """Decode a pack, making its pointers whole. Raises `msgspec.DecodeError` for any other kind of object."""
-    check_version(msgspec.msgpack.decode(data, type=_Version).version)
-    pack = msgspec.msgpack.decode(data, type=Pack)
+    check_version(_VERSION.decode(data).version)
+    stored = _STORED.decode(data)
 
     def whole(pointer: Pointer) -> Pointer:
         return pointer if len(pointer) > _NAME_LENGTH else name + pointer
 
-    def whole_commit(commit: StoredCommit) -> StoredCommit:
+    def whole_commit(encoded: msgspec.Raw) -> StoredCommit:
+        commit = _COMMIT.decode(encoded)
         manifest = replace(commit.manifest, base=commit.manifest.base and whole(commit.manifest.base))
         return replace(commit, parents=tuple(map(whole, commit.parents)), manifest=manifest)
 
-    def whole_node(node: Node) -> Node:
+    def whole_node(encoded: msgspec.Raw) -> Node:
+        node = _NODE.decode(encoded)
         if isinstance(node, Base):
             return replace(node, root=node.root and whole(node.root))
         if isinstance(node, Inner):
             return Inner({slot: (whole(child), rows) for slot, (child, rows) in node.children.items()})
         return node
 
-    return Pack(pack.version, list(map(whole_commit, pack.commits)), list(map(whole_node, pack.nodes)))
+    return Pack(_Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node))

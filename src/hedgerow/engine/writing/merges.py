@@ -65,7 +65,9 @@ async def _merge_one_write(attempt: Attempt, source: str, into: str) -> Commit |
     draft.take_types(write.manifest.types)
     for number, segment in (await attempt.engine.segments.entries(write.segments)).items():
         draft.adopt(Candidate(number, segment, []), written=False)
-    return await draft.land(source_id, [(write.line, write.depth)])
+    commit = await draft.land(source_id, [(write.line, write.depth)])
+    attempt.engine.merged.put((write.line, source_id), True, 1)
+    return commit
 
 
 def _merged_lines(source: StoredCommit, target: StoredCommit, line: str) -> Iterator[tuple[str, int]]:

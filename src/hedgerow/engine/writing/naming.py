@@ -73,6 +73,8 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
 
 async def _unmerged_beyond(engine: Engine, ref: Ref) -> int | None:
     """If deleting the branch would lose commits, the depth up to which its head's line is merged."""
+    if engine.merged.get((ref.line, ref.head)):
+        return None
     head = await engine.commits.get(ref.head)
     if head.depth == 0:
         return None

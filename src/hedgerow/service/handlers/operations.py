@@ -1,6 +1,7 @@
 """Requests that change the store, each under an op id."""
 
 from datetime import UTC, datetime
+from functools import cache
 
 import msgspec
 import pyarrow as pa
@@ -20,11 +21,14 @@ from hedgerow.service.registry import handler
 from hedgerow.service.weighing import weigh
 from hedgerow.tasks import offload
 
+_fields = cache(msgspec.structs.fields)
+
 
 def intent_of(request: messages.Operation, data_digest: str = "") -> Intent:
     """Fields at their defaults are left out of the hash, so that a later release can add fields."""
-    fields = msgspec.structs.fields(request)
-    asked = {f.name: value for f in fields if (value := getattr(request, f.name)) != f.default}
+    asked = {
+        f.name: value for f in _fields(type(request)) if (value := getattr(request, f.name)) != f.default
+    }
     del asked["op_id"]
     asked.pop("author", None)
     encoded = msgspec.msgpack.encode([type(request).__name__, asked, data_digest], order="sorted")
