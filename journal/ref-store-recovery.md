@@ -24,9 +24,36 @@ for revision 2, with writes in between, it gave three hashes. So two members tha
 third. The peer port's `/members/hashkv` gave one hash all three times, and we now use that. It refuses a revision
 that is compacted, so each comparison starts with a write.
 
-**Still open: a flipped revision number.** A value's checksum cannot cover its revision, which is not known before
-the write. If that number flips in a running member, the member can acknowledge a swap that the others refuse, until
-the next comparison evicts it, within about a minute. Closing this needs a second member to confirm every commit.
+**Damage must not be copied.** Workers believe what [two members say](two-witnesses.md), which fails if two share
+their damage. etcd copies the leader's whole database to any member that needs entries older than its log. We flipped
+a revision in the leader, and the damage reached a second serving member in all three ways that we could think of: an
+ordinary restart, a voter resumed after a long pause, and a laggard in a cold start. Of three, those two then outvote
+the healthy one. `tests/supervisor/test_damage_spread.py` has the cases.
+
+- *Who is a witness.* Two equal members that are not copies of each other, and outnumber every other group. Asking
+  for a quorum would leave five zones stuck with one machine dead, one damaged and one restarting.
+- *A new member* learns on the trial port, is compared, and restarts on the workers' port. A learner serves
+  serializable reads, so on that port it would confirm the leader's damage. With 221 MiB, the two comparisons and the
+  restart took a rejoin from 2.0 s to 3.9 s; with a small database, from 0.6 s to 0.7 s.
+- *The old member goes only once there are witnesses.* If there are none, its folder may break the tie, in a cold
+  start.
+- *A voter that is sent a database* is stopped, and rejoins. etcd 3.4 has no setting for this. Polling its folder
+  would leave a window that grows with the supervisor's delays. etcd renames the received file before it uses it, so we
+  have dnotify send it `SIGSTOP` on any rename there. Not `SIGKILL`: defragmenting renames too, and inotify tells the two
+  apart. The price: such a member no longer restores a lost quorum by catching up, but nothing could check its copy then.
+- *In a cold start* a laggard must take a database, or there may be no quorum. It is marked on disk first, and
+  does not count as a witness. If the sound members are short of a quorum, one member with each kind of damage is opened
+  with them: nothing confirms its answers, and it is replaced as soon as the others have rejoined.
+- *One against one.* A flip can lie unread until another node comes back empty. That is two failures of three, but
+  waiting for an operator would be worse than before, when a healthy leader repaired it by luck. etcd files each record
+  under its revision and repeats the number inside, and our values have checksums. So we read both databases, and
+  believe the one that does not contradict itself: 3.3 s for 221 MiB. This misses a member that has acted on its
+  damage and compacted the evidence, so it only breaks ties.
+- *The turn* is taken through a witness and read back from a second.
+
+A member that has diverged may count revisions differently, and the lowest revision may be compacted on the others.
+So each is hashed at the revision that it gave to one marked write. With workers asking for a comparison when they see
+a member outvoted, a flipped member was voting again with a fresh copy 0.8 to 1.6 s after the read that met the flip.
 
 **Founding needs a permit.** "All disks are empty" is also what unmounted disks look like. `cluster init` writes a
 file beside the secrets, which a node deletes before it first serves; and a mark in any data folder vetoes it.
@@ -39,9 +66,12 @@ single copy. That one marks the log's tail as committed first, since `--force-ne
 It did not recur in 16 restarts with a short log, and came back at once with 11,000 entries. etcd's log showed
 why: a new member serves only once it has applied its own announcement, the snapshot it received had swallowed
 that entry, and it waited 6 s to send another. We now restart a learner that has its snapshot and does not
-answer. Sixteen restarts then took 1.9 to 3.4 s. A rejoin while another member is paused still takes 11 s. In
-etcd 3.4's source, a new member asks every other for its version with no deadline, and a paused one accepts the
-connection, so we think that it waits out the 10 s limit on a TLS handshake. We did not confirm it.
+answer. Sixteen restarts then took 1.9 to 3.4 s.
+
+**The 11 s rejoin.** While another member was paused, a rejoin took 11 to 22 s. In etcd 3.4's source, a member with
+no log asks the others in turn for the member list, and then each for its version, and a paused one accepts the
+connection and says nothing. A member with a log asks nothing. So we write the empty log ourselves, with the two ids
+that `member/add` returned. The rejoin then took 1.7 to 2.5 s.
 
 **Checks.** Four seeded soaks of 50 rounds, on three and five members, with kills, pauses during recovery, and old
 and empty disks: 147,911 acknowledged writes, none lost. Choosing the quorum by name instead of by log makes the

@@ -191,7 +191,7 @@ async def test_a_cold_start_of_five_in_which_two_need_the_leaders_database(rig):
 
 
 @with_rig("abc")
-async def test_a_member_with_a_damaged_turn_does_not_grant_it(rig):
+async def test_a_rejoin_while_one_member_has_a_damaged_turn(rig):
     leader, others = await start(rig)
     supervisors = rig.etcds.to(rig.cluster.node(leader))
     revision = await rig.refs.commit({}, {"x": b"1"})

@@ -172,6 +172,7 @@ async def test_damage_to_a_running_member_is_never_served_and_is_repaired(rig):
     flip(rig.folder / "a/etcd/member/snap/db")
     with pytest.raises(Unavailable, match="damaged"):
         await rig.alone("a").get("k/00000001")
+    assert [await rig.etcds.proves_damaged(rig.cluster.node(name), "etcd") for name in "ab"] == [True, False]
 
     async def replaced():
         return (await rig.member("a")).header.member_id != before
@@ -327,3 +328,13 @@ async def test_the_log_reads_as_etcd_reports_it_across_snapshots_and_a_torn_tail
         file.seek(file.read().index(b"torn") + 100)
         file.write(bytes(8192))
     assert read_log(folder).position < before
+
+
+@with_rig("abcde")
+async def test_a_node_rejoins_while_another_is_paused(rig):
+    await rig.serve()
+    rig.signal("b", signal.SIGSTOP)
+    rig.kill("c")
+    await rig.serve("c")
+    await rig.write(5)
+    await rig.check("acde")

@@ -98,7 +98,7 @@ class Etcd:
     async def start(
         self, port: ClientPort, peers: Mapping[str, str] | None = None, flag: str | None = None
     ) -> None:
-        """Start from the folder as it is. An empty one needs the name and peer URL of every member."""
+        """Start from the folder as it is. A founder needs the name and peer URL of every member."""
         await self.stop()
         self._folder.snapshots.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._folder.etcd.chmod(0o700)

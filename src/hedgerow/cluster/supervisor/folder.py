@@ -9,9 +9,8 @@ from pathlib import Path
 
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.secrets import Secrets, write_private
+from hedgerow.cluster.supervisor import wal
 from hedgerow.errors import InvalidInput
-
-_WAL_FILE_BYTES = 64 << 20
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +75,6 @@ class Folder:
         """Raise `OSError` unless a new member would fit in place of the old one."""
         self.create()
         freed = sum(file.stat().st_size for file in self.etcd.rglob("*") if file.is_file())
-        needed = 2 * database_bytes + 3 * _WAL_FILE_BYTES
+        needed = 2 * database_bytes + 3 * wal.FILE_BYTES
         with tempfile.TemporaryFile(dir=self._root) as file:
-            os.posix_fallocate(file.fileno(), 0, max(needed - freed, _WAL_FILE_BYTES))
+            os.posix_fallocate(file.fileno(), 0, max(needed - freed, wal.FILE_BYTES))

@@ -45,7 +45,7 @@ class Lookout:
         serving = [status for status in statuses if status and status.refs == "serving"]
         led = any(status.has_leader for status in serving)
         self._leaderless_polls = 0 if led or absent else self._leaderless_polls + 1
-        if self._member.disputed and not absent:
+        if self._member.dispute and self._member.dispute.can_testify and not absent:
             await self._lead()
         elif led or (len(serving) >= self._quorum and self._leaderless_polls < _LEADERLESS_POLLS):
             self.waiting_for = None

@@ -26,6 +26,8 @@ from hedgerow.errors import Unavailable
 
 _POLL_S = 0.1
 _MAX_BACKOFF_S = 2.0
+_DISPUTE_S = 15.0
+"""Each look at a dispute reads the others' whole databases."""
 _MISSES_OF_A_HUNG_MEMBER = 50
 """Counted, not timed, so that a pause of the whole node does not look like a hang."""
 
@@ -36,8 +38,7 @@ class Member:
     def __init__(self, cluster: Cluster, me: Node, folder: Folder, etcd: Etcd, etcds: Connections) -> None:
         self.has_leader = False
         self.waiting_for: str | None = None
-        self.disputed = False
-        """Whether the others differ, and the stopped member's folder may show which of them is right."""
+        self.dispute: Disputed | None = None
         self._members = cluster.members()
         self._others = [node for node in self._members if node != me]
         self._me = me
@@ -110,7 +111,7 @@ class Member:
 
     async def _stop(self) -> None:
         self._state, self._nonce, self.has_leader, self.waiting_for = "stopped", None, False, None
-        self.disputed = False
+        self.dispute = None
         await self._etcd.stop()
 
     async def _live(self) -> None:
@@ -124,7 +125,7 @@ class Member:
             if self._state != "serving":
                 await self._etcd.stop()
                 self._state, self.has_leader = "stopped", False
-                await asyncio.sleep(_MAX_BACKOFF_S if self.disputed else backoff_s * random.uniform(0.5, 1))
+                await asyncio.sleep(_DISPUTE_S if self.dispute else backoff_s * random.uniform(0.5, 1))
                 recent = monotonic() - started < 5 * _MAX_BACKOFF_S
                 backoff_s = min(2 * backoff_s + _POLL_S, _MAX_BACKOFF_S) if recent else 0.0
 
@@ -135,7 +136,7 @@ class Member:
             return
         except Waiting as waiting:
             self.waiting_for = str(waiting)
-            self.disputed = isinstance(waiting, Disputed)
+            self.dispute = waiting if isinstance(waiting, Disputed) else None
         except (Unavailable, OSError) as error:
             log.warning("the etcd member will rejoin: %s", error)
             self.waiting_for = None
@@ -148,7 +149,7 @@ class Member:
             self.waiting_for = None
             await asyncio.sleep(_POLL_S)
         async with self._changing:
-            self._state, self._nonce, self.disputed = "joining", None, False
+            self._state, self._nonce, self.dispute = "joining", None, None
             await self._etcd.stop()
         await Rejoin(self._me, self._members, via, self._etcds, self._folder).run(self._etcd)
         self._state = "serving"

@@ -29,6 +29,11 @@ class Waiting(Exception):
 class Disputed(Waiting):
     """The running members differ, and nothing shows which of them is right."""
 
+    def __init__(self, copies: str, can_testify: bool) -> None:
+        super().__init__(f"a way to tell which copy of the refs is damaged: {copies}")
+        self.can_testify = can_testify
+        """Whether this node's stopped member might show it, in a cold start."""
+
 
 class Status(msgspec.Struct):
     """The answer to `GET /status`."""

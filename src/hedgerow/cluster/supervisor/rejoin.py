@@ -24,7 +24,7 @@ from hedgerow.cluster.supervisor.etcd import ClientPort, Connections, Etcd, peer
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.protocol import Disputed, Waiting
 from hedgerow.errors import Unavailable
-from hedgerow.storage.etcd_gateway import R, Reply, Status
+from hedgerow.storage.etcd_gateway import Header, R, Reply, Status
 
 _TURN_KEY = "turn"
 _ABANDONED_S = 3.0
@@ -48,7 +48,12 @@ class _Member(msgspec.Struct):
     learner: bool = msgspec.field(name="isLearner", default=False)
 
 
+class _Cluster(Header):
+    cluster_id: int = 0
+
+
 class _Members(Reply, kw_only=True):
+    header: _Cluster
     members: list[_Member]
 
 
@@ -79,8 +84,8 @@ class Rejoin:
             raise Waiting(f"a disk with room for the refs in {self._me.data}: {error.strerror}") from None
         await self._make_way()
         request = {"peerURLs": [peer_url(self._me)], "isLearner": True}
-        members = (await self._call("cluster/member/add", request, _Members)).members
-        joined = asyncio.create_task(self._join(etcd, members))
+        added = await self._call("cluster/member/add", request, _Members)
+        joined = asyncio.create_task(self._join(etcd, added.header.cluster_id, added.members))
         try:
             while not (await asyncio.wait([joined], timeout=_HEARTBEAT_S))[0]:
                 await self._write_turn(_Turn(self._me.zone))
@@ -123,8 +128,7 @@ class Rejoin:
         if len(groups) > 1:
             log.warning("the copies of the refs differ: %s", describe(groups))
         if not witnesses:
-            reason = f"a way to tell which copy of the refs is damaged: {describe(groups)}"
-            raise Disputed(reason) if await self._can_testify(voters) else Waiting(reason)
+            raise Disputed(describe(groups), await self._can_testify(voters))
         await self._comparer.lead_from(witnesses, set[Node]().union(*groups))
         if self._via not in witnesses:
             self._via = next(iter(witnesses))
@@ -159,11 +163,12 @@ class Rejoin:
             if not (entry and held and entry.revision == self._revision):
                 raise Unavailable(f"{node.name} does not confirm the turn to rejoin")
 
-    async def _join(self, etcd: Etcd, members: list[_Member]) -> None:
+    async def _join(self, etcd: Etcd, cluster_id: int, members: list[_Member]) -> None:
         [mine] = [member for member in members if self._is_mine(member)]
         self._folder.discard_etcd()
-        peers = {self._me.zone if each is mine else each.name: each.peer_urls[0] for each in members}
-        await etcd.start("etcd_trial", peers)
+        wal.create(self._folder.etcd, mine.id, cluster_id)
+        self._folder.mark_copy()
+        await etcd.start("etcd_trial")
         await self._catch_up(etcd, "etcd_trial")
         self._folder.mark_checked()  # so that a database that arrives from now on is noticed
         groups, witnesses = await self._compare([each for each in members if not each.learner], self._me)

@@ -9,7 +9,10 @@ from pathlib import Path
 import google_crc32c
 import msgspec
 
+from hedgerow.cluster.secrets import write_private
 from hedgerow.cluster.supervisor.protobuf import encode, fields, message
+
+FILE_BYTES = 64 << 20
 
 _METADATA, _ENTRY, _STATE, _CRC, _SNAPSHOT = range(1, 6)
 _CONFIGURATION_CHANGE = 1
@@ -65,15 +68,37 @@ def commit_tail(folder: Path) -> None:
     _, _, crc, end = records[-1]
     term, index = log.position
     data = encode(max(state[1], term), state[2], index)
-    record = encode(_STATE, google_crc32c.extend(crc, data), data)
-    padding = -len(record) % 8
-    frame = len(record) | (0x80 | padding) << 56 if padding else len(record)
     with file.open("r+b") as output:
         output.truncate(end)
         output.seek(end)
-        output.write(struct.pack("<Q", frame) + record + bytes(padding))
+        output.write(_framed(crc, (_STATE, data)))
         output.flush()
         os.fsync(output.fileno())
+
+
+def create(folder: Path, member_id: int, cluster_id: int) -> None:
+    """Write the empty log of a new member.
+
+    Left to itself, etcd first asks every other member who it is, and waits 10 s or twice that for a paused one.
+    """
+    file = folder / f"member/wal/{0:016x}-{0:016x}.wal"
+    file.parent.mkdir(mode=0o700, parents=True)
+    metadata = encode(member_id, cluster_id)
+    write_private(file, _framed(0, (_CRC, b""), (_METADATA, metadata), (_SNAPSHOT, encode(0, 0))))
+    with file.open("r+b") as output:
+        os.posix_fallocate(output.fileno(), 0, FILE_BYTES)
+
+
+def _framed(crc: int, *records: tuple[int, bytes]) -> bytes:
+    """Records of a kind and data each, as they follow the running checksum `crc` in a file."""
+    framed = b""
+    for kind, data in records:
+        crc = google_crc32c.extend(crc, data)
+        record = encode(kind, crc, data)
+        padding = -len(record) % 8
+        frame = len(record) | (0x80 | padding) << 56 if padding else len(record)
+        framed += struct.pack("<Q", frame) + record + bytes(padding)
+    return framed
 
 
 def _snapshots(folder: Path) -> Iterator[_Snapshot]:
