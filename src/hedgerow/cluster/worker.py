@@ -34,6 +34,7 @@ from hedgerow.errors import Unavailable
 
 T = TypeVar("T")
 
+_BUNDLERS = 8
 _SMALL_CACHE_BYTES = 128 << 20
 _FRONT_CACHE_SHARE = 1 / 3
 """Of a core's memory. The rest is for requests in progress and for the index."""
@@ -75,16 +76,18 @@ async def run_home(cluster: Cluster, me: Node, peers: Peers) -> None:
 
 
 async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
+    # Each follows the whole log, and moves much data, which would delay a machine that is kept for the refs.
+    fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
+    bundlers = fit[:_BUNDLERS]
+
     async def collect() -> None:
         engine = await open_engine(cluster, me, peers, _SMALL_CACHE_BYTES)
-        await asyncio.gather(
-            Collector(engine).run(candidates(cluster, "\tcollector").index(me)),
-            Bundler(engine, me.name, slack).run(),
-        )
+        bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
+        await asyncio.gather(Collector(engine).run(candidates(cluster, "\tcollector").index(me)), *bundling)
 
     def slack(producer: str) -> int:
         """A producer's first node bundles its values, and the second steps in if they pile up."""
-        return {0: 1, 1: 8}.get(Peers.ranked(producer, cluster.nodes).index(me), 0)
+        return {0: 1, 1: 8}.get(Peers.ranked(producer, bundlers).index(me), 0)
 
     await asyncio.gather(keep(cluster, me, peers), collect())
 

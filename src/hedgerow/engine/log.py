@@ -70,6 +70,14 @@ class Log:
                 break
         return entries
 
+    async def follow(self, first: int, upto: int = 0) -> list[Segment | None]:
+        """As `read`, but some may since have been collected. The log is known to reach `upto`."""
+        if self._upstream is None:
+            return await self.read(first)
+        if first > upto and (end := (await self._refs.get(records.LOG_END))[0]):
+            upto = decode(end.value, type=int)
+        return await self._upstream(first, upto) if first <= upto else []
+
     async def get(self, numbers: Iterable[int]) -> dict[int, Segment]:
         """The entries of these segments. A collected one may be left out."""
         wanted: dict[int, list[int]] = {}
@@ -104,9 +112,7 @@ class Log:
         found: list[Bytes] = []
         lacking: dict[int, tuple[str, Span]] = {}
         room = _FOLLOW_BYTES
-        for entry in await (
-            self._upstream(first, upto) if self._upstream and first <= upto else self.read(first)
-        ):
+        for entry in await self.follow(first, upto):
             found.append(b"")
             if entry and (span := entry.claims_span(slots)).length:
                 if (data := at_hand(entry.object)) and matches(entry.object, span, data):

@@ -110,7 +110,7 @@ class Bundler:
         if not self._next:
             (entry,) = await self._engine.refs.get(self._cursor_key)
             self._saved = self._next = records.decode(entry.value, type=int) if entry else 1
-        while entries := await self._engine.log.read(self._next):
+        while entries := await self._engine.log.follow(self._next):
             for number, segment in enumerate(entries, self._next):
                 if segment and segment.producer and is_scattered(segment) and self._slack(segment.producer):
                     self._pending.setdefault(segment.producer, deque()).append(number)

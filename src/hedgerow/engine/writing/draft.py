@@ -82,17 +82,17 @@ class Draft:
         if (number := await self.engine.homes.append(segment, fence)) is None:
             raise Stale
         self.engine.log.remember(number, segment)
-        return await self.examine(number, segment, claims, number - 1)
+        upto = max(number - 1, self.target.manifest.last)
+        return await self.examine(number, segment, await self.engine.index.overlapping(segment, claims, upto))
 
-    async def examine(self, number: int, segment: Segment, claims: Claims, upto: int) -> Candidate:
-        """Find a segment's rivals: at least those that are live in the branch, or numbered up to `upto`."""
-        met = await self.engine.index.overlapping(segment, claims, max(upto, self.target.manifest.last))
+    async def examine(self, number: int, segment: Segment, met: Iterable[int]) -> Candidate:
+        """Find a segment's rivals among those that a probe for its claims met, which reached the branch's last."""
         others = await self.engine.log.get(other for other in met if other != number)
         rivals = [
             other
             for other, entry in others.items()
             if entry.producer == segment.producer
-            and (claims.exact or not set(entry.keys).isdisjoint(segment.keys))
+            and (segment.producer is None or not set(entry.keys).isdisjoint(segment.keys))
         ]
         self._watched.update(rivals)
         return Candidate(number, segment, rivals)
@@ -114,9 +114,11 @@ class Draft:
         self.change.flags[number] = tree.SEEN
         self._watched.add(number)
 
-    async def join_rows(self, table: pa.Table, claims: Claims, stored: I64) -> None:
+    async def join_rows(
+        self, table: pa.Table, claims: Claims, stored: I64, matches: Matches | None = None
+    ) -> None:
         """Add the rows whose ids are new, and compare the others. `stored` is where each lies already, or 0."""
-        addresses = await lookup.find_rows(self.target, await self._probe(claims), table.num_rows)
+        addresses = await lookup.find_rows(self.target, await self._probe(claims, matches), table.num_rows)
         if len(known := np.flatnonzero(addresses)):
             for part in await self._parts([addresses[known]]):
                 at = known[part]
@@ -128,10 +130,16 @@ class Draft:
             self.adopt(await self.stage(None, (), columns, claims.take(new)), written=True)
 
     async def join_values(
-        self, producer: str, addresses: I64, source: Mapping[str, Revisions], stored: I64, policy: Policy
+        self,
+        producer: str,
+        addresses: I64,
+        source: Mapping[str, Revisions],
+        stored: I64,
+        policy: Policy,
+        matches: Matches | None = None,
     ) -> None:
         """Join revisions at ascending row addresses. `stored` is where each lies already, or 0."""
-        matches = await self._probe(claim_addresses(producer, addresses))
+        matches = await self._probe(claim_addresses(producer, addresses), matches)
         found = await lookup.find_values(self.engine, self.target, producer, list(source), addresses, matches)
         for part in await self._parts(list(found.values())):
             ours = {key: where[part] for key, where in found.items()}
@@ -187,8 +195,10 @@ class Draft:
             raise Stale
         return commit
 
-    async def _probe(self, claims: Claims) -> Matches:
-        matches = await lookup.probe(self.engine, self.target, claims)
+    async def _probe(self, claims: Claims, matches: Matches | None) -> Matches:
+        """Watch what these claims meet. The caller may have probed for them already."""
+        if matches is None:
+            matches = await lookup.probe(self.engine, self.target, claims)
         self._watched.update(distinct(matches.numbers()).tolist())
         return matches
 

@@ -13,12 +13,21 @@ from hedgerow.engine.segments import join
 from hedgerow.engine.writing.conflicts import type_conflict
 from hedgerow.engine.writing.draft import Candidate, Draft
 from hedgerow.format import tree
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claim_ids, claimed_addresses
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    Claims,
+    Mask,
+    Matches,
+    claim_ids,
+    claimed_addresses,
+    distinct,
+)
 from hedgerow.format.pack import Base, Manifest, Pointer, StoredCommit
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.outcomes import Commit
 from hedgerow.revisions import Policy
-from hedgerow.tasks import Cache, map_limited
+from hedgerow.tasks import map_limited
 
 _SEGMENTS_AT_ONCE = 4
 
@@ -84,7 +93,6 @@ class _Merge:
         self._engine = draft.engine
         self._source = source
         self._policy = policy
-        self._recent_claims: Cache[Claims] = Cache(_SEGMENTS_AT_ONCE)
         self._unseen: dict[int, bool] = {}
         """Each segment to take in, and whether either side knows of a rival to it."""
         self._displaced: list[int] = []
@@ -98,52 +106,46 @@ class _Merge:
                 self._displaced.append(number)
         segments = sorted((await self._engine.segments.entries(list(self._unseen))).items())
         for number, segment in segments:
-            if segment.producer is None and not await self._adopt(number, segment):
-                await self._join_rows(number, segment)
+            if segment.producer is None:
+                await self._take_rows(number, segment)
         with_rows = (
             await self._draft.target.apply(self._draft.change) if self._displaced else self._draft.target
         )
+        await map_limited(
+            lambda item: self._take_values(*item, with_rows),
+            [item for item in segments if item[1].producer],
+            _SEGMENTS_AT_ONCE,
+        )
 
-        async def take_values(item: tuple[int, Segment]) -> None:
-            if await self._refers_to_displaced(item[1]) or not await self._adopt(*item):
-                await self._join_values(*item, with_rows)
-
-        await map_limited(take_values, [item for item in segments if item[1].producer], _SEGMENTS_AT_ONCE)
-
-    async def _adopt(self, number: int, segment: Segment) -> bool:
-        """Adopt a segment whole, unless it overlaps the target or another segment of this merge."""
-        candidate = Candidate(number, segment, [])
-        if self._unseen[number]:
-            # If it does overlap, its header is the next thing needed.
-            claims, _ = await asyncio.gather(self._claims(segment), self._engine.segments.header(segment))
-            candidate = await self._draft.examine(number, segment, claims, self._source.manifest.last)
-            if not self._unseen.keys().isdisjoint(candidate.rivals) or await self._draft.is_opposed(
-                candidate
-            ):
-                return False
-        self._draft.adopt(candidate, written=False)
-        return True
-
-    async def _refers_to_displaced(self, segment: Segment) -> bool:
-        return bool(self._displaced) and bool(self._is_displaced(await self._claimed(segment)).any())
-
-    async def _join_rows(self, number: int, segment: Segment) -> None:
+    async def _take_rows(self, number: int, segment: Segment) -> None:
+        if not self._unseen[number]:
+            return self._draft.adopt(Candidate(number, segment, []), written=False)
+        claims, matches = await self._look_up(segment)
+        if await self._adopt(number, segment, matches):
+            return
         types = self._draft.row_types()
         columns = (await self._engine.segments.header(segment)).columns
         pieces = await self._engine.segments.read(
             segment, range(segment.size), {name: types[name] for name in columns}
         )
         table = pa.table({name: join(parts, types[name]) for name, parts in pieces.items()})
-        await self._draft.join_rows(table, await self._claims(segment), addresses_of(number, segment))
+        await self._draft.join_rows(table, claims, addresses_of(number, segment), matches)
         self._draft.absorb(number)
         self._displaced.append(number)
 
-    async def _join_values(self, number: int, segment: Segment, with_rows: Version) -> None:
-        """Join those of the segment's revisions that no later segment of the source overlays."""
+    async def _take_values(self, number: int, segment: Segment, with_rows: Version) -> None:
+        """Adopt the segment, or join those of its revisions that no later segment of the source overlays."""
         assert segment.producer
-        addresses = await self._claimed(segment)
+        claims = await self._engine.segments.claims(segment) if self._displaced else None
+        moved = claims and self._is_displaced(claimed_addresses(segment.producer, claims)).any()
+        if not (moved or self._unseen[number]):
+            return self._draft.adopt(Candidate(number, segment, []), written=False)
+        claims, matches = await self._look_up(segment, claims)
+        if not moved and await self._adopt(number, segment, matches):
+            return
+        addresses = claimed_addresses(segment.producer, claims)
         found = await lookup.find_values(
-            self._engine, self._source, segment.producer, segment.keys, addresses
+            self._engine, self._source, segment.producer, segment.keys, addresses, matches
         )
         translated = await self._translate(addresses, with_rows)
         groups: dict[bytes, list[str]] = {}
@@ -158,10 +160,30 @@ class _Merge:
             stored = addresses_of(number, segment)[positions]
             types = {key: self._draft.type(f"{segment.producer}/{key}") for key in keys}
             theirs = {key: await lookup.read_revisions(self._engine, key, types[key], stored) for key in keys}
+            probed = matches if not moved and len(positions) == len(addresses) else None
             await self._draft.join_values(
-                segment.producer, translated[positions], theirs, stored, self._policy
+                segment.producer, translated[positions], theirs, stored, self._policy, probed
             )
         self._draft.absorb(number)
+
+    async def _look_up(self, segment: Segment, claims: Claims | None = None) -> tuple[Claims, Matches]:
+        """A segment's claims, and all that they meet on either side."""
+
+        async def probe() -> tuple[Claims, Matches]:
+            known = claims or await self._engine.segments.claims(segment)
+            upto = max(self._source.manifest.last, self._draft.target.manifest.last)
+            return known, await self._engine.index.probe(known, upto)
+
+        # If it does overlap, its header is the next thing needed.
+        return (await asyncio.gather(probe(), self._engine.segments.header(segment)))[0]
+
+    async def _adopt(self, number: int, segment: Segment, matches: Matches) -> bool:
+        """Adopt a segment whole, unless it overlaps the target or another segment of this merge."""
+        candidate = await self._draft.examine(number, segment, distinct(matches.numbers()).tolist())
+        if not self._unseen.keys().isdisjoint(candidate.rivals) or await self._draft.is_opposed(candidate):
+            return False
+        self._draft.adopt(candidate, written=False)
+        return True
 
     async def _translate(self, addresses: I64, with_rows: Version) -> I64:
         """The target's addresses for the source's rows, found through their ids where they differ."""
@@ -171,16 +193,6 @@ class _Merge:
             matches = await lookup.probe(self._engine, with_rows, claim_ids(self._engine.store.secret, ids))
             translated[moved] = await lookup.find_rows(with_rows, matches, len(moved))
         return translated
-
-    async def _claimed(self, segment: Segment) -> I64:
-        assert segment.producer
-        return claimed_addresses(segment.producer, await self._claims(segment))
-
-    async def _claims(self, segment: Segment) -> Claims:
-        async def fetch() -> tuple[Claims, int]:
-            return await self._engine.segments.claims(segment), 1
-
-        return await self._recent_claims.load(segment.object, fetch)
 
     def _is_displaced(self, addresses: I64) -> Mask:
         return np.isin(addresses >> POSITION_BITS, self._displaced)
