@@ -1,59 +1,137 @@
-"""Times the index alone, on one core: taking in segments of 10,000 claims, and probing for 10,000 ids.
+"""Times one shard of the index alone, on the claims and probes of the benchmark's cycles.
 
 python benchmarks/index_runs.py FOLDER MILLIONS_OF_CLAIMS
+
+Half the cycles import 10,000 ids, a quarter attach scattered values and a quarter neighbouring ones. Probes are timed
+during the last half of the load, since the number of runs rises and falls. Meanwhile another process syncs small writes
+to the same disk, as etcd does.
 """
 
 import asyncio
+import multiprocessing
+import os
+import resource
 import sys
 import tempfile
 import time
+from collections import defaultdict
+from multiprocessing.connection import Connection
 from pathlib import Path
 
 import numpy as np
 
-from hedgerow.format.claims import Claims
+from hedgerow.format.claims import Claims, claim_addresses
 from hedgerow.format.segment import CLAIM
 from hedgerow.index.shard import Shard
 
 SIZE = 10_000
+CLAIMS_A_CYCLE = 7540
+PAUSES, PROBES_A_PAUSE = 30, 15
+PROBES_A_CYCLE = {
+    "absent ids": 0.5,
+    "present ids": 0.5,
+    "scattered values": 0.25,
+    "neighbouring values": 0.25,
+}
 
 
-def stored(number: int) -> np.ndarray:
-    claims = np.zeros(SIZE, CLAIM)
-    claims["key"], claims["detail"] = np.random.default_rng(number).integers(0, 2**64, (2, SIZE), np.uint64)
-    return claims
+def hashes(rows: np.ndarray) -> Claims:
+    """Two random-looking words for each row."""
+    keys = rows.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    keys = (keys ^ keys >> np.uint64(31)) * np.uint64(0xBF58476D1CE4E5B9)
+    return Claims(keys, ~keys * np.uint64(0x94D049BB133111EB), exact=True)
 
 
-async def main(folder: Path, segments: int) -> None:
+def claims_of(number: int, segments: int) -> Claims:
+    """Each of the two producers attaches to half the rows that the whole load imports."""
+    if number % 2:
+        return hashes(number * SIZE + np.arange(SIZE))
+    if number % 4:
+        return claim_addresses("neighbouring", number * SIZE + np.arange(SIZE))
+    stride = segments // 2 + 64
+    return claim_addresses("scattered", np.arange(SIZE) * stride + number // 4 * 1_000_003 % stride)
+
+
+def stored(claims: Claims) -> bytes:
+    table = np.empty(len(claims.keys), CLAIM)
+    table["key"], table["detail"], table["position"] = claims.keys, claims.details, claims.positions()
+    return table.tobytes()
+
+
+def probes(rng: np.random.Generator, position: int, segments: int) -> dict[str, tuple[Claims, int]]:
+    """Each kind of probe, with how many matches it must have."""
+    later = int(rng.integers(position // 4 + 1, segments // 4 + 2)) * 4
+    present = hashes((rng.integers(0, position // 2, SIZE) * 2 + 1) * SIZE + np.arange(SIZE))
+    return {
+        "absent ids": (claims_of(later + 1, segments), 0),
+        "present ids": (present, SIZE),
+        "scattered values": (claims_of(later, segments), 0),
+        "neighbouring values": (claims_of(later + 2, segments), 0),
+        "one id": (hashes(np.array([SIZE + rng.integers(SIZE)])), 1),
+    }
+
+
+async def idle() -> None:
+    while others := asyncio.all_tasks() - {asyncio.current_task()}:
+        await asyncio.wait(others)
+
+
+async def load(folder: Path, segments: int) -> None:
     generating = 0.0
 
     async def read_claims(first: int, upto: int) -> list[bytes]:
         nonlocal generating
         began = time.thread_time()
-        found = [stored(first).tobytes()] if first <= segments else []
+        found = [stored(claims_of(first, segments))]
         generating += time.thread_time() - began
         return found
 
-    shard = Shard(folder, read_claims)
-    began = time.process_time()
-    while shard.position < segments:
-        await shard.advance()
-    while any(folder.glob("*.tmp")):  # Merges go on in the background.
-        await asyncio.sleep(0.5)
-    print(f"take in: {(time.process_time() - began - generating) / segments * 1e3:.2f} ms of CPU a segment")
-    rng = np.random.default_rng(0)
-    present = np.concatenate([stored(number)[:100] for number in rng.integers(1, segments, 2000).tolist()])
-    absent = np.concatenate([stored(segments + n) for n in range(1, 21)])
-    for name, claims in ("absent", absent), ("present", present):
-        seconds = []
-        for part in claims.reshape(-1, SIZE):
-            began = time.process_time()
-            found = await shard.probe(Claims(part["key"], part["detail"], True), segments)
-            seconds.append(time.process_time() - began)
-            assert len(found.queries) == (SIZE if name == "present" else 0)
-        print(f"probe, {name}: {np.median(seconds) * 1e3:.2f} ms of CPU")
+    shard, rng = Shard(folder, read_claims), np.random.default_rng(0)
+    seconds, intake = defaultdict(list), 0.0
+    for stop in np.sort([segments, *rng.integers(segments // 2, segments, PAUSES)]).tolist():
+        began = time.process_time()
+        while shard.position < stop:
+            await shard.advance()
+        await idle()
+        intake += time.process_time() - began
+        for _ in range(PROBES_A_PAUSE):
+            for name, (claims, matches) in probes(rng, stop, segments).items():
+                began = time.process_time()
+                found = await shard.probe(claims, stop)
+                seconds[name].append(time.process_time() - began)
+                assert len(found.queries) == matches
+    intake = (intake - generating) / segments
+    size_bytes = sum(path.stat().st_size for path in folder.iterdir())
+    print(f"{size_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes a claim")
+    print(f"take in: {intake * 1e3:.3f} ms of CPU a cycle")
+    for name, each in seconds.items():
+        print(f"probe, {name}: {np.mean(each) * 1e3:.3f} ms of CPU")
+    probing = sum(share * np.mean(seconds[name]) for name, share in PROBES_A_CYCLE.items())
+    print(f"probes: {probing * 1e3:.3f} ms of CPU a cycle")
+    print(f"three zones: {(3 * intake + probing) * 1e3:.3f} ms of CPU a cycle")
+    written_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
+    print(f"{written_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes written to files for each claim")
+
+
+def sync_beside(path: Path, stop: Connection) -> None:
+    seconds = []
+    with path.open("wb", buffering=0) as file:
+        while not stop.poll(0.005):
+            began = time.perf_counter()
+            file.write(bytes(4096))
+            os.fsync(file.fileno())
+            seconds.append(time.perf_counter() - began)
+    slow = sum(each for each in seconds if each > 0.05)
+    print(f"fsyncs beside it: longest {max(seconds) * 1e3:.0f} ms, {slow:.1f} s in those over 50 ms")
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory(dir=sys.argv[1]) as scratch:
-        asyncio.run(main(Path(scratch), int(sys.argv[2]) * 100 - 1))
+        ours, theirs = multiprocessing.Pipe()
+        neighbour = multiprocessing.Process(
+            target=sync_beside, args=(Path(scratch, "wal"), theirs), daemon=True
+        )
+        neighbour.start()
+        asyncio.run(load(Path(scratch, "index"), int(sys.argv[2]) * 10**6 // CLAIMS_A_CYCLE))
+        ours.send(None)
+        neighbour.join()

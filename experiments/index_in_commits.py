@@ -14,7 +14,17 @@ from pathlib import Path
 
 import numpy as np
 from blake3 import blake3
-from traffic import BATCH, KINDS, Samples, extend, present_claims, stored_claims, write
+from traffic import (
+    BATCH,
+    KINDS,
+    Samples,
+    extend,
+    native_build,
+    native_merge,
+    present_claims,
+    stored_claims,
+    write,
+)
 
 import hedgerow
 from hedgerow.format.claims import Claims, Matches
@@ -24,15 +34,32 @@ from hedgerow.index.shard import Shard
 BEHIND = 4000
 PROBE_EVERY = 101
 CONTIGUOUS_CLAIMS = BATCH // 64 + 1
-BUCKET = np.dtype([("start", "<u4"), ("check", "<u4"), ("filter", "<u8")])
+ODD, OTHER_ODD = np.uint64(0x9E3779B97F4A7C15), np.uint64(0xD6E8FEB86659FD93)
 
 
 def as_claims(stored: np.ndarray) -> Claims:
     return Claims(stored["key"].copy(), stored["detail"].copy(), exact=True)
 
 
-def directory(each: run.Run) -> np.ndarray:
-    return np.frombuffer(each.data, BUCKET, (1 << int(each.data[8])) + 1, 16)
+def contents(each: run.Run) -> bytes:
+    return each.source[0]
+
+
+def directory(each: run.Run) -> tuple[np.ndarray, np.ndarray]:
+    """The lines of the filter, and where each bucket starts, as `index/native/run.h` lays them out."""
+    planned = int.from_bytes(contents(each)[:8], "little")
+    bits = max(8, (planned // 12).bit_length())
+    chunk_bits = max(8, bits - 9)
+    lines = np.frombuffer(
+        contents(each), np.uint64, 8 * ((planned >> chunk_bits) // 28 + 1 << chunk_bits), 64
+    )
+    buckets = np.frombuffer(contents(each), np.uint32, (2 << bits) + 2, 64 + lines.nbytes)
+    return lines.reshape(-1, 8), buckets[::2]
+
+
+def directory_bytes(each: run.Run) -> int:
+    lines, starts = directory(each)
+    return lines.nbytes + 2 * starts.nbytes
 
 
 class Trunk:
@@ -45,12 +72,12 @@ class Trunk:
 
     def land(self, claims: bytes) -> list[run.Run]:
         self.imports += 1
-        made = extend(self.head, run.build(self.imports, [claims]), run.merge)
+        made = extend(self.head, native_build(self.imports, claims), native_merge)
         for each in made:
-            blake3(each.data).digest()
+            blake3(contents(each)).digest()
         # A run that is merged away at once was in its branch's commit. One between those was in none.
         kept = [made[0], *made[1:][-1:]]
-        self.stored_bytes += sum(len(each.data) for each in kept)
+        self.stored_bytes += sum(len(contents(each)) for each in kept)
         return kept
 
     def probe(self, claims: Claims, since: int = 0) -> Matches:
@@ -58,17 +85,16 @@ class Trunk:
 
     def bucket_reads(self, claims: Claims, since: int = 0) -> tuple[int, int]:
         """The ranges, and their bytes, that a checker which holds only the filters must fetch for a probe."""
-        mixed = claims.keys * np.uint64(0x9E3779B97F4A7C15)
-        wanted = np.bitwise_or.reduce(
-            [1 << ((mixed >> shift & 1023) * 48 >> 10) for shift in (24, 34, 44, 54)]
-        )
+        hashes = [claims.keys * odd for odd in [ODD] * 3 + [OTHER_ODD] * 4]
+        wanted = np.stack([1 << (each >> 58 - 6 * word & 63) for word, each in enumerate(hashes)], axis=1)
         ranges = size = 0
         for each in self.head:
             if each.last > since:
-                buckets, at = directory(each), claims.keys >> np.uint64(64 - int(each.data[8]))
-                at = np.unique(at[wanted & ~buckets["filter"][at] == 0])
+                lines, starts = directory(each)
+                passed = (lines[(claims.keys >> 24) * len(lines) >> 40, :7] & wanted).all(axis=1)
+                at = np.unique(claims.keys[passed] >> 65 - len(starts).bit_length())
                 ranges += len(at)
-                size += int((buckets["start"][at + 1] - buckets["start"][at]).sum()) * 24
+                size += int((starts[at + 1] - starts[at]).sum())
         return ranges, size
 
 
@@ -92,27 +118,27 @@ def inside(loaded: int, samples: Samples) -> None:
         data = claims.tobytes()
         with samples.cpu("upkeep a cycle"):
             made = trunk.land(data) if KINDS[cycle % 4] == "import" else []
-        samples["KB stored a cycle"].append(sum(len(each.data) for each in made) / 1e3)
+        samples["KB stored a cycle"].append(sum(len(contents(each)) for each in made) / 1e3)
         in_head = made[-1:]
         samples["KB a cycle for a checker to hold filters"].append(
-            sum(directory(r).nbytes for r in in_head) / 1e3
+            sum(directory_bytes(r) for r in in_head) / 1e3
         )
-        samples["KB a cycle for a checker to hold runs"].append(sum(len(r.data) for r in in_head) / 1e3)
+        samples["KB a cycle for a checker to hold runs"].append(sum(len(contents(r)) for r in in_head) / 1e3)
     for number in range(2, 22):
         check("recheck at merge", as_claims(stored_claims(trunk.imports + number)), 0, since=loaded)
-    samples["MB of filters on a checker"].append(sum(directory(each).nbytes for each in trunk.head) / 1e6)
+    samples["MB of filters on a checker"].append(sum(directory_bytes(each) for each in trunk.head) / 1e6)
     samples["bytes an id with history"].append(trunk.stored_bytes / trunk.imports / BATCH)
 
 
 async def outside(loaded: int, folder: Path, samples: Samples) -> None:
     """This index also holds the claims of attaches, which a commit's own tables would answer for the other side."""
     waiting: list[bytes] = []
-    written, merge = [], run.merge
+    written, write_run = [], run.write
 
-    def counted(chain: list[run.Run], scratch: Path | None = None, dropped: bytes = b"") -> run.Run:
-        merged = merge(chain, scratch, dropped)
-        written.append(len(merged.data) if scratch else 0)
-        return merged
+    def counted(*args: object, **options: object) -> run.Run:
+        made = write_run(*args, **options)
+        written.append(len(contents(made)))
+        return made
 
     async def read_claims(first: int, upto: int) -> list[bytes]:
         return [waiting.pop()]
@@ -123,7 +149,7 @@ async def outside(loaded: int, folder: Path, samples: Samples) -> None:
         while not all(job.done() for job in shard._jobs.values()):
             await asyncio.wait(shard._jobs.values())
 
-    run.merge, shard, rng = counted, Shard(folder, read_claims), np.random.default_rng(0)
+    run.write, shard, rng = counted, Shard(folder, read_claims), np.random.default_rng(0)
     for number in range(1, loaded + 1):
         await take_in(stored_claims(number).tobytes())
     stored = loaded * stored_claims(1).nbytes
@@ -149,7 +175,9 @@ async def outside(loaded: int, folder: Path, samples: Samples) -> None:
         samples["KB written to local files a cycle"].append(sum(written) / 1e3)
     ids = (loaded + BEHIND // 2) * BATCH
     samples["bytes an id in segments"].append(stored / ids)
-    samples["bytes an id in local files"].append(sum(f.stat().st_size for f in folder.glob("*.run")) / ids)
+    samples["bytes an id in local files"].append(
+        sum(f.stat().st_size for f in folder.glob(f"*{run.SUFFIX}")) / ids
+    )
 
 
 def merges(folder: str, samples: Samples) -> None:

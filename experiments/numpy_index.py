@@ -3,7 +3,7 @@
 python experiments/numpy_index.py MILLIONS (native | directory | searchsorted)
 python experiments/numpy_index.py 0 hash
 
-`directory` has the native layout, with its filters and its checks for damage. `searchsorted` has neither, so it
+`directory` has buckets, filters and checks for damage, as native runs do. `searchsorted` has neither, so it
 is the least that NumPy can spend on taking claims in.
 """
 
@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from traffic import BATCH, CORPUS, Samples, extend, present_claims, stored_claims
+from traffic import BATCH, CORPUS, Samples, extend, native_build, native_merge, present_claims, stored_claims
 from xxhash import xxh3_128_digest
 
 from hedgerow.bench.data import count_from
@@ -41,13 +41,8 @@ class Sorted(NamedTuple):
     bits: int
 
     @property
-    def count(self) -> int:
-        return self.entries.shape[1]
-
-    @property
     def size(self) -> int:
-        """As a native run reckons it, so that both kinds are merged at the same moments."""
-        return run._shape(self.count)[1] // 24
+        return self.entries.shape[1]
 
 
 def pattern(keys: np.ndarray) -> np.ndarray:
@@ -119,7 +114,7 @@ def build(number: int, claims: np.ndarray, checked: bool) -> Sorted:
 
 
 def merge(group: list[Sorted]) -> Sorted:
-    out, done = empty(sum(each.count for each in group), group[0].buckets is not None), 0
+    out, done = empty(sum(each.size for each in group), group[0].buckets is not None), 0
     span = 1 << min(CHUNK_BITS, out.bits)
     for first, stop in pairwise(range(0, (1 << out.bits) + 1, span)):
         low, high = first << 64 - out.bits, (stop << 64 - out.bits) - 1
@@ -136,7 +131,7 @@ def probe(chain: list[Sorted], claims: Claims) -> np.ndarray:
     wanted = pattern(keys)
     for each in chain:
         if each.buckets is None:
-            at = each.entries[0].searchsorted(keys).clip(max=each.count - 1)
+            at = each.entries[0].searchsorted(keys).clip(max=each.size - 1)
             asked = np.flatnonzero(each.entries[0].take(at) == keys)
             entries = each.entries.take(at[asked], axis=1)
         else:
@@ -157,7 +152,7 @@ def time_runs(segments: int, design: str, samples: Samples) -> None:
         data = claims.tobytes()
         with samples.cpu("take in"):
             if native:
-                extend(chain, run.build(number, [data]), run.merge)
+                extend(chain, native_build(number, data), native_merge)
             else:
                 extend(chain, build(number, claims, design == "directory"), merge)
         # The number of runs rises and falls, so probes are spread over the last tenth of the load.

@@ -1,16 +1,20 @@
 """What the experiments share: the benchmark's writes, a CPU clock, and a tiered chain of index runs."""
 
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow.bench.data import KEY, Corpus, Producer, count_from, seed_of
 from hedgerow.format.segment import CLAIM
-from hedgerow.index.shard import _due_to_merge
+from hedgerow.index import run
+from hedgerow.index.shard import due_to_merge
+from hedgerow.index.table import Table
 
 BATCH = 10_000
 KINDS = ("import", "contiguous", "import", "scattered")
@@ -60,11 +64,23 @@ class Samples(defaultdict):
             print(f"  {name}: mean {np.mean(found):,.2f}, median {np.median(found):,.2f}", flush=True)
 
 
-def extend(chain: list, run: object, merge) -> list:
+def native_build(number: int, claims: bytes) -> run.Run:
+    table = Table(number)
+    table.add(claims)
+    return native_merge([table])
+
+
+def native_merge(group: list) -> run.Run:
+    """The file is deleted at once, so the run lives in the page cache."""
+    with tempfile.TemporaryDirectory() as folder:
+        return run.write(group, Path(folder, "scratch"), durable=False)
+
+
+def extend(chain: list, newest: object, merge) -> list:
     """Append a run and merge by the index's own rule. Returns every run that this made."""
-    chain.append(run)
-    made = [run]
-    while group := _due_to_merge(chain):
+    chain.append(newest)
+    made = [newest]
+    while group := chain[due := due_to_merge([each.size for each in chain])]:
         made.append(merge(group))
-        chain[-len(group) :] = made[-1:]
+        chain[due] = made[-1:]
     return made

@@ -10,8 +10,9 @@ import pytest
 from hedgerow import _native
 from hedgerow.format.claims import POSITION_BITS, Claims
 from hedgerow.format.segment import CLAIM
-from hedgerow.index import run, shard
-from hedgerow.index.shard import Shard
+from hedgerow.index import run, shard, table
+from hedgerow.index.shard import Shard, due_to_merge
+from hedgerow.index.table import Table
 
 SIPHASH_VECTORS = {
     0: "a3817f04ba25a8e66df67214c7550293",
@@ -50,6 +51,12 @@ class ModelLog:
     async def read(self, first, upto):
         await asyncio.sleep(0)
         return [claims.tobytes() for claims in self.segments[first - 1 :][: self.random.randint(1, 9)]]
+
+    def table(self, first, last):
+        made = Table(first)
+        for claims in self.segments[first - 1 : last]:
+            made.add(claims.tobytes())
+        return made
 
     async def check(self, index, upto):
         exact = self.random.random() < 0.5
@@ -92,9 +99,10 @@ async def settled():
 
 @pytest.mark.parametrize("seed", range(8))
 def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(shard, "SAVE_CLAIMS", 400)
-    monkeypatch.setattr(shard, "SAVE_SEGMENTS", 12)
+    monkeypatch.setattr(table, "FULL_CLAIMS", 400)
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 12)
     monkeypatch.setattr(shard, "FAN_IN", 3)
+    monkeypatch.setattr(shard, "LARGE_RUN_CLAIMS", 1000)
 
     async def main():
         log = ModelLog(seed)
@@ -106,7 +114,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatc
                 shards[rng.randrange(3)] = Shard(tmp_path, log.read)
             if seed and rng.random() < 0.4:
                 await settled()
-                if files := sorted(tmp_path.glob("*.run")):
+                if files := sorted(tmp_path.glob(f"*{run.SUFFIX}")):
                     try:
                         injure(rng, rng.choice(files))
                     except FileNotFoundError:
@@ -114,7 +122,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatc
             ends = len(log.segments), rng.randint(0, len(log.segments))
             await asyncio.gather(*(log.check(rng.choice(shards), upto) for upto in ends))
         await settled()
-        assert any(tmp_path.glob("*.run"))
+        assert any(tmp_path.glob(f"*{run.SUFFIX}"))
 
     asyncio.run(main())
 
@@ -125,8 +133,7 @@ def test_overlapping_files_give_each_claim_once(tmp_path):
         for _ in range(30):
             log.append(1000)
         for first, last in (1, 10), (1, 4), (6, 20), (15, 18), (20, 26), (29, 30):
-            built = run.build(first, [claims.tobytes() for claims in log.segments[first - 1 : last]])
-            run.merge([built], tmp_path / "scratch")
+            run.write([log.table(first, last)], tmp_path / "scratch", durable=False)
         index = Shard(tmp_path, log.read)
         assert index.position == 26
         await log.check(index, 30)
@@ -139,13 +146,61 @@ def test_a_merge_of_files_leaves_out_the_claims_of_collected_segments(tmp_path):
     log = ModelLog(0)
     for _ in range(4):
         log.append(500)
-    chain = [run.build(number, [claims.tobytes()]) for number, claims in enumerate(log.segments, 1)]
-    whole_bytes = len(run.merge(chain).data)
-    merged = run.merge(chain, tmp_path / "merge.tmp", dropped=bytes([0, 1, 0, 1]))
-    assert merged.path.stat().st_size == whole_bytes - 1000 * 24
+    chain = [log.table(number, number) for number in range(1, 5)]
+    whole_bytes = run.write(chain, tmp_path / "merge.tmp", durable=True).path.stat().st_size
+    merged = run.write(chain, tmp_path / "merge.tmp", durable=True, dropped=bytes([0, 1, 0, 1]))
+    details = np.concatenate(log.segments[1::2])["detail"]
+    assert merged.path.stat().st_size == whole_bytes - np.where(np.bitwise_count(details) == 1, 11, 19).sum()
     log.segments[1] = log.segments[3] = np.zeros(0, CLAIM)
 
     async def check():
         await log.check(Shard(tmp_path, log.read), 4)
 
     asyncio.run(check())
+
+
+def test_files_of_the_released_layout_are_deleted_and_never_read(tmp_path):
+    log = ModelLog(0)
+    log.append(100)
+    empty_run = bytes(16) + bytes(range(32))
+    (tmp_path / "1-1.run").write_bytes(empty_run)
+
+    async def main():
+        index = Shard(tmp_path, log.read)
+        assert index.position == 0
+        await log.check(index, 1)
+
+    asyncio.run(main())
+    assert not (tmp_path / "1-1.run").exists()
+
+
+def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 10)
+    log, asked = ModelLog(0), []
+    for _ in range(40):
+        log.append(100)
+    runs = [run.write([log.table(at, at + 9)], tmp_path / "scratch", durable=False) for at in (1, 11, 21, 31)]
+    runs[1].path.write_bytes(bytes(runs[1].path.stat().st_size))
+
+    async def read(first, upto):
+        asked.append(first)
+        await asyncio.gather(*set(index._jobs.values()) - {asyncio.current_task()})
+        return [log.segments[first - 1].tobytes()]
+
+    async def main():
+        nonlocal index
+        index = Shard(tmp_path, read)
+        await log.check(index, 40)
+        await settled()
+
+    index = None
+    asyncio.run(main())
+    assert set(range(11, 21)) <= set(asked) <= set(range(11, 22))
+
+
+def test_a_backlog_of_runs_is_merged_from_its_start():
+    sizes = [1 << 20] * 500
+    while merged := sizes[due := due_to_merge(sizes)]:
+        sizes[due] = [sum(merged)]
+    assert len(sizes) == 7
+    assert max(sizes) <= shard.MAX_RUN_CLAIMS

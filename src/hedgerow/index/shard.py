@@ -3,8 +3,10 @@
 import asyncio
 import fcntl
 import logging
+from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import accumulate
 from pathlib import Path
 from time import monotonic
 
@@ -13,15 +15,16 @@ from hedgerow.format.claims import Claims, Matches
 from hedgerow.index import run
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Run
+from hedgerow.index.table import Table
 from hedgerow.storage.objects import Bytes
-from hedgerow.tasks import offload, spawn
+from hedgerow.tasks import spawn
 
 FAN_IN = 8
-SAVE_CLAIMS = 1 << 20
-SAVE_SEGMENTS = 1024
-"""Runs in memory go to a file at either size, which bounds what a restart must read again."""
-MAX_RUN_CLAIMS = 1 << 26
+LARGE_RUN_CLAIMS = 1 << 22
+"""Runs of this size are merged by a job of their own, so that small ones do not pile up meanwhile."""
+MAX_RUN_CLAIMS = 5 << 24
 """Larger merges would need too much spare disk and memory."""
+_WAITING_TABLES = 4
 _INLINE_CLAIMS = 4096
 _SLOW_SECONDS = 0.02
 _THREADED_SECONDS = 10
@@ -31,7 +34,7 @@ logger = logging.getLogger(__name__)
 
 
 class Shard(Index):
-    """Files and memory hold a chain of runs over an unbroken start of the log.
+    """A chain of runs in files, and then of tables in memory, covers an unbroken start of the log.
 
     A file is a fact about the log, whoever wrote it and however old it is, so processes can share the folder.
     """
@@ -49,9 +52,11 @@ class Shard(Index):
         self._wanted = 0
         self._threaded_until = 0.0
         self._saved: list[Run] = []
-        self._fresh: list[Run] = []
+        self._fresh: list[Table] = []
         self._jobs: dict[str, asyncio.Task[None]] = {}
         folder.mkdir(parents=True, exist_ok=True)
+        for outdated in folder.glob(f"*{run.OLD_SUFFIX}"):
+            outdated.unlink(missing_ok=True)
         self._adopt_files()
 
     @property
@@ -68,7 +73,8 @@ class Shard(Index):
             while self.position < upto:
                 await self.advance()
             try:
-                chain, began = self._saved + self._fresh, monotonic()
+                chain: list[Run | Table] = [*self._saved, *self._fresh]
+                began = monotonic()
                 if len(claims.keys) > _INLINE_CLAIMS or began < self._threaded_until:
                     return await asyncio.to_thread(run.probe, chain, claims)
                 found = run.probe(chain, claims)
@@ -87,7 +93,6 @@ class Shard(Index):
                     pass
 
         for each in self._saved:
-            assert each.path
             await asyncio.to_thread(read_through, each.path)
 
     async def advance(self) -> None:
@@ -112,48 +117,57 @@ class Shard(Index):
         return task
 
     async def _ingest(self) -> None:
-        if sum(each.size for each in self._fresh) > 8 * SAVE_CLAIMS:
-            await self._start(self._merge_fresh)
+        if len(self._fresh) > _WAITING_TABLES:
+            await self._start(self._save)
         first = self.position + 1
-        if claims := await self._read_claims(first, self._wanted):
-            built = await offload(sum(map(len, claims)), run.build, first, claims)
-            if first <= self.position + 1 <= built.last:
-                self._fresh.append(built)
-                self._start(self._merge_fresh)
-
-    async def _merge_fresh(self) -> None:
-        while True:
-            if self._due_to_save():
-                with self._scratch("save") as scratch:
-                    self._adopt_files()
-                    if scratch and self._due_to_save():
-                        self._adopt_files(await asyncio.to_thread(run.merge, self._fresh[:], scratch))
-                        self._start(self._merge_saved)
-            if not (group := _due_to_merge(self._fresh)):
-                return
-            merged = await offload(sum(each.size for each in group) << 7, run.merge, group)
-            if group[0] in self._fresh:
-                at = self._fresh.index(group[0])
-                self._fresh[at : at + len(group)] = [merged]
-
-    async def _merge_saved(self) -> None:
-        with self._scratch("merge") as scratch:
-            while scratch and (group := _due_to_merge(self._saved)):
-                dropped = b""
-                with suppress(Unavailable):  # Their claims only take room.
-                    dropped = (
-                        await self._collected(group[0].first, group[-1].last) if self._collected else b""
-                    )
-                self._adopt_files(await asyncio.to_thread(run.merge, group, scratch, dropped))
+        for number, claims in enumerate(await self._read_claims(first, self._wanted), first):
+            if number == self.position + 1:  # The chain may have changed during the read.
+                if not self._fresh or self._fresh[-1].is_full:
+                    self._fresh.append(Table(number))
+                self._fresh[-1].add(claims)
+        if self._due_to_save():
+            self._start(self._save)
 
     def _due_to_save(self) -> bool:
-        claims = sum(each.size for each in self._fresh)
-        return claims >= SAVE_CLAIMS or (claims > 0 and self.position - self._fresh[0].first >= SAVE_SEGMENTS)
+        return bool(self._fresh) and self._fresh[0].is_full
+
+    async def _save(self) -> None:
+        """These runs are not synced. Most are merged away before they reach the disk, and any can be made again."""
+        with self._scratch("save") as scratch:
+            self._adopt_files()
+            while scratch and self._due_to_save():
+                self._adopt_files(await asyncio.to_thread(run.write, self._fresh[:1], scratch, durable=False))
+                self._start(self._merge_small)
+
+    async def _merge_small(self) -> None:
+        with self._scratch("merge-small") as scratch:
+            while scratch and await self._merge(self._saved[self._end_of_large() :], scratch):
+                self._start(self._merge_large)
+
+    async def _merge_large(self) -> None:
+        with self._scratch("merge") as scratch:
+            while scratch and await self._merge(self._saved[: self._end_of_large()], scratch):
+                pass
+
+    def _end_of_large(self) -> int:
+        return max(
+            (end for end, each in enumerate(self._saved, 1) if each.size >= LARGE_RUN_CLAIMS), default=0
+        )
+
+    async def _merge(self, chain: list[Run], scratch: Path) -> bool:
+        """Make one merge, if any is due."""
+        if not (group := chain[due_to_merge([each.size for each in chain])]):
+            return False
+        dropped = b""
+        with suppress(Unavailable):  # Their claims only take room.
+            dropped = await self._collected(group[0].first, group[-1].last) if self._collected else b""
+        self._adopt_files(await asyncio.to_thread(run.write, group, scratch, durable=True, dropped=dropped))
+        return True
 
     def _adopt_files(self, *written: Run) -> None:
         """Use the shortest chain of the folder's files, and delete those that it makes redundant."""
         known = {each.path: each for each in (*self._saved, *written)}
-        spans = {path: run.span_of(path) for path in {*self._folder.glob("*.run"), *known} if path}
+        spans = {path: run.span_of(path) for path in {*self._folder.glob(f"*{run.SUFFIX}"), *known}}
         chain: list[Run] = []
         reach = 0
         for path, (first, last) in sorted(spans.items(), key=lambda item: (item[1][0], -item[1][1])):
@@ -161,7 +175,7 @@ class Shard(Index):
                 asyncio.get_running_loop().run_in_executor(None, _remove, path, known.get(path))
             elif first <= reach + 1:
                 with suppress(FileNotFoundError):  # Another process has just merged it.
-                    chain.append(known.get(path) or run.load(path))
+                    chain.append(known.get(path) or Run(path))
                     reach = last
         self._saved = chain
         self._fresh = [each for each in self._fresh if each.last > reach]
@@ -171,8 +185,7 @@ class Shard(Index):
     def _drop(self, damage: Damaged) -> None:
         """Go back to before a damaged run. Its segments are read again, and the files after it are reused."""
         logger.warning("%s; rebuilding it from the log", damage)
-        if damage.run.path:
-            damage.run.path.unlink(missing_ok=True)
+        damage.run.path.unlink(missing_ok=True)
         self._saved = [each for each in self._saved if each.last < damage.run.last]
         self._fresh = []
 
@@ -196,15 +209,12 @@ def _remove(path: Path, mapped: Run | None) -> None:
     path.unlink(missing_ok=True)
 
 
-def _due_to_merge(chain: list[Run]) -> list[Run]:
-    """The longest end of the chain whose oldest run is small beside the rest."""
-    group: list[Run] = []
-    newer = 0
-    for at in reversed(range(len(chain))):
-        size = chain[at].size
-        if size + newer > MAX_RUN_CLAIMS:
-            break
-        if size * (FAN_IN - 1) <= newer or (len(chain) - at >= FAN_IN and size * 2 <= newer):
-            group = chain[at:]
-        newer += size
-    return group
+def due_to_merge(sizes: list[int]) -> slice:
+    """The first stretch of a chain whose oldest run is small beside the rest. It is empty if there is none."""
+    sums = [0, *accumulate(sizes)]
+    for start, size in enumerate(sizes):
+        stop = bisect(sums, sums[start] + MAX_RUN_CLAIMS) - 1
+        newer = sums[stop] - sums[start + 1]
+        if size * (FAN_IN - 1) <= newer or (stop - start >= FAN_IN and size * 2 <= newer):
+            return slice(start, stop)
+    return slice(0, 0)
