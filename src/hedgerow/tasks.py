@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -44,6 +44,38 @@ async def map_limited(work: Callable[[T], Awaitable[U]], items: Iterable[T], at_
     finally:
         for worker in workers:
             worker.cancel()
+    return results
+
+
+async def map_eagerly(work: Callable[[T], Awaitable[U]], items: Sequence[T], at_once: int) -> list[U]:
+    """`map_limited` for work that seldom waits: it starts no task until an item does."""
+    if len(items) <= 1:
+        return [await work(item) for item in items]
+    results: list[Any] = [None] * len(items)
+    left = list(reversed(range(len(items))))
+    helpers: list[asyncio.Task[None]] = []
+
+    async def drain() -> None:
+        try:
+            while left:
+                position = left.pop()
+                results[position] = await work(items[position])
+        finally:
+            left.clear()
+
+    def call_helpers() -> None:
+        helpers.extend(asyncio.create_task(drain()) for _ in range(min(at_once - 1, len(left))))
+
+    call = asyncio.get_running_loop().call_soon(call_helpers)
+    try:
+        await drain()
+        for helper in helpers:
+            await helper
+    finally:
+        call.cancel()
+        for helper in helpers:
+            if not helper.cancel() and not helper.cancelled():
+                helper.exception()  # Only one failure is raised.
     return results
 
 

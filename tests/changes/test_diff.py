@@ -78,8 +78,8 @@ def test_shared_segments_are_not_read(tmp_path, monkeypatch):
     for part in range(20):
         main.import_rows({"id": [f"s{part}"]})
     store.create_branch("work", "main").import_rows({"id": ["new"]})
-    opened, read = set(), Segments.read
-    monkeypatch.setattr(Segments, "read", lambda self, s, *args: opened.add(s.object) or read(self, s, *args))
+    opened, header = set(), Segments.header
+    monkeypatch.setattr(Segments, "header", lambda self, s: opened.add(s.object) or header(self, s))
     assert cells(store, "main", "work") == {("new", None, None, "added")}
     assert len(opened) == 1
 

@@ -2,21 +2,22 @@
 
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.segments import Segments, consecutive
+from hedgerow.engine.rowset import RowSet, Runs, ranges
+from hedgerow.engine.segments import Segments, Types
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import PAGE, Bundle, Directory, Entries, Part, Shelf, decode_pages, pages_span
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
-from hedgerow.tasks import Cache, map_limited
+from hedgerow.tasks import Cache, map_eagerly
 
 _FEW_RUNS = 16
 """Values that lie in no more runs than this are read straight from their segments."""
@@ -37,16 +38,14 @@ class Bundles:
         self.on_miss: Callable[[], None] = lambda: None
         """Called when a read had to visit many segments."""
 
-    async def take(
-        self, producer: str, rows: I64, stored: I64, types: Mapping[str, pa.DataType]
-    ) -> dict[str, pa.Array]:
-        """`Segments.take(stored, types)`, for the values of the ascending, distinct addresses `rows`."""
-        absent = stored == 0
-        present = np.flatnonzero(~absent)
-        numbers = stored[present] >> POSITION_BITS
-        if np.count_nonzero(numbers[1:] != numbers[:-1]) < max(_FEW_RUNS, len(present) // _LONG_RUN):
-            return await self._segments.take(stored, types)
-        rows = rows[present]
+    async def gather(self, producer: str, within: RowSet, runs: Runs, types: Types) -> dict[str, pa.Array]:
+        """`Segments.gather`, for runs of the values of these rows."""
+        numbers = runs.stored >> POSITION_BITS
+        changes = np.count_nonzero(numbers[1:] != numbers[:-1])
+        if changes < max(_FEW_RUNS, int(runs.lengths.sum()) // _LONG_RUN):
+            return await self._segments.gather(runs, len(within), types)
+        present, stored = ranges(runs.firsts, runs.lengths), ranges(runs.stored, runs.lengths)
+        rows, numbers = within.addresses[present], stored >> POSITION_BITS
         sources = np.full(len(present), -1)
         found = await self._near(producer, rows, types)
         count = sum(len(each.rows) for each in found)
@@ -58,15 +57,16 @@ class Bundles:
         left = np.flatnonzero(sources < 0)
         if len(left) > _FEW_RUNS:
             self.on_miss()
-        rest = await self._segments.take(stored[present[left]], types)
+        rest = await self._segments.take(stored[left], types)
         sources[left] = np.arange(count, count + len(left))
-        picks = np.zeros(len(stored), np.int64)
-        picks[present] = sources
-        indices = pa.array(picks, mask=absent)
-        return {
-            key: pa.concat_arrays([*(_as(each.values[key], type) for each in found), rest[key]]).take(indices)
-            for key, type in types.items()
-        }
+        picks = Runs(present, sources, np.ones(len(present), np.int64))
+        columns = {}
+        for key, type in types.items():
+            joined = pa.concat_arrays([*(_as(each.values[key], type) for each in found), rest[key]])
+            columns[key] = values.assemble(
+                type, [(0, len(joined), values.as_page(joined))], picks, len(within)
+            )
+        return columns
 
     async def directory(self, part: Part) -> Directory:
         async def fetch() -> tuple[Directory, int]:
@@ -80,7 +80,7 @@ class Bundles:
         data = await self._objects.get(part.object, pages_span(pages))
         return decode_pages(_schema(bundle.schema), pages, data)
 
-    async def _near(self, producer: str, rows: I64, types: Mapping[str, pa.DataType]) -> list[Entries]:
+    async def _near(self, producer: str, rows: I64, types: Types) -> list[Entries]:
         """The entries for these rows that can be read, and some for their neighbours."""
         low, high = int(rows[0]), int(rows[-1])
 
@@ -100,13 +100,13 @@ class Bundles:
             for part in bundle.parts
             if part.low <= high and low <= part.high
         ]
-        return [each for found in await map_limited(read, sources, 8) for each in found]
+        return [each for found in await map_eagerly(read, sources, 8) for each in found]
 
     async def _pages_near(self, bundle: Bundle, part: Part, rows: I64) -> list[Entries]:
         directory = await self.directory(part)
         holding = rows.searchsorted(directory["low"]) < rows.searchsorted(directory["high"], "right")
         pages = {page: self._pages.get((part.object, page)) for page in np.flatnonzero(holding).tolist()}
-        for run in consecutive([page for page, entries in pages.items() if entries is None]):
+        for run in _consecutive([page for page, entries in pages.items() if entries is None]):
             pages.update(
                 zip(run, await self.pages(bundle, part, directory[run.start : run.stop]), strict=True)
             )
@@ -147,3 +147,14 @@ def _holds(encoded: bytes, types: tuple[tuple[str, pa.DataType], ...]) -> bool:
 
 def _as(array: pa.Array, type: pa.DataType) -> pa.Array:
     return array if array.type == type else values.canonical(array, type)
+
+
+def _consecutive(numbers: list[int]) -> list[range]:
+    """Ascending numbers as the fewest ranges."""
+    runs: list[range] = []
+    for number in numbers:
+        if runs and runs[-1].stop == number:
+            runs[-1] = range(runs[-1].start, number + 1)
+        else:
+            runs.append(range(number, number + 1))
+    return runs

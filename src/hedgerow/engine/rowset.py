@@ -68,6 +68,12 @@ class Runs(NamedTuple):
     stored: I64
     lengths: I64
 
+    @classmethod
+    def of(cls, addresses: I64) -> "Runs":
+        """From the stored address for each row, or 0."""
+        present = np.flatnonzero(addresses != 0)
+        return cls(present, addresses[present], np.ones(len(present), np.int64))._fused()
+
     def expanded(self, count: int) -> I64:
         """The stored address for each of `count` rows, or 0."""
         stored = np.zeros(count, np.int64)
@@ -77,15 +83,35 @@ class Runs(NamedTuple):
             np.maximum.at(stored, ranges(self.firsts, self.lengths), ranges(self.stored, self.lengths))
         return stored
 
-    def joined(self) -> "Runs | None":
-        """The same in order, in as few runs as can be, or None if any overlap."""
-        order = np.argsort(self.firsts, kind="stable")
-        firsts, stored, lengths = (each[order] for each in self)
-        gaps = firsts[1:] - (firsts + lengths)[:-1]
-        if (gaps < 0).any():
-            return None
+    def resolved(self, count: int) -> "Runs":
+        """What counts for each of `count` rows, in order and in as few runs as can be."""
+        ordered = self
+        if (self.firsts[1:] < self.firsts[:-1]).any():
+            order = np.argsort(self.firsts, kind="stable")
+            ordered = Runs(*(each[order] for each in self))
+        if (ordered.firsts[1:] < (ordered.firsts + ordered.lengths)[:-1]).any():
+            return Runs.of(self.expanded(count))
+        return ordered._fused()
+
+    def packed(self) -> "Runs":
+        """The same stored values, each once, in the order of their addresses and with no gaps between them."""
+        if len(self.firsts) == 1:
+            return self._replace(firsts=np.zeros(1, np.int64))
+        starts, stops = np.sort(self.stored), np.sort(self.stored + self.lengths)
+        apart = np.flatnonzero((starts[1:] > stops[:-1]) | ((starts[1:] ^ starts[:-1]) > POSITION_MASK))
+        starts = np.concatenate([starts[:1], starts[apart + 1]])
+        lengths = np.concatenate([stops[apart], stops[-1:]]) - starts
+        return Runs(lengths.cumsum() - lengths, starts, lengths)
+
+    def _fused(self) -> "Runs":
+        firsts, stored, lengths = self
+        if len(firsts) <= 1:
+            return self
         breaks = np.ones(len(firsts), bool)
-        breaks[1:] = (gaps > 0) | (stored[1:] != (stored + lengths)[:-1]) | (stored[1:] & POSITION_MASK == 0)
+        breaks[1:] = (firsts[1:] != (firsts + lengths)[:-1]) | (stored[1:] != (stored + lengths)[:-1])
+        breaks |= stored & POSITION_MASK == 0
+        if breaks.all():
+            return self
         starts = np.flatnonzero(breaks)
         return Runs(firsts[starts], stored[starts], np.add.reduceat(lengths, starts))
 

@@ -1,5 +1,6 @@
 """Reading values out of segments, by address."""
 
+import asyncio
 from bisect import bisect_left, bisect_right
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
@@ -11,28 +12,39 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.log import Log
 from hedgerow.engine.memo import Memo
+from hedgerow.engine.pages import Pages, Wanted
+from hedgerow.engine.rowset import Runs
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, distinct, run_starts
-from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, decode_claims, encode_type
-from hedgerow.storage.objects import Bytes, Objects, Span
-from hedgerow.tasks import Cache, map_limited, offload
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, run_starts
+from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_claims, decode_type, encode_type
+from hedgerow.storage.objects import Objects
+from hedgerow.tasks import Cache, map_eagerly, offload
 
 Types: TypeAlias = Mapping[str, pa.DataType]
-Part: TypeAlias = tuple[int, Sequence[int]]
-"""A segment's number and ascending positions in it. Number 0 stands for that many nulls."""
 
 _DECODED_BYTES_PER_BYTE = 8
-_PAGES_HELD = 2048
-"""A slice keeps its page in memory, so a read copies its slices once it may hold this many pages."""
-_FEW_POSITIONS = 8
+_SLAB_BYTES = 4 << 20
+"""A read of few values from many pages goes through them about this much at a time, so that it reuses its memory."""
+_SLAB_PAGES_A_COLUMN = 16
+_SLAB_SEGMENTS = 1024
+_MOST_SPARE_BYTES = 64 << 20
 
 
-class _Wanted(NamedTuple):
-    """Consecutive pages of a column."""
+class _Visit(NamedTuple):
+    """The ascending, separate ranges of positions that a read takes from a segment, and how many positions."""
 
-    name: str
-    column: Column
-    pages: range
+    segment: Segment
+    number: int
+    starts: Sequence[int]
+    stops: Sequence[int]
+    taken: int
+
+    def used_bytes(self) -> int:
+        return self.segment.claims_offset * self.taken // self.segment.size
+
+    def spare_bytes(self, columns: int) -> int:
+        """About how much of the pages that it reads is of no use to it."""
+        return min(len(self.starts) * columns * PAGE_BYTES, self.segment.claims_offset - self.used_bytes())
 
 
 class Segments:
@@ -40,7 +52,7 @@ class Segments:
         self._log = log
         self._objects = objects
         self._headers: Cache[Header] = Cache(cache_bytes // 4)
-        self._pages: Cache[pa.Array] = Cache(cache_bytes * 3 // 4)
+        self._pages = Pages(objects, cache_bytes * 3 // 4)
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...]], int] = {}
         self._kinds: list[tuple[str | None, frozenset[str]]] = []
         self.kinds = Memo(self._find_kinds, np.int32)
@@ -61,11 +73,10 @@ class Segments:
         return found
 
     async def header(self, segment: Segment) -> Header:
-        async def fetch() -> tuple[Header, int]:
-            data = await self._objects.get(segment.object, segment.header_span())
-            return Header.decode(data), len(data) * _DECODED_BYTES_PER_BYTE
-
-        return self._headers.get(segment.object) or await self._headers.load(segment.object, fetch)
+        if (header := self._headers.get(segment.object)) is None:
+            header = Header.decode(await self._objects.get(segment.object, segment.header_span()))
+            self._headers.put(segment.object, header, segment.header_length * _DECODED_BYTES_PER_BYTE)
+        return header
 
     async def claims(self, segment: Segment) -> Claims:
         return decode_claims(
@@ -74,138 +85,93 @@ class Segments:
 
     async def take(self, addresses: I64, types: Types) -> dict[str, pa.Array]:
         """These columns at each address, as these types. Address 0, and a column that a segment lacks, give null."""
-        if types and len(addresses) <= _PAGES_HELD and _are_apart(addresses):
-            return await self._take_singly(addresses.tolist(), types)
-        if not len(addresses) or (addresses[0] and (addresses[1:] >= addresses[:-1]).all()):
-            return await self.gather(_parts(addresses), types)
-        absent = addresses == 0
-        present = np.flatnonzero(~absent)
-        order = present[np.argsort(addresses[present], kind="stable")]
-        columns = await self.gather(_parts(addresses[order]), types)
-        back = np.zeros(len(addresses), np.int64)
-        back[order] = np.arange(len(order))
-        restore = pa.array(back, mask=absent)
-        return {name: column.take(restore) for name, column in columns.items()}
+        return await self.gather(Runs.of(addresses), len(addresses), types)
 
-    async def gather(self, parts: Sequence[Part], types: Types) -> dict[str, pa.Array]:
-        """These columns of each part in turn."""
-        if not types:
-            return {}
-        segments = await self.entries([number for number, _ in parts if number])
+    async def read(self, segment: Segment, positions: range, types: Types) -> dict[str, list[pa.Array]]:
+        """The pieces of each column at these positions."""
+        visit = _Visit(segment, 0, [positions.start], [positions.stop], len(positions))
+        runs = Runs(*np.array([[0], [positions.start], [len(positions)]]))
+        arrays = await self._assemble([visit], runs, len(positions), types)
+        return {name: [array] for name, array in arrays.items()}
 
-        async def read(part: Part) -> dict[str, list[pa.Array]]:
-            number, positions = part
-            if number:
-                return await self.read(segments[number], positions, types)
-            return {name: [pa.nulls(len(positions), type)] for name, type in types.items()}
+    async def gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+        """`count` canonical values of each column, from runs that are in order and do not overlap, or else null."""
+        if not types or not len(runs.firsts):
+            return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
+        packed = runs.packed()
+        visits = await self._visits(packed)
+        if len(slabs := _slabs(visits, len(types))) == 1:
+            return await self._assemble(visits, runs, count, types)
+        bounds = np.cumsum([0, *(sum(len(visit.starts) for visit in slab) for slab in slabs)]).tolist()
 
-        def join_all(found: list[dict[str, list[pa.Array]]]) -> dict[str, pa.Array]:
-            return {
-                name: join([piece for each in found for piece in each[name]], type)
-                for name, type in types.items()
-            }
+        async def condense(at: int) -> list[values.Page]:
+            await asyncio.sleep(0)  # Pages in this machine's memory are read without a pause.
+            firsts, stored, lengths = (each[bounds[at] : bounds[at + 1]] for each in packed)
+            start, stop = int(firsts[0]), int(firsts[-1] + lengths[-1])
+            arrays = await self._assemble(
+                slabs[at], Runs(firsts - start, stored, lengths), stop - start, types
+            )
+            return [(start, stop, values.as_page(arrays[name])) for name in types]
 
-        step = max(_PAGES_HELD // len(types), 256)
-        slabs = []
-        for start in range(0, len(parts), step):
-            slab = parts[start : start + step]
-            size_bytes = sum(segments[n].claims_offset * len(at) // segments[n].size for n, at in slab if n)
-            slabs.append(await offload(size_bytes, join_all, await map_limited(read, slab, 8)))
-        return {name: join([slab[name] for slab in slabs], type) for name, type in types.items()}
+        pages = zip(*await map_eagerly(condense, range(len(slabs)), 4), strict=True)
+        holders = packed.stored.searchsorted(runs.stored, "right") - 1
+        moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
+        return await _arrays(visits, list(map(list, pages)), moved, count, types)
 
-    async def read(
-        self, segment: Segment, positions: Sequence[int], types: Types
-    ) -> dict[str, list[pa.Array]]:
-        """The pieces of each column at ascending positions."""
-        columns = (self._headers.get(segment.object) or await self.header(segment)).columns
-        plans = []
-        absent: list[_Wanted] = []
-        for name in types:
-            if column := columns.get(name):
-                wanted = _by_page(column.starts, positions)
-                pages = {page: self._pages.get((segment.object, name, page)) for page in wanted}
-                if lacking := [page for page, array in pages.items() if array is None]:
-                    absent += [_Wanted(name, column, run) for run in consecutive(lacking)]
-                plans.append((name, column.starts, wanted, pages))
-        if absent:
-            # Nobody will soon want the pages of a large segment again, if this read takes most of it.
-            keep = len(positions) * 2 < segment.size or segment.claims_offset < PAGE_BYTES
-            await self._fetch(segment.object, absent, {name: pages for name, _, _, pages in plans}, keep)
-        found = {}
-        for name, starts, wanted, pages in plans:
-            picked = [each for page, at in wanted.items() for each in _pick(pages[page], starts[page], at)]
-            if picked[0].type != types[name]:
-                picked = [values.canonical(each, types[name]) for each in picked]
-            elif len(picked) > 1 and len(positions) <= _FEW_POSITIONS * len(wanted) < segment.size // 8:
-                picked = [pa.concat_arrays(picked)]
-            found[name] = picked
-        for name in types.keys() - found.keys() if len(found) < len(types) else ():
-            found[name] = [pa.nulls(len(positions), types[name])]
-        return found
-
-    async def _take_singly(self, addresses: list[int], types: Types) -> dict[str, pa.Array]:
-        """A look-up by id spends most of its time here, so values in cached pages take the shortest way."""
-        segments = await self.entries([address >> POSITION_BITS for address in addresses if address])
-        nulls = [pa.nulls(1, type) for type in types.values()] if 0 in addresses else []
-        cached_header, cached_page = self._headers.get, self._pages.get
-
-        def cached(address: int) -> list[pa.Array] | None:
-            object, position = segments[address >> POSITION_BITS].object, address & POSITION_MASK
-            if (header := cached_header(object)) is None:
-                return None
-            row = []
-            for name, encoded_type in encoded:
-                if (column := header.columns.get(name)) is None or column.type != encoded_type:
-                    return None
-                page = bisect_right(column.starts, position) - 1
-                if (array := cached_page((object, name, page))) is None:
-                    return None
-                row.append(array.slice(position - column.starts[page], 1))
-            return row
-
-        encoded = [(name, encode_type(type)) for name, type in types.items()]
-        rows = [cached(address) if address else nulls for address in addresses]
-
-        async def fetch(at: int) -> None:
-            number, position = divmod(addresses[at], 1 << POSITION_BITS)
-            found = await self.read(segments[number], range(position, position + 1), types)
-            rows[at] = [pa.concat_arrays(found[name]) for name in types]  # A copy lets the page go.
-
-        await map_limited(fetch, [at for at, row in enumerate(rows) if row is None], 8)
-        return dict(zip(types, map(pa.concat_arrays, zip(*rows, strict=True)), strict=True))
-
-    async def _fetch(
-        self, object: str, absent: list[_Wanted], into: dict[str, dict[int, pa.Array]], keep: bool
-    ) -> None:
-        """Read pages, with one request for all that lie side by side."""
-        spans = sorted(
-            ((each.column.span(each.pages), each) for each in absent), key=lambda pair: pair[0].offset
-        )
-        breaks = [
-            at
-            for at, ((before, _), (after, _)) in enumerate(pairwise(spans), 1)
-            if before.offset + before.length != after.offset
+    async def _visits(self, packed: Runs) -> list[_Visit]:
+        firsts = run_starts(packed.stored >> POSITION_BITS)
+        numbers = (packed.stored[firsts] >> POSITION_BITS).tolist()
+        segments = await self.entries(numbers)
+        positions = packed.stored & POSITION_MASK
+        starts, stops = positions.data, (positions + packed.lengths).data
+        bounds = pairwise([*firsts.tolist(), len(positions)])
+        return [
+            _Visit(segments[number], number, starts[a:b], stops[a:b], taken)
+            for number, (a, b), taken in zip(
+                numbers, bounds, np.add.reduceat(packed.lengths, firsts).tolist(), strict=True
+            )
         ]
 
-        async def fetch(bounds: tuple[int, int]) -> None:
-            group = spans[slice(*bounds)]
-            first, last = group[0][0], group[-1][0]
+    async def _assemble(
+        self, visits: list[_Visit], runs: Runs, count: int, types: Types
+    ) -> dict[str, pa.Array]:
+        headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
+        columns = [(name, type, encode_type(type), list[values.Page]()) for name, type in types.items()]
+        wanted, narrower = [], []
+        for visit, header in zip(visits, headers, strict=True):
+            segment, number, starts, stops, taken = visit
+            base, places = number << POSITION_BITS, []
+            for name, type, encoded, pages in columns:
+                column = header.columns.get(name)
+                if column and (column.type == encoded or decode_type(column.type) == type):
+                    places.append((column, _pages_holding(column.starts, starts, stops), pages))
+                elif column and decode_type(column.type) != pa.null():
+                    narrower.append((visit, name, decode_type(column.type), pages))
+                else:
+                    pages.append((base, base + segment.size, None))
+            # Nobody will soon want the pages of a large segment again, if this read takes most of it.
+            keep = taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES
+            wanted.append(Wanted(segment.object, base, places, keep))
+        await self._pages.fetch(wanted)
+        for visit, name, stored_type, pages in narrower:
+            pages += await self._widened(visit, name, stored_type, types[name])
+        return await _arrays(visits, [sorted(pages) for *_, pages in columns], runs, count, types)
 
-            def cut(data: Bytes, span: Span) -> memoryview:
-                return memoryview(data)[span.offset - first.offset :][: span.length]
-
-            def verify(data: Bytes) -> bool:
-                return all(span.verify(cut(data, span)) for span, _ in group)
-
-            length = last.offset + last.length - first.offset
-            data = await self._objects.get(object, Span(first.offset, length, verify))
-            for span, (name, column, pages) in group:
-                into[name].update(zip(pages, column.decode(pages, cut(data, span)), strict=True))
-                for page in pages if keep else ():
-                    size_bytes = column.offsets[page + 1] - column.offsets[page] + 1000
-                    self._pages.put((object, name, page), into[name][page], size_bytes)
-
-        await map_limited(fetch, pairwise([0, *breaks, len(spans)]), 8)
+    async def _widened(
+        self, visit: _Visit, name: str, stored: pa.DataType, type: pa.DataType
+    ) -> list[values.Page]:
+        """A page of `type` for each range. Widening whole pages could take far more memory than the answer."""
+        lengths = np.subtract(visit.stops, visit.starts)
+        runs = Runs(
+            np.cumsum(lengths) - lengths, np.add(visit.starts, visit.number << POSITION_BITS), lengths
+        )
+        array = values.canonical(
+            (await self._assemble([visit], runs, visit.taken, {name: stored}))[name], type
+        )
+        return [
+            (address, address + length, values.as_page(array.slice(first, length)))
+            for first, address, length in zip(*(each.tolist() for each in runs), strict=True)
+        ]
 
     async def _find_kinds(self, numbers: list[int]) -> list[int]:
         segments = await self.entries(numbers)
@@ -224,54 +190,43 @@ def join(pieces: list[pa.Array], type: pa.DataType) -> pa.Array:
     return pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces) if pieces else pa.nulls(0, type)
 
 
-def consecutive(numbers: list[int]) -> list[range]:
-    """Ascending numbers as the fewest ranges."""
-    runs: list[range] = []
-    for number in numbers:
-        if runs and runs[-1].stop == number:
-            runs[-1] = range(runs[-1].start, number + 1)
-        else:
-            runs.append(range(number, number + 1))
-    return runs
+def _slabs(visits: list[_Visit], columns: int) -> list[list[_Visit]]:
+    """The visits in groups whose pages can be held at once."""
+    most_bytes = max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES)
+    spares = [visit.spare_bytes(columns) for visit in visits]
+    if sum(spares) <= _MOST_SPARE_BYTES and sum(spares) <= 4 * sum(visit.used_bytes() for visit in visits):
+        most_bytes = _MOST_SPARE_BYTES
+    slabs: list[list[_Visit]] = [[]]
+    held = 0
+    for visit, spare in zip(visits, spares, strict=True):
+        if held > min(most_bytes, _MOST_SPARE_BYTES) or len(slabs[-1]) == _SLAB_SEGMENTS:
+            slabs.append([])
+            held = 0
+        slabs[-1].append(visit)
+        held += spare
+    return slabs
 
 
-def _are_apart(addresses: I64) -> bool:
-    """Whether there are some, and few of them share a segment."""
-    present = addresses[addresses != 0]
-    return 0 < len(present) <= 4 * len(distinct(present >> POSITION_BITS))
+def _pages_holding(bounds: list[int], starts: Sequence[int], stops: Sequence[int]) -> Sequence[int]:
+    """The pages, of those with these bounds, that hold any of these ranges of positions."""
+    pages = range(bisect_right(bounds, starts[0]) - 1, bisect_left(bounds, stops[-1]))
+    if len(starts) == 1 or len(pages) <= 2:
+        return pages
+    found, at, stop = list[int](), 0, 0
+    while at < len(starts):
+        first, stop = max(bisect_right(bounds, starts[at]) - 1, stop), bisect_left(bounds, stops[at])
+        found += range(first, stop)
+        at = bisect_right(stops, bounds[stop], at + 1)
+    return found
 
 
-def _parts(addresses: I64) -> list[Part]:
-    """Group ascending addresses by segment."""
-    if not len(addresses):
-        return []
-    starts = run_starts(addresses >> POSITION_BITS)
-    stops = np.append(starts[1:], len(addresses))
-    positions = addresses & POSITION_MASK
-    steps = np.diff(addresses, prepend=0) != 1
-    steps[starts] = False
-    broken = np.logical_or.reduceat(steps, starts)
-    listed = addresses[starts] >> POSITION_BITS, starts, stops, positions[starts], broken
-    return [
-        (number, positions[start:stop].data if is_broken else range(first, first + stop - start))
-        for number, start, stop, first, is_broken in zip(*(each.tolist() for each in listed), strict=True)
-    ]
+async def _arrays(
+    visits: list[_Visit], pages: list[list[values.Page]], runs: Runs, count: int, types: Types
+) -> dict[str, pa.Array]:
+    def assemble() -> dict[str, pa.Array]:
+        return {
+            name: values.assemble(type, held, runs, count)
+            for (name, type), held in zip(types.items(), pages, strict=True)
+        }
 
-
-def _by_page(starts: list[int], positions: Sequence[int]) -> dict[int, Sequence[int]]:
-    pages, at = {}, 0
-    while True:
-        page = bisect_right(starts, positions[at]) - 1
-        if positions[-1] < starts[page + 1]:
-            pages[page] = positions[at:]
-            return pages
-        stop = bisect_left(positions, starts[page + 1], at)
-        pages[page], at = positions[at:stop], stop
-
-
-def _pick(page: pa.Array, start: int, positions: Sequence[int]) -> list[pa.Array]:
-    if isinstance(positions, range):
-        return [page.slice(positions.start - start, len(positions))]
-    if len(positions) <= _FEW_POSITIONS:
-        return [page.slice(position - start, 1) for position in positions]
-    return [page.take(np.subtract(positions, start))]
+    return await offload(sum(visit.used_bytes() for visit in visits) + 8 * count * len(types), assemble)

@@ -1,9 +1,10 @@
 """Segments: the rows, or the values of one producer, that a write stores in one object."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import lru_cache, reduce
 from itertools import pairwise
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -61,17 +62,18 @@ class Column(msgspec.Struct, frozen=True, array_like=True, gc=False):
     offsets: list[int]
     checksums: list[int]
 
-    def span(self, pages: range) -> Span:
-        bounds = self.offsets[pages.start : pages.stop + 1]
-        sums = self.checksums[pages.start : pages.stop]
-        return Span(
-            bounds[0], bounds[-1] - bounds[0], lambda data: list(map(_sum, _split(data, bounds))) == sums
-        )
 
-    def decode(self, pages: range, data: Bytes) -> list[pa.Array]:
-        schema = _schema(self.type)
-        parts = _split(data, self.offsets[pages.start : pages.stop + 1])
-        return [pa.ipc.read_record_batch(pa.py_buffer(part), schema).column(0) for part in parts]
+def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
+    """The span of pages that lie side by side. Each begins with its offset, its end and its checksum."""
+    first = pages[0][0]
+
+    def verify(data: Bytes) -> bool:
+        if len(pages) == 1:
+            return bool(_sum(data) == pages[0][2])
+        view = memoryview(data)
+        return all(_sum(view[page[0] - first : page[1] - first]) == page[2] for page in pages)
+
+    return Span(first, pages[-1][1] - first, verify)
 
 
 class Header(msgspec.Struct, frozen=True, gc=False):
@@ -92,8 +94,9 @@ def encode_type(type: pa.DataType) -> bytes:
     return bytes(pa.schema([("", type)]).serialize())
 
 
+@lru_cache(4096)
 def decode_type(encoded: bytes) -> pa.DataType:
-    return _schema(encoded).field(0).type
+    return pa.ipc.read_schema(pa.py_buffer(encoded)).field(0).type
 
 
 def addresses_of(number: int, segment: Segment) -> I64:
@@ -178,11 +181,6 @@ def part_bounds(row_bytes: I64, target_bytes: int) -> list[int]:
 def _split(data: Bytes, bounds: list[int]) -> Iterator[memoryview]:
     view = memoryview(data)
     return (view[start - bounds[0] : stop - bounds[0]] for start, stop in pairwise(bounds))
-
-
-@lru_cache(4096)
-def _schema(encoded_type: bytes) -> pa.Schema:
-    return pa.ipc.read_schema(pa.py_buffer(encoded_type))
 
 
 _sum: Callable[[Bytes], int] = xxh3_64_intdigest

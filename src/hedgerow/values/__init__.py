@@ -3,6 +3,7 @@
 Nothing here does I/O. Arrays must be valid: check those from outside with `validate(full=True)` first.
 """
 
+from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat
 from hedgerow.values.hashing import Hasher, value_names
@@ -12,7 +13,10 @@ from hedgerow.values.text import as_text
 
 __all__ = [
     "Hasher",
+    "Page",
+    "as_page",
     "as_text",
+    "assemble",
     "canonical",
     "equal",
     "expanded_bytes",

@@ -21,7 +21,7 @@ Mask = NDArray[np.bool_]
 Ints = NDArray[np.signedinteger[Any]]
 
 _MAX_OFFSET = 2**31 - 1
-_TOO_LARGE = "a column holds more than 2 GiB, or more than 2^31 list items: write it in smaller pieces"
+TOO_LARGE = "a column holds more than 2 GiB, or more than 2^31 list items: write it in smaller pieces"
 _LARGE_OF_VIEW = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
 _LARGE = {t.id for t in (pa.large_string(), pa.large_binary(), pa.large_list(pa.null()))}
 
@@ -106,7 +106,7 @@ def build(parts: Parts) -> pa.Array:
     buffers = [None if parts.valid is None else _bitmap(parts.valid)]
     if parts.offsets is not None:
         if parts.offsets[-1] > _MAX_OFFSET:
-            raise InvalidInput(_TOO_LARGE)
+            raise InvalidInput(TOO_LARGE)
         buffers.append(pa.py_buffer(parts.offsets.astype(np.int32, copy=False)))
     if parts.data is not None:
         buffers.append(_bitmap(parts.data) if types.is_boolean(parts.type) else pa.py_buffer(parts.data))
@@ -132,14 +132,14 @@ def _joined(array: pa.ChunkedArray, t: pa.DataType) -> pa.Array:
     try:
         return pa.concat_arrays(chunks)
     except (pa.ArrowInvalid, pa.ArrowCapacityError) as error:
-        raise InvalidInput(_TOO_LARGE) from error
+        raise InvalidInput(TOO_LARGE) from error
 
 
 def _split(array: pa.Array, t: pa.DataType, keep: Mask | None) -> Parts:
     """`keep` is false where a parent is null, which makes these values null too."""
     n = len(array)
     if n > _MAX_OFFSET:
-        raise InvalidInput(_TOO_LARGE)
+        raise InvalidInput(TOO_LARGE)
     if n == 0:
         return _nulls(t, 0)
     array = _decoded(array, t)
@@ -210,7 +210,7 @@ def _split_list_view(array: pa.Array, t: pa.DataType, valid: Mask | None) -> Par
         lengths = lengths * valid
     offsets = offsets_of(lengths)
     if offsets[-1] > _MAX_OFFSET:
-        raise InvalidInput(_TOO_LARGE)
+        raise InvalidInput(TOO_LARGE)
     picks = np.repeat(starts - offsets[:-1], lengths) + np.arange(offsets[-1])
     child = _split(_expanded(array.values, t.value_type, pa.array(picks)), t.value_type, None)
     return Parts(t, n, valid, offsets, children=(child,))
@@ -245,7 +245,7 @@ def _expanded(values: pa.Array, t: pa.DataType, picks: pa.Array) -> pa.Array:
     """`values.take(picks)`, refused beforehand if it would be huge: a few bytes can encode terabytes."""
     parts = _split(values, t, None)
     if _sizes(parts)[picks.drop_null().to_numpy()].sum() > _MAX_OFFSET:
-        raise InvalidInput(_TOO_LARGE)
+        raise InvalidInput(TOO_LARGE)
     return build(parts).take(picks)
 
 

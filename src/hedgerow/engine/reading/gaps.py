@@ -39,4 +39,4 @@ async def read_rows(engine: Engine, version: Version, addresses: I64, columns: l
     await selection.check_size(engine, schema, keys, addresses >> POSITION_BITS, np.ones_like(addresses))
     found = await engine.segments.take(addresses, selection.row_types(schema))
     found |= await selection.read_keys(engine, keys, rows, bundled=False)
-    return pa.table(selection.as_batch(found, schema))
+    return selection.as_table(found, schema)

@@ -19,7 +19,6 @@ from hedgerow.engine.rowset import RowSet, Runs, ranges
 from hedgerow.errors import InvalidInput
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids
-from hedgerow.tasks import offload
 
 MAX_READ_ROWS = 1 << 21
 _PIECES_A_PAGE = 2048
@@ -83,12 +82,14 @@ async def read(engine: Engine, version: Version, wanted: Sequence[Piece], column
     """These ascending pieces as one batch, in canonical form."""
     schema = select(version, columns)
     rows = await _rows(version, wanted)
-    parts = [(piece.segment, range(piece.start, piece.stop)) for piece in wanted]
+    numbers, starts, stops = np.array([piece[:3] for piece in wanted]).T
+    counts = stops - starts
     keys = await selection.find_keys(engine, version, schema, rows)
-    await selection.check_size(engine, schema, keys, *np.array([(n, len(part)) for n, part in parts]).T)
-    found = await engine.segments.gather(parts, selection.row_types(schema))
+    await selection.check_size(engine, schema, keys, numbers, counts)
+    runs = Runs(counts.cumsum() - counts, (numbers << POSITION_BITS) + starts, counts)
+    found = await engine.segments.gather(runs, len(rows), selection.row_types(schema))
     found |= await selection.read_keys(engine, keys, rows, bundled=True)
-    return pa.table(await offload(len(rows) * len(schema) * 8, selection.as_batch, found, schema))
+    return selection.as_table(found, schema)
 
 
 async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: list[str]) -> pa.Table:
@@ -98,7 +99,7 @@ async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: l
     addresses, back = _sorted(await _locate(engine, version, checked))
     stored = pa.schema([field for field in schema if field.name != "id"])
     count, found = await _answer(engine, version, addresses, back, stored, bundled=False)
-    return pa.table(selection.as_batch(found | {"id": checked.slice(0, count)}, schema))
+    return selection.as_table(found | {"id": values.canonical(checked.slice(0, count))}, schema)
 
 
 async def take(engine: Engine, version: Version, addresses: I64, schema: pa.Schema) -> dict[str, pa.Array]:
@@ -121,7 +122,7 @@ async def at_positions(engine: Engine, version: Version, positions: I64, columns
     _, found = await _answer(
         engine, version, await addresses_at(version, positions), back, schema, back is None
     )
-    return pa.table(selection.as_batch(found, schema))
+    return selection.as_table(found, schema)
 
 
 async def missing_among(
@@ -206,12 +207,8 @@ async def _answer(
         if closely:
             first = addresses[:fit] if back is None else addresses[back[:fit]]
             return await _answer(engine, version, *_sorted(first), schema, bundled)
-    found = await engine.segments.take(addresses, row_types)
-    found |= await selection.read_keys(engine, keys, rows, bundled)
-    if back is not None:
-        order = pa.array(back)
-        found = {name: column.take(order) for name, column in found.items()}
-    return count, found
+    found = await engine.segments.take(addresses if back is None else addresses[back], row_types)
+    return count, found | await selection.read_keys(engine, keys, rows, bundled, back)
 
 
 async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:

@@ -10,14 +10,13 @@ from hedgerow.engine import lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.rowset import RowSet, Runs
-from hedgerow.engine.segments import Part, Types
+from hedgerow.engine.segments import Types
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, distinct
-from hedgerow.tasks import map_limited
+from hedgerow.format.claims import I64, POSITION_BITS, distinct
+from hedgerow.tasks import map_eagerly
 
 _MAX_READ_BYTES = 9 << 28
 """Room for the largest value that can be written, and its neighbours."""
-_LONG_RUN = 32
 _PROBE_CLAIMS = 1 << 14
 _NARROW_BYTES = 256
 """A segment with fewer bytes for each position is not worth opening to learn how its columns share them."""
@@ -63,24 +62,29 @@ async def find_keys(engine: Engine, version: Version, schema: pa.Schema, rows: R
         ]
 
     names, step = list(producers), _PROBE_CLAIMS // (len(rows.words) + 1) + 1
-    groups = (names[start : start + step] for start in range(0, len(names), step))
-    return [keys for found in await map_limited(find, groups, 4) for keys in found]
+    groups = [names[start : start + step] for start in range(0, len(names), step)]
+    return [keys for found in await map_eagerly(find, groups, 4) for keys in found]
 
 
-async def read_keys(engine: Engine, found: list[Keys], rows: RowSet, bundled: bool) -> dict[str, pa.Array]:
-    """Read by "producer/key". Bundles pay only where a read takes many neighbouring rows."""
+async def read_keys(
+    engine: Engine, found: list[Keys], rows: RowSet, bundled: bool, order: I64 | None = None
+) -> dict[str, pa.Array]:
+    """Read by "producer/key", for the rows in turn or at the indexes `order`.
+
+    Bundles pay only where a read takes many neighbouring rows in turn.
+    """
 
     async def read(keys: Keys) -> dict[str, pa.Array]:
         producer, types, runs = keys
-        if (parts := _long_parts(runs, len(rows))) is not None:
-            columns = await engine.segments.gather(parts, types)
+        if order is not None:
+            columns = await engine.segments.take(runs.expanded(len(rows))[order], types)
         elif bundled:
-            columns = await engine.bundles.take(producer, rows.addresses, runs.expanded(len(rows)), types)
+            columns = await engine.bundles.gather(producer, rows, runs.resolved(len(rows)), types)
         else:
-            columns = await engine.segments.take(runs.expanded(len(rows)), types)
+            columns = await engine.segments.gather(runs.resolved(len(rows)), len(rows), types)
         return {f"{producer}/{key}": column for key, column in columns.items()}
 
-    return {name: column for each in await map_limited(read, found, 8) for name, column in each.items()}
+    return {name: column for each in await map_eagerly(read, found, 8) for name, column in each.items()}
 
 
 def fixed_bytes(schema: pa.Schema) -> int:
@@ -108,7 +112,7 @@ async def varying_bytes(engine: Engine, numbers: I64, types: Types, closely: boo
             spans = [columns[name].offsets for name in names if name in columns]
             return sum(offsets[-1] - offsets[0] for offsets in spans) // segments[number].size
 
-        widths[wide] = np.array(await map_limited(measure, opened.tolist()))[
+        widths[wide] = np.array(await map_eagerly(measure, opened.tolist(), 32))[
             opened.searchsorted(numbers[wide])
         ]
     return widths
@@ -136,25 +140,8 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], number
     raise InvalidInput(f"one read may have {_MAX_READ_BYTES:,} bytes, not about {size:,}: ask for fewer rows")
 
 
-def as_batch(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.RecordBatch:
-    return pa.record_batch([values.canonical(columns[name]) for name in schema.names], schema=schema)
-
-
-def _long_parts(runs: Runs, count: int) -> list[Part] | None:
-    """The runs, and the gaps between them, in order: if they are few for their values and do not overlap."""
-    most = int(runs.lengths.sum()) // _LONG_RUN + 8
-    joined = runs.joined() if len(runs.firsts) <= most else None
-    if joined is None or len(joined.firsts) > most // 8 + 8:
-        return None
-    parts: list[Part] = []
-    at = 0
-    for first, stored, length in zip(*(each.tolist() for each in joined), strict=True):
-        if first > at:
-            parts.append((0, range(first - at)))
-        position = stored & POSITION_MASK
-        parts.append((stored >> POSITION_BITS, range(position, position + length)))
-        at = first + length
-    return [*parts, (0, range(count - at))] if at < count else parts
+def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
+    return pa.Table.from_arrays([columns[name] for name in schema.names], schema=schema)
 
 
 def _varies(type: pa.DataType) -> bool:

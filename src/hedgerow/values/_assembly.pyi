@@ -1,0 +1,15 @@
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+_Buffer: TypeAlias = Any
+
+def assemble(
+    shape: tuple[Any, ...],
+    pages: list[tuple[int, int, _Buffer | None]],
+    firsts: _Buffer,
+    stored: _Buffer,
+    lengths: _Buffer,
+    length: int,
+    allocate: Callable[[int], _Buffer],
+    /,
+) -> tuple[tuple[Any, ...], bool]: ...
