@@ -1,14 +1,17 @@
 """Streams of a commit's rows, fetched a few requests ahead."""
 
+import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import TypeVar
+from functools import cache
+from typing import Any, TypeVar
 
 import pyarrow as pa
 
+from hedgerow import values
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64
@@ -23,8 +26,10 @@ BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
 _BATCH_PIECES = 512
 _PREFETCH = 8
+_MOST_THREADS = 512
+_SHARE_ROWS = 100
 _SEARCH_ROWS = 1 << 20
-_SHARED_ROWS = range(256, 16_384)
+_SHARED_ROWS = range(2 * _SHARE_ROWS, 16_384)
 """The look-ups that are shared among a cluster's processes. Shares of a larger one would read the same pages."""
 
 
@@ -39,14 +44,15 @@ class Source:
     def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows from `start` to `stop`."""
         windows = self._windows(start, stop, columns, BATCH_ROWS, BATCH_BYTES)
-        for table in prefetch(lambda w: self.session.fetch(messages.Read(self.commit, w, columns)), windows):
+        requests = (messages.Read(self.commit, window, columns, self._is_remote) for window in windows)
+        for table in prefetch(self._fetch, requests):
             yield from table.to_batches()
 
     def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows at each group of positions. A group makes one batch, or more if it turns out large."""
-        request = messages.Take(self.commit, columns)
+        request = messages.Take(self.commit, columns, self._is_remote)
         asked = (pa.table({"position": positions}) for positions in groups)
-        for wanted, first in prefetch(lambda each: (each, self.session.fetch(request, each)), asked):
+        for wanted, first in prefetch(lambda each: (each, self._fetch(request, each)), asked):
             yield from first.to_batches()
             if len(first) < len(wanted):
                 for table in self.answers(request, wanted.slice(len(first))):
@@ -54,8 +60,8 @@ class Source:
 
     def look_up(self, request: messages.Get | messages.Take, wanted: pa.Table) -> pa.Table:
         """The rows of `wanted`, in its order."""
-        if len(wanted) in _SHARED_ROWS and self.session.target.startswith(SCHEME):
-            step = -(-len(wanted) // _PREFETCH)
+        if len(wanted) in _SHARED_ROWS and self._is_remote:
+            step = max(-(-len(wanted) // _PREFETCH), _SHARE_ROWS)
             shares = (wanted.slice(start, step) for start in range(0, len(wanted), step))
             with suppress(InvalidInput, NotFound):  # A refusal must count and number all the rows asked for.
                 answered = prefetch(lambda share: pa.concat_tables(self.answers(request, share)), shares)
@@ -66,7 +72,7 @@ class Source:
         """Ask until every row of `wanted` is answered."""
         step = BATCH_ROWS
         while True:
-            table = self.session.fetch(request, wanted.slice(0, step))
+            table = self._fetch(request, wanted.slice(0, step))
             yield table
             wanted, step = wanted.slice(len(table)), min(2 * len(table), BATCH_ROWS)
             if not len(wanted):
@@ -81,6 +87,14 @@ class Source:
             yield from (batch for batch in table.to_batches() if len(batch))
             if not (count := count - len(table)):
                 return
+
+    @property
+    def _is_remote(self) -> bool:
+        return self.session.target.startswith(SCHEME)
+
+    def _fetch(self, request: messages.Request[Any], data: pa.Table | None = None) -> pa.Table:
+        sparse, table = self.session.exchange(request, data)
+        return values.restore(sparse, table) if sparse else table
 
     def _before_missing(self, producer: str, key: str, count: int) -> int:
         """A position before which nothing is missing. The gaps are most often among the newest rows."""
@@ -124,14 +138,20 @@ class Source:
 
 
 def prefetch(fetch: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
-    pool = Pool(_PREFETCH, "hedgerow-scan")
     ahead: deque[Future[U]] = deque()
     try:
         for item in items:
-            ahead.append(pool.submit(fetch, item))
+            ahead.append(_threads(os.getpid()).submit(fetch, item))
             if len(ahead) >= _PREFETCH:
                 yield ahead.popleft().result()
         while ahead:
             yield ahead.popleft().result()
     finally:
-        pool.shutdown(wait=False, cancel_futures=True)
+        for unwanted in ahead:
+            unwanted.cancel()
+
+
+@cache
+def _threads(pid: int) -> Pool:
+    """They are kept, since a new thread takes fresh memory, which costs more than a look-up. A fork needs its own."""
+    return Pool(_MOST_THREADS, "hedgerow-read")

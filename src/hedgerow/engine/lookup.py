@@ -10,7 +10,7 @@ from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.rowset import RowSet, Runs
 from hedgerow.errors import NotFound
-from hedgerow.format.claims import I64, Claims, Matches, set_bits
+from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.revisions import Revisions
 
 
@@ -76,6 +76,8 @@ async def find_runs(
     """Where the revisions for these rows are stored, for each group of keys that are stored together."""
     if matches is None:
         matches = await probe(engine, version, rows.claims(producer))
+    if not len(matches.queries):
+        return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
     if not (live := await version.are_live(matches.numbers())).all():
         matches = matches.take(live)
     kinds = await engine.segments.kinds.get(matches.numbers())
@@ -97,19 +99,17 @@ async def read_revisions(engine: Engine, key: str, type: pa.DataType, stored: I6
 
 
 def _runs(rows: RowSet, matches: Matches) -> Runs:
-    one = np.uint64(1)
-    shared = matches.details & rows.masks[matches.queries]
-    starts = shared & ~(shared << one)
-    if (np.bitwise_count(starts) == 1).all():
-        (queries, details, addresses), below = matches, starts - one
-    else:
-        which, bits = set_bits(starts)
-        queries, details, addresses = matches.queries[which], matches.details[which], matches.addresses[which]
-        shared = shared[which]
-        below = (one << bits.view(np.uint64)) - one
-    from_start = shared >> np.bitwise_count(below)
-    return Runs(
-        rows.before[queries] + np.bitwise_count(rows.masks[queries] & below),
-        addresses + np.bitwise_count(details & below),
-        np.bitwise_count(from_start & ~(from_start + one)).astype(np.int64),
-    )
+    """Each round takes the lowest run of bits from every match that has any left."""
+    one, found = np.uint64(1), list[Runs]()
+    left = matches.details & rows.masks[matches.queries]
+    while not found or left.any():
+        if not left.all():
+            more = np.flatnonzero(left != 0)
+            matches, left = matches.take(more), left[more]
+        below = (left - one) & ~left
+        rest = left & (left + below + one)
+        firsts = rows.before[matches.queries] + np.bitwise_count(rows.masks[matches.queries] & below)
+        stored = matches.addresses + np.bitwise_count(matches.details & below)
+        found.append(Runs(firsts, stored, np.bitwise_count(left ^ rest).astype(np.int64)))
+        left = rest
+    return found[0] if len(found) == 1 else Runs(*map(np.concatenate, zip(*found, strict=True)))

@@ -11,6 +11,10 @@ from hedgerow.values import Page
 
 _ENTRY_BYTES = 400
 _READS_AT_ONCE = 32
+_READ_BYTES = 1 << 20
+"""A read of this size is checked while it is in the processor's cache, and needs no thread if it is local."""
+_UNDIVIDED_BYTES = 64 << 20
+"""Past this much, reads are left large, so that they go to threads and the event loop is not held up."""
 _BYTES_KEPT_A_SECOND = 200 << 20
 _BYTES_KEPT_A_READ = 4 << 10
 """Keeping a page takes fresh memory, which costs as much as several reads from the system's own cache. So reads earn
@@ -42,6 +46,7 @@ class Pages:
         """Add the pages to their lists, in any order. Those that lie side by side are read together."""
         cached = self._cache.get
         reads: list[tuple[str, bool, list[_Lacking]]] = []
+        size_bytes = 0
         for object, base, places, keep in wanted:
             lacking: list[_Lacking] = []
             for column, numbers, into in places:
@@ -52,10 +57,13 @@ class Pages:
                         lacking.append((offsets[n], offsets[n + 1], checksums[n], start, stop, into))
                     else:
                         into.append((start, stop, data))
-            end = None
-            for page in sorted(lacking):
-                if page[0] != end:
+            lacking.sort()
+            start = end = 0
+            for page in lacking:
+                if page[0] != end or (page[1] - start > _READ_BYTES and size_bytes < _UNDIVIDED_BYTES):
                     reads.append((object, keep, []))
+                    start = page[0]
+                size_bytes += page[1] - page[0]
                 reads[-1][2].append(page)
                 end = page[1]
         await map_eagerly(self._read, reads, _READS_AT_ONCE)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.format.claims import I64, POSITION_MASK, U64, Claims, claim_addresses, run_starts, set_bits
+from hedgerow.format.claims import I64, POSITION_MASK, U64, Claims, run_starts, set_bits, word_keys
 
 _ALL = ~np.uint64(0)
 
@@ -54,7 +54,7 @@ class RowSet:
         return int(self.before[-1])
 
     def claims(self, producer: str) -> Claims:
-        return claim_addresses(producer, self.words << 6)._replace(details=self.masks)
+        return Claims(word_keys(producer, self.words), self.masks, exact=False)
 
 
 class Runs(NamedTuple):
@@ -87,7 +87,7 @@ class Runs(NamedTuple):
         """What counts for each of `count` rows, in order and in as few runs as can be."""
         ordered = self
         if (self.firsts[1:] < self.firsts[:-1]).any():
-            order = np.argsort(self.firsts, kind="stable")
+            order = np.argsort(self.firsts)
             ordered = Runs(*(each[order] for each in self))
         if (ordered.firsts[1:] < (ordered.firsts + ordered.lengths)[:-1]).any():
             return Runs.of(self.expanded(count))

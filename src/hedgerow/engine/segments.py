@@ -28,6 +28,8 @@ _SLAB_BYTES = 4 << 20
 _SLAB_PAGES_A_COLUMN = 16
 _SLAB_SEGMENTS = 1024
 _MOST_SPARE_BYTES = 64 << 20
+_COPY_SPEEDUP = 16
+"""How much quicker a plain copy is than other work on the same bytes."""
 
 
 class _Visit(NamedTuple):
@@ -229,4 +231,5 @@ async def _arrays(
             for (name, type), held in zip(types.items(), pages, strict=True)
         }
 
-    return await offload(sum(visit.used_bytes() for visit in visits) + 8 * count * len(types), assemble)
+    size_bytes = sum(visit.used_bytes() for visit in visits) + 8 * count * len(types)
+    return await offload(size_bytes // _COPY_SPEEDUP, assemble)

@@ -60,7 +60,7 @@ class Matches(NamedTuple):
         table = np.frombuffer(data, np.int64).reshape(-1, 3)
         return cls(table[:, 0], table[:, 1].view(np.uint64), table[:, 2])
 
-    def take(self, which: Mask | slice) -> "Matches":
+    def take(self, which: I64 | Mask | slice) -> "Matches":
         return Matches(self.queries[which], self.details[which], self.addresses[which])
 
     def numbers(self) -> I64:
@@ -79,8 +79,11 @@ def claim_addresses(producer: str, addresses: I64) -> Claims:
     words = addresses >> 6
     starts = run_starts(words)
     bits = np.uint64(1) << (addresses & 63).view(np.uint64)
-    keys = _scramble(words[starts].view(np.uint64) + _seed(producer), _MIX)
-    return Claims(keys, np.bitwise_or.reduceat(bits, starts), exact=False)
+    return Claims(word_keys(producer, words[starts]), np.bitwise_or.reduceat(bits, starts), exact=False)
+
+
+def word_keys(producer: str, words: I64) -> U64:
+    return _scramble(words.view(np.uint64) + _seed(producer), _MIX)
 
 
 def claimed_addresses(producer: str, claims: Claims) -> I64:

@@ -11,6 +11,8 @@ Access: TypeAlias = Literal["read", "write", "admin"]
 Position: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Piece: TypeAlias = tuple[int, int, int, int]
 """A segment's number, a start and a stop among its rows, and their size in bytes."""
+Sparse: TypeAlias = tuple[bytes, bytes, bytes]
+"""As in `values.sparse`."""
 
 
 class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=True):
@@ -131,10 +133,13 @@ class ListPieces(Request[list[Piece]], frozen=True):
     """Those by which to size the pieces, and to divide any that are too large. By default, the row columns."""
 
 
-class Read(Request[None], frozen=True):
+class Read(Request[list[Sparse] | None], frozen=True):
+    answer = list[Sparse] | None
     commit: str
     pieces: list[Piece]
     columns: list[str]
+    thin: bool = False
+    """Whether columns that are mostly null may come in the answer, rather than in its table."""
 
 
 class Get(Request[None], frozen=True):
@@ -144,11 +149,13 @@ class Get(Request[None], frozen=True):
     columns: list[str]
 
 
-class Take(Request[None], frozen=True):
+class Take(Request[list[Sparse] | None], frozen=True):
     """Like `Get`, by "position" in the scan order."""
 
+    answer = list[Sparse] | None
     commit: str
     columns: list[str]
+    thin: bool = False
 
 
 class MissingIn(Request[None], frozen=True):

@@ -9,6 +9,7 @@ from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat
 from hedgerow.values.hashing import Hasher, value_names
 from hedgerow.values.layout import canonical, row_bytes
 from hedgerow.values.logical import logical_type, unify
+from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
 
 __all__ = [
@@ -23,7 +24,9 @@ __all__ = [
     "fixed_bytes",
     "is_flat",
     "logical_type",
+    "restore",
     "row_bytes",
+    "thin",
     "unify",
     "value_names",
 ]

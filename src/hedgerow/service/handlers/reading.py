@@ -2,10 +2,11 @@
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from typing import TypeAlias
 
 import pyarrow as pa
 
-from hedgerow import limits
+from hedgerow import limits, values
 from hedgerow.engine import directory
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
@@ -19,6 +20,8 @@ from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.weighing import weigh
 from hedgerow.storage.objects import Absent
+
+_Rows: TypeAlias = tuple[list[messages.Sparse] | None, pa.Table]
 
 
 async def version_at(engine: Engine, commit_id: str) -> Version:
@@ -64,9 +67,10 @@ async def list_pieces(engine: Engine, request: messages.ListPieces) -> list[read
 
 
 @handler
-async def read(engine: Engine, request: messages.Read) -> pa.Table:
+async def read(engine: Engine, request: messages.Read) -> _Rows:
     pieces = [reads.Piece(*piece) for piece in request.pieces]
-    return await reads.read(engine, await version_at(engine, request.commit), pieces, request.columns)
+    table = await reads.read(engine, await version_at(engine, request.commit), pieces, request.columns)
+    return values.thin(table) if request.thin else (None, table)
 
 
 @handler
@@ -77,12 +81,13 @@ async def get(engine: Engine, request: messages.Get, data: pa.Table) -> pa.Table
 
 
 @handler
-async def take(engine: Engine, request: messages.Take, data: pa.Table) -> pa.Table:
+async def take(engine: Engine, request: messages.Take, data: pa.Table) -> _Rows:
     positions = await _column(data, "position")
     if positions.type != pa.int64() or positions.null_count:
         raise InvalidInput(f"positions must be int64 without nulls, not {positions.type}")
     version = await version_at(engine, request.commit)
-    return await reads.at_positions(engine, version, positions.to_numpy(), request.columns)
+    table = await reads.at_positions(engine, version, positions.to_numpy(), request.columns)
+    return values.thin(table) if request.thin else (None, table)
 
 
 @handler
