@@ -119,14 +119,14 @@ def test_an_empty_commit_scans_every_way(store, n):
 
 
 def test_an_error_in_mid_scan_is_raised_as_itself(loaded, monkeypatch):
-    reader, fetch = loaded[0].scan(), Session.fetch
+    reader, exchange = loaded[0].scan(), Session.exchange
 
     def failing(session, request, data=None):
         if isinstance(request, messages.Read) and request.pieces[0][2] > 4000:
             raise Unavailable("no node answers")
-        return fetch(session, request, data)
+        return exchange(session, request, data)
 
-    monkeypatch.setattr(Session, "fetch", failing)
+    monkeypatch.setattr(Session, "exchange", failing)
     assert len(reader.read_next_batch())
     with pytest.raises(Unavailable, match="no node answers"):
         reader.read_all()

@@ -25,7 +25,7 @@ def test_restoring_undoes_thinning(t, rng):
     table = pa.table({"a": sparse, "dense": pa.repeat(1, ROWS), "b": nulls, "c": nulls})
 
     taken, rest = thin(table)
-    assert len(taken) == 3 or t.num_fields
+    assert len(taken) == 3 or pa.types.is_nested(t)
     assert rest["dense"].equals(table["dense"])
     assert stream(restore(taken, rest)) == stream(table)
 
