@@ -1,78 +1,94 @@
-"""Durable puts on one disk: a file for each object, against appends to a pack that share an fsync.
+"""Durable puts and cached reads on one disk: a file for each object, against a log for those up to some size.
 
-    python benchmarks/files_or_packs.py
+    python benchmarks/files_or_packs.py [FOLDER]
 
-The pack is a best case: it has no index, checksums, deletion or sharing between processes.
+Disk writes are those of the whole machine, so they need a quiet one.
 """
 
 import asyncio
 import os
+import random
+import sys
 import tempfile
 import time
-from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
+import psutil
 import uvloop
 
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.logs import LoggedObjects, records
+from hedgerow.storage.objects import Span
 
 MIXES = {
-    "1 KiB": [1 << 10],
-    "cycle": [1 << 20, 1 << 10, 1 << 10, 1 << 10, 16 << 10, 16 << 10],
-    "1 MiB": [1 << 20],
+    "2 KiB": [2 << 10],
+    "cycle": [100 << 10, 2 << 10, 2 << 10, 1100 << 10, 16 << 10],
+    "8 MiB": [8 << 20],
 }
-SECONDS = 2
+LAYOUTS = {
+    "files": (FolderObjects, 0),
+    "log to 64 KiB": (LoggedObjects, 64 << 10),
+    "log to 2 MiB": (LoggedObjects, 2 << 20),
+    "log for all": (LoggedObjects, 1 << 30),
+}
+SECONDS = 1.5
 
 
-class Pack:
-    def __init__(self, folder):
-        self._file = os.open(Path(folder, "pack"), os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        self._waiting = []
-        self._writer = None
-
-    async def put(self, name, data):
-        done = asyncio.get_running_loop().create_future()
-        self._waiting.append((name.encode(), data, done))
-        if self._writer is None or self._writer.done():
-            self._writer = asyncio.create_task(self._drain())
-        await done
-
-    async def _drain(self):
-        while self._waiting:
-            batch, self._waiting = self._waiting, []
-            await asyncio.to_thread(self._append, [part for item in batch for part in item[:2]])
-            for *_, done in batch:
-                done.set_result(None)
-
-    def _append(self, parts):
-        os.writev(self._file, parts)
-        os.fdatasync(self._file)
-
-    def __del__(self):
-        os.close(self._file)
+def any_name(epoch):
+    return f"{epoch:08x}{random.randbytes(20).hex()}"
 
 
-async def measure(store, sizes, at_once):
+async def puts(store, sizes, at_once):
     bodies, latencies = [os.urandom(size) for size in sizes], []
-    began, cpu = time.monotonic(), time.process_time()
+    began, cpu, writes = time.monotonic(), time.process_time(), psutil.disk_io_counters().write_count
 
-    async def puts(turn):
+    async def writer(turn):
         while (start := time.monotonic()) < began + SECONDS:
             turn += 1
-            await store.put(f"00000001{os.urandom(20).hex()}", bodies[turn % len(bodies)])
+            await store.put(any_name(1), bodies[turn % len(bodies)])
             latencies.append(time.monotonic() - start)
 
-    await asyncio.gather(*map(puts, range(at_once)))
+    await asyncio.gather(*map(writer, range(at_once)))
     p50, p99 = np.percentile(latencies, [50, 99]) * 1000
     rate, cost = len(latencies) / (time.monotonic() - began), (time.process_time() - cpu) / len(latencies)
-    return f"{rate:.0f} | {p50:.1f} | {p99:.1f} | {1000 * cost:.2f}"
+    writes = (psutil.disk_io_counters().write_count - writes) / len(latencies)
+    return f"{rate:.0f} | {p50:.1f} | {p99:.1f} | {1000 * cost:.2f} | {writes:.2f}"
+
+
+async def reads(kind, folder, epochs, objects_each):
+    """Microseconds to list an object, and to read a part of one that this process has not read before."""
+    store, body = kind(folder), os.urandom(2048)
+    names = [any_name(epoch + 1) for epoch in range(epochs) for _ in range(objects_each)]
+    for start in range(0, len(names), 1000):
+        await asyncio.gather(*(store.put(name, body) for name in names[start : start + 1000]))
+    await asyncio.sleep(1.1)
+    for epoch in store.list_epochs():
+        store.list_names(epoch)  # As a node's keeper does, which indexes the logs.
+    store, began = kind(folder), time.process_time()
+    for epoch in store.list_epochs():
+        store.list_names(epoch)
+    listed = time.process_time()
+    for name in (sample := random.sample(names, 5000)):
+        await store.get(name, Span(0, 1024, body.startswith))
+    return f"{(listed - began) / len(names) * 1e6:.2f} | {(time.process_time() - listed) / len(sample) * 1e6:.0f}"
 
 
 if __name__ == "__main__":
-    print("| objects | at once | layout | puts/s | p50 ms | p99 ms | CPU ms |")
+    parent = sys.argv[1] if sys.argv[1:] else None
+    print("| epochs | objects in each | layout | µs to list one | µs to read one |")
+    for shape in (500, 20), (1, 20_000):
+        for layout, kind in ("files", FolderObjects), ("log", LoggedObjects):
+            with tempfile.TemporaryDirectory(dir=parent) as folder:
+                print(f"| {shape[0]} | {shape[1]} | {layout} | {uvloop.run(reads(kind, folder, *shape))} |")
+    print("| objects | at once | layout | puts/s | p50 ms | p99 ms | CPU ms | disk writes |")
     for mix, sizes in MIXES.items():
         for at_once in 1, 32:
-            for layout, kind in ("files", FolderObjects), ("pack", Pack):
-                with tempfile.TemporaryDirectory() as folder:
-                    figures = uvloop.run(measure(kind(folder), sizes, at_once))
+            for layout, (kind, largest) in LAYOUTS.items():
+                os.sync()
+                with (
+                    tempfile.TemporaryDirectory(dir=parent) as folder,
+                    patch.object(records, "LARGEST_BYTES", largest),
+                ):
+                    figures = uvloop.run(puts(kind(folder), sizes, at_once))
                 print(f"| {mix} | {at_once} | {layout} | {figures} |", flush=True)

@@ -2,8 +2,10 @@
 
 import asyncio
 import functools
+import os
 import random
 import socket
+from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -13,6 +15,8 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects, storage_status
+from hedgerow.errors import Unavailable
+from hedgerow.storage.logs import LoggedObjects
 from hedgerow.storage.objects import object_name
 
 
@@ -104,11 +108,27 @@ class Rig:
         await asyncio.gather(*(self.objects.put(name, data) for name, data in stored.items()))
         return stored
 
-    def file(self, node, name):
-        return Path(self.folder, node, "objects", name[:8], name)
-
     def held(self, node):
-        return {path.name for path in Path(self.folder, node, "objects").glob("0*/*")}
+        disk = LoggedObjects(self.folder / node / "objects")
+        return {name for epoch in disk.list_epochs() for name in disk.list_names(epoch)}
+
+    async def copy(self, node, name):
+        """The node's copy, if it is intact. Looking does not prompt a repair."""
+        with suppress(Unavailable):
+            return await LoggedObjects(self.folder / node / "objects").get(name)
+
+    def harm(self, node, data, how):
+        """Flip a bit of a copy, cut its file in the middle of it, or remove its file."""
+        files = Path(self.folder, node, "objects").glob("0*/*")
+        [path] = [path for path in files if data in path.read_bytes()]
+        middle = path.read_bytes().index(data) + len(data) // 2
+        with open(path, "r+b") as file:
+            if how == "flip":
+                os.pwrite(file.fileno(), bytes([data[len(data) // 2] ^ 1]), middle)
+            elif how == "cut":
+                file.truncate(middle)
+            else:
+                path.unlink()
 
     async def status(self):
         return await storage_status(self.cluster, self.peers)

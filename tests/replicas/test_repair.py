@@ -6,6 +6,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster import config
 from hedgerow.cluster.replicas import feed, keeper
+from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Absent, object_name
@@ -49,7 +50,7 @@ async def test_an_old_disk_cannot_deny_what_it_acknowledged(rig):
     await rig.until("a", lambda status: not status.whole and status.waiting_for == ["b"])
     await rig.start("b")
     await rig.settled([name])
-    assert rig.file("a", name).read_bytes() == data
+    assert await rig.copy("a", name) == data
 
 
 @with_rig
@@ -64,21 +65,48 @@ async def test_one_of_five_becomes_whole_while_another_is_dead(rig):
     assert rig.held("a") == set(stored)
 
 
+@pytest.mark.usefixtures("either_layout")
 @with_rig
 async def test_copies_that_go_bad_on_a_running_node_are_restored_with_no_reader(rig, monkeypatch):
     monkeypatch.setattr(keeper, "SCRUB_REST_SECONDS", 0.1)
     rig.describe("a b c")
     await rig.start()
-    stored = await rig.fill(3)
+    stored = await rig.fill(1, epoch=1) | await rig.fill(1, epoch=2) | await rig.fill(1, epoch=3)
     await rig.settled(stored)
-    flipped, cut, lost = stored
-    rig.file("a", flipped).write_bytes(bytes([stored[flipped][0] ^ 1]) + stored[flipped][1:])
-    rig.file("b", cut).write_bytes(b"")
-    rig.file("c", lost).unlink()
+    for node, data, how in zip("abc", stored.values(), ["flip", "cut", "remove"], strict=True):
+        rig.harm(node, data, how)
 
     async def restored():
-        files = {rig.file(node, name): data for node in "abc" for name, data in stored.items()}
-        return all(file.exists() and file.read_bytes() == data for file, data in files.items())
+        return [await rig.copy(node, name) for node in "abc" for name in stored] == [*stored.values()] * 3
+
+    await eventually(restored)
+
+
+@pytest.mark.usefixtures("either_layout")
+@pytest.mark.parametrize("how", ["cut", "remove"])
+@with_rig
+async def test_a_node_does_not_deny_a_copy_whose_loss_its_keeper_has_yet_to_notice(rig, monkeypatch, how):
+    rig.describe("a")
+    await rig.start()
+    [(name, data)] = (await rig.fill(1)).items()
+    await rig.until("a", lambda status: status.whole and status.objects == 1)
+    monkeypatch.setattr(Catalog, "scan", lambda self: None)
+    await asyncio.sleep(0.2)
+    rig.harm("a", data, how)
+    await assert_never_absent(rig, name)
+
+
+@with_rig
+async def test_a_log_that_is_cut_and_written_on_is_refilled(rig):
+    rig.describe("a b c")
+    await rig.start()
+    stored = await rig.fill(30)
+    await rig.settled(stored)
+    rig.harm("a", next(iter(stored.values())), "cut")
+    stored |= await rig.fill(40)
+
+    async def restored():
+        return [await rig.copy("a", name) for name in stored] == [*stored.values()]
 
     await eventually(restored)
 

@@ -6,6 +6,7 @@ from replica_rig import eventually, with_rig
 from hedgerow.cluster.replicas import open_objects, writing
 from hedgerow.errors import Unavailable
 from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.logs import records
 from hedgerow.storage.objects import Absent, Span, object_name
 
 NEVER_STORED = object_name(1, b"never stored")
@@ -79,6 +80,7 @@ async def test_other_machines_of_a_zone_stand_in_for_dead_owners(rig):
     await rig.settled(stored)
 
 
+@pytest.mark.usefixtures("either_layout")
 @with_rig
 async def test_damaged_copies_are_skipped_and_audited(rig):
     rig.describe("a b c")
@@ -89,8 +91,8 @@ async def test_damaged_copies_are_skipped_and_audited(rig):
         return all(rig.held(node) for node in "abc")
 
     await eventually(everywhere)
-    rig.file("a", name).write_bytes(data[:500])
-    rig.file("b", name).write_bytes(bytes(1000))
+    rig.harm("a", data, "flip" if records.LARGEST_BYTES else "cut")  # A record that is cut is missing.
+    rig.harm("b", data, "flip")
     for objects in rig.objects, rig.objects_on("a"), rig.objects_on("b"):
         assert await objects.get(name) == data
         assert await objects.get(name, Span(400, 200, data[400:600].__eq__)) == data[400:600]

@@ -31,7 +31,7 @@ async def test_a_copy_that_is_lost_before_the_next_is_stored_does_not_count(rig,
     await eventually(is_on_a)
     await asyncio.sleep(writing.RESTART_SECONDS)
     if rolled_back:
-        rig.file("a", name).unlink()
+        rig.harm("a", b"data", "remove")
     go.set()
     [outcome] = await asyncio.gather(put, return_exceptions=True)
     assert isinstance(outcome, Unavailable) if rolled_back else outcome is None

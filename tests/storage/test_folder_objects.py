@@ -9,6 +9,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.logs import LoggedObjects
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
 
 
@@ -64,10 +65,12 @@ def test_a_failed_write_leaves_nothing(tmp_path, monkeypatch):
     assert [path for path in tmp_path.rglob("*") if path.is_file()] == []
 
 
-def test_the_reserve_is_left_free(tmp_path, monkeypatch):
+@pytest.mark.parametrize("kind", [FolderObjects, LoggedObjects])
+def test_the_reserve_is_left_free(tmp_path, monkeypatch, kind):
+    store(kind(tmp_path), 1, b"while there is room")
     monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result((1, 1, 1 << 40, 0, 1 << 30, *[0] * 5)))
     with pytest.raises(Unavailable, match="full"):
-        store(FolderObjects(tmp_path), 1, b"data")
+        store(kind(tmp_path), 1, b"data")
 
 
 def test_files_of_crashed_writers_are_removed(tmp_path):

@@ -42,7 +42,7 @@ def _threads(pid: int, purpose: str) -> Pool:
     return Pool(16, f"objects-{purpose}")
 
 
-def _sync_folder(path: str | Path) -> None:
+def sync_folder(path: str | Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -55,7 +55,7 @@ def _make_folder(path: Path) -> None:
     if not path.parent.is_dir():
         _make_folder(path.parent)
     path.mkdir(exist_ok=True)
-    _sync_folder(path.parent)
+    sync_folder(path.parent)
 
 
 class FolderObjects:
@@ -75,12 +75,12 @@ class FolderObjects:
 
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
         """The bytes, if they are few, intact, and can be had without waiting for the disk."""
-        data = _read_cached(self.file(name), *_extent(span))
+        data = self._read_now(name, *_extent(span))
         return data if data is not None and matches(name, span, data) else None
 
     async def read(self, name: str, offset: int, length: int | None) -> Bytes:
         """Read bytes for a caller who will check them. A `length` of None reads the whole object."""
-        if (cached := _read_cached(self.file(name), offset, length)) is not None:
+        if (cached := self._read_now(name, offset, length)) is not None:
             return cached
         return await self._in_thread("read", lambda: self._read(name, offset, length))
 
@@ -98,12 +98,16 @@ class FolderObjects:
 
     async def sync(self, epoch: int) -> None:
         """Make durable every object that is now visible in the epoch, whichever process wrote it."""
-        await self._in_thread("write", lambda: _sync_folder(self.epoch_folder(epoch)))
+        await self._in_thread("write", lambda: sync_folder(self.epoch_folder(epoch)))
 
     def file(self, name: str) -> str:
         if not NAME.fullmatch(name):
             raise ValueError(f"{name!r} is not the name of an object")
         return f"{self._root}/{name[:8]}/{name}"
+
+    def holds(self, name: str) -> bool:
+        """Whether there is a copy, intact or not."""
+        return os.access(self.file(name), os.F_OK)
 
     def epoch_folder(self, epoch: int) -> str:
         return f"{self._root}/{epoch:08x}"
@@ -153,11 +157,14 @@ class FolderObjects:
         _make_folder(Path(self.epoch_folder(epoch)))
         self._prepared_epoch = epoch
 
+    def _check_room(self, size: int) -> None:
+        if self.room() < size:
+            raise OSError(errno.ENOSPC, "the disk is full")
+
     def _write_file(self, name: str, data: Bytes) -> None:
         target = self.file(name)
         rest = memoryview(data).cast("B")
-        if self.room() < len(rest):
-            raise OSError(errno.ENOSPC, "the disk is full")
+        self._check_room(len(rest))
         unfinished = f"{self._incoming}/{os.urandom(12).hex()}"
         descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
         try:
@@ -172,13 +179,24 @@ class FolderObjects:
             raise
         finally:
             os.close(descriptor)
-        _sync_folder(self.epoch_folder(epoch_of(name)))
+        sync_folder(self.epoch_folder(epoch_of(name)))
 
     def _get(self, name: str, span: Span | None) -> Bytes:
         data = self._read(name, *_extent(span))
         if not matches(name, span, data):
-            raise Damaged(f"{self.file(name)} is damaged")
+            raise Damaged(f"the copy of {name} in {self._root} is damaged")
         return data
+
+    def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
+        """None on any trouble: the ordinary read that follows reports it."""
+        with suppress(OSError):
+            descriptor = os.open(self.file(name), os.O_RDONLY)
+            try:
+                size = os.fstat(descriptor).st_size if length is None else length
+                return read_without_waiting(descriptor, offset, size)
+            finally:
+                os.close(descriptor)
+        return None
 
     def _read(self, name: str, offset: int, length: int | None) -> Bytes:
         try:
@@ -188,7 +206,7 @@ class FolderObjects:
                     return file.read(length)
                 buffer = _pooled(length)
                 return buffer[: file.readinto(buffer)].toreadonly()
-        except FileNotFoundError:
+        except (FileNotFoundError, NotADirectoryError):
             raise Absent(f"there is no object {name}") from None
         except OSError as error:
             if error.errno == errno.EIO:
@@ -218,7 +236,7 @@ def _is_abandoned(path: Path) -> bool:
 def _list(folder: str) -> list[str]:
     try:
         return os.listdir(folder)
-    except FileNotFoundError:
+    except (FileNotFoundError, NotADirectoryError):
         return []
 
 
@@ -231,18 +249,10 @@ def _pooled(size: int) -> memoryview:
     return memoryview(pa.allocate_buffer(size)).cast("B")
 
 
-def _read_cached(path: str, offset: int, length: int | None) -> Bytes | None:
-    """None on any trouble: the ordinary read that follows reports it."""
-    if _NO_WAIT is None or (length or 0) > INLINE_READ_BYTES:
-        return None
-    with suppress(OSError):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            size = os.fstat(descriptor).st_size if length is None else length
-            if size <= INLINE_READ_BYTES:
-                buffer = _pooled(size) if size > _POOLED_BYTES else memoryview(bytearray(size))
-                if os.preadv(descriptor, [buffer], offset, _NO_WAIT) == size:
-                    return buffer.toreadonly() if size > _POOLED_BYTES else bytes(buffer)
-        finally:
-            os.close(descriptor)
-    return None
+def read_without_waiting(descriptor: int, offset: int, size: int) -> Bytes:
+    """Raises `OSError` unless the bytes are few, and the page cache has them all."""
+    if _NO_WAIT is not None and size <= INLINE_READ_BYTES:
+        buffer = _pooled(size) if size > _POOLED_BYTES else bytearray(size)
+        if os.preadv(descriptor, [buffer], offset, _NO_WAIT) == size:
+            return memoryview(buffer).toreadonly() if size > _POOLED_BYTES else bytes(buffer)
+    raise BlockingIOError

@@ -1,6 +1,6 @@
 """The keeper's list of the copies on its disk: a file of names for each epoch, made anew at every start.
 
-A scan lists only the epochs whose folders have changed. Calls block, and must come from one thread at a time.
+A scan lists only the epochs whose folders or logs have changed. Calls block, and must come from one thread at a time.
 """
 
 import os
@@ -18,7 +18,7 @@ from hedgerow.cluster.replicas.feed import RECORD, FeedWriter, Names, epochs_of,
 CACHED_EPOCHS = 8
 WEIGHED_AT_ONCE = 20_000
 SETTLED_SECONDS = 2
-"""A folder's times are coarse: until they are this old, a second change could leave them as they were."""
+"""A file's times are coarse: until they are this old, a second change could leave them as they were."""
 
 
 class CopiesLost(Exception):
@@ -31,11 +31,12 @@ class Catalog:
         self.misplaced_counts: dict[int, int] = {}
         self._disk = disk
         self._owned_slots = owned_slots
-        self._stamps: dict[int, tuple[int, int] | None] = {}
+        self._stamps: dict[int, list[tuple[int, int]] | None] = {}
+        self._log_bytes: dict[int, int] = {}
         self._weighed: dict[int, tuple[int, int]] = {}
         """For each epoch, how many of the names in its file have been weighed, and their bytes."""
         self._cache: dict[int, Names] = {}
-        self._folder = disk.notes / "catalog"
+        self._folder = disk.catalog
         shutil.rmtree(self._folder, ignore_errors=True)
         self._folder.mkdir(parents=True)
         disk.objects.path.mkdir(exist_ok=True)
@@ -66,7 +67,7 @@ class Catalog:
         return names
 
     def weigh(self) -> int:
-        """The bytes of the copies. Each is weighed once, so after a start the total takes some calls to add up."""
+        """The bytes of the copies. A file is weighed once, so after a start the total takes some calls to add up."""
         room = WEIGHED_AT_ONCE
         for epoch, count in self.counts.items():
             done, size_bytes = self._weighed.get(epoch, (0, 0))
@@ -78,7 +79,7 @@ class Catalog:
                         size_bytes += os.stat(self._disk.objects.file(name)).st_size
                 self._weighed[epoch] = done + batch, size_bytes
                 room -= batch
-        return sum(size_bytes for _, size_bytes in self._weighed.values())
+        return sum(size_bytes for _, size_bytes in self._weighed.values()) + sum(self._log_bytes.values())
 
     def misplaced(self, epoch: int) -> list[str]:
         return unpack(self._not_owned(self.names(epoch)))
@@ -92,7 +93,7 @@ class Catalog:
         for group in np.split(offered, np.flatnonzero(np.diff(epochs_of(offered))) + 1):
             epoch = int(epochs_of(group)[0])
             unknown = _without(group, self.names(epoch))
-            here = np.array([self._disk.holds(name) for name in unpack(unknown)], np.bool_)
+            here = np.array([self._disk.objects.holds(name) for name in unpack(unknown)], np.bool_)
             self._add(epoch, unknown[here])
             if not here.all():
                 lacking += set(unpack(unknown[~here])) - self._disk.deleted(epoch)
@@ -107,7 +108,9 @@ class Catalog:
         new = _without(listed, known)
         if len(known) + len(new) > len(listed):
             # A listing can skip a file that is being replaced.
-            gone = pack(name for name in unpack(_without(known, listed)) if not self._disk.holds(name))
+            gone = pack(
+                name for name in unpack(_without(known, listed)) if not self._disk.objects.holds(name)
+            )
             if lost := set(unpack(gone[self._owned_slots[slots_of(gone)]])) - self._disk.deleted(epoch):
                 raise CopiesLost(f"{len(lost)} copies are gone from the disk, such as {min(lost)}")
             kept = _without(known, gone)
@@ -136,13 +139,15 @@ class Catalog:
     def _not_owned(self, names: Names) -> Names:
         return names[~self._owned_slots[slots_of(names)]]
 
-    def _stamp(self, epoch: int) -> tuple[int, int] | None:
-        try:
-            folder = os.stat(self._disk.objects.epoch_folder(epoch))
-        except FileNotFoundError:
-            return None
-        settled = abs(time.time() - folder.st_ctime) > SETTLED_SECONDS
-        return (folder.st_ino, folder.st_ctime_ns) if settled else None
+    def _stamp(self, epoch: int) -> list[tuple[int, int]] | None:
+        found = []
+        self._log_bytes.pop(epoch, None)
+        with suppress(FileNotFoundError):
+            found.append(os.stat(self._disk.objects.epoch_folder(epoch)))
+            found.append(log := os.stat(self._disk.objects.log_file(epoch)))
+            self._log_bytes[epoch] = log.st_blocks * 512
+        settled = found and all(abs(time.time() - each.st_ctime) > SETTLED_SECONDS for each in found)
+        return [(each.st_ino, each.st_ctime_ns) for each in found] if settled else None
 
     def _file(self, epoch: int) -> Path:
         return self._folder / f"{epoch:08x}"

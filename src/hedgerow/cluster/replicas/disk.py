@@ -4,6 +4,7 @@
     repair/whole           the layout under which it became whole
     repair/wanted/<name>   a copy to fetch again
     repair/deleted/<epoch> names that repair must not bring back
+    repair/catalog/<epoch> the names that the keeper has seen here
     repair/progress        the keeper's counts
 
 No note needs to survive a crash. Being whole is a lock rather than a file, so that it ends with the keeper,
@@ -24,7 +25,7 @@ import msgspec
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.logs import LoggedObjects
 from hedgerow.storage.objects import NAME, Absent, Damaged, epoch_of
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
@@ -32,18 +33,21 @@ DELETIONS_KEPT_SECONDS = 30 * 86400
 
 class Disk:
     def __init__(self, node: Node) -> None:
-        self.objects = FolderObjects(Path(node.data, "objects"))
+        self.objects = LoggedObjects(Path(node.data, "objects"))
         self.notes = Path(node.data, "repair")
+        self.catalog = self.notes / "catalog"
         self._wanted = self.notes / "wanted"
         self._deleted = self.notes / "deleted"
-
-    def holds(self, name: str) -> bool:
-        return os.path.exists(self.objects.file(name))
 
     def explain_miss(self, name: str, layout: str) -> Unavailable:
         """`Absent` if this node can vouch that it never acknowledged the object, or deleted it since."""
         # In this order: repair stores a copy before it clears the note, or declares the node whole.
-        if self.whole_layout() == layout and not (self._wanted / name).exists() and not self.holds(name):
+        if (
+            self.whole_layout() == layout
+            and not self._was_lost(name)
+            and not (self._wanted / name).exists()
+            and not self.objects.holds(name)
+        ):
             return Absent(f"there is no object {name}")
         return Unavailable(f"there is no copy of {name} here yet")
 
@@ -80,6 +84,8 @@ class Disk:
         try:
             await self.objects.get(name)
         except Absent:
+            if self._was_lost(name):
+                self.want(name)
             return "missing"
         except Damaged:
             self.want(name)
@@ -124,6 +130,14 @@ class Disk:
             draft = self.notes / "progress.new"
             draft.write_bytes(msgspec.json.encode(progress))
             draft.replace(self.notes / "progress")
+
+    def _was_lost(self, name: str) -> bool:
+        """Whether a copy that cannot be found was here. The keeper may not know yet that it has gone."""
+        try:
+            seen = (self.catalog / name[:8]).read_bytes()
+        except FileNotFoundError:
+            return False
+        return bytes.fromhex(name) in seen and name not in self.deleted(epoch_of(name))
 
     def _note_deleted(self, names: Sequence[str]) -> None:
         self._deleted.mkdir(parents=True, exist_ok=True)

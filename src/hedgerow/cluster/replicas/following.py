@@ -141,7 +141,7 @@ class Follower:
     async def _fetch_all(self, source: Source) -> None:
         async def fetch_once(name: str) -> None:
             async with self._fetching.setdefault(name, asyncio.Lock()), self._turns:
-                if not self._disk.holds(name):
+                if not self._disk.objects.holds(name):
                     await self._fetch(source.node, name)
             source.lacking.discard(name)
 

@@ -41,8 +41,9 @@ class ReplicatedObjects:
     def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
         self._placement = Placement(cluster)
         self._peers = peers
-        self._reader = Reader(self._placement, me, Disk(me), peers)
-        self._writer = Writer(self._placement, me, Disk(me), peers)
+        disk = Disk(me)
+        self._reader = Reader(self._placement, me, disk, peers)
+        self._writer = Writer(self._placement, me, disk, peers)
 
     async def put(self, name: str, data: Bytes) -> None:
         await self._writer.put(name, data)

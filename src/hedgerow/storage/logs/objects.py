@@ -1,0 +1,180 @@
+"""A folder of objects in which small ones share a file, and those that arrive together one write."""
+
+import fcntl
+import os
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import TypeVar
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage.folder import FolderObjects, sync_folder
+from hedgerow.storage.logs import records
+from hedgerow.storage.logs.listing import LOG, Listing, View, changing
+from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of
+from hedgerow.tasks import Batcher, Waiting
+
+RECORDS_A_WRITE = 256
+VIEWS_KEPT = 64
+
+MARK_EPOCH = 0
+"""A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
+
+_APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
+
+T = TypeVar("T")
+
+
+class LoggedObjects(FolderObjects):
+    """Put from one event loop. An object that has a file is read from there, and put there again."""
+
+    def __init__(self, path: str | Path) -> None:
+        super().__init__(path)
+        self._appends: Batcher[tuple[str, Bytes], None] = Batcher(self._append_all)
+        self._views: dict[int, View] = {}
+
+    async def put(self, name: str, data: Bytes) -> None:
+        data = memoryview(data).cast("B")
+        if super().holds(name) or len(data) > records.LARGEST_BYTES:
+            await super().put(name, data)
+        else:
+            await self._appends.submit((name, data))
+
+    async def sync(self, epoch: int) -> None:
+        await super().sync(epoch)
+        await self._in_thread(
+            "write", partial(self._with_log, epoch, lambda listing: os.fdatasync(listing.log.descriptor))
+        )
+
+    def holds(self, name: str) -> bool:
+        return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(_digest(name))))
+
+    def log_file(self, epoch: int) -> str:
+        return f"{self.epoch_folder(epoch)}/{LOG}"
+
+    def list_epochs(self) -> list[int]:
+        return [epoch for epoch in super().list_epochs() if epoch != MARK_EPOCH]
+
+    def list_names(self, epoch: int) -> list[str]:
+        prefix, files = f"{epoch:08x}", super().list_names(epoch)
+        logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
+        return list({*files, *logged}) if files else logged
+
+    async def _append_all(self, waiting: list[Waiting[tuple[str, Bytes], None]]) -> None:
+        waiting.sort(key=lambda each: each.item[0][:8])
+        for epoch, group in groupby(waiting, lambda each: epoch_of(each.item[0])):
+            members = list(group)
+            for start in range(0, len(members), RECORDS_A_WRITE):
+                batch = members[start : start + RECORDS_A_WRITE]
+                await self._append(epoch, [each.item for each in batch])
+                for each in batch:
+                    each.answer.set_result(None)
+
+    async def _append(self, epoch: int, objects: list[tuple[str, Bytes]]) -> None:
+        """The thread makes one system call, since after each it would wait for the interpreter."""
+        parts = [part for name, data in objects for part in records.frame(epoch, _digest(name), data)]
+        size = sum(map(len, parts))
+        descriptor = self._open_begun(epoch, size)
+        if descriptor is None:
+            descriptor = await self._in_thread("write", partial(self._begin, epoch, size))
+        try:
+            written = await self._in_thread("write", partial(os.writev, descriptor, parts))
+        except Unavailable:
+            os.close(descriptor)
+            raise
+        os.close(descriptor)  # Not if cancelled: the thread may have yet to write.
+        if written < size:
+            raise Unavailable(f"cannot write objects in {self.path}: the disk took only a part")
+
+    def _open_begun(self, epoch: int, size: int) -> int | None:
+        """The log, locked for appending, if it has bytes: whoever wrote the first made its name durable."""
+        with suppress(OSError):
+            self._check_room(size)
+            descriptor = os.open(self.log_file(epoch), _APPEND)
+            with suppress(OSError):
+                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                status = os.fstat(descriptor)
+                if status.st_size and status.st_nlink:
+                    return descriptor
+            os.close(descriptor)
+        return None
+
+    def _begin(self, epoch: int, size: int) -> int:
+        while True:
+            self._prepare(epoch)
+            self._check_room(size)
+            if not os.path.exists(mark := self.epoch_folder(MARK_EPOCH)):
+                Path(mark).touch()
+                sync_folder(self.path)
+            with (
+                suppress(FileNotFoundError),  # Another process may empty the epoch, and remove its folder.
+                open(os.open(self.log_file(epoch), _APPEND | os.O_CREAT, 0o666), "wb") as file,
+            ):
+                fcntl.flock(file, fcntl.LOCK_SH)
+                if os.fstat(file.fileno()).st_nlink:
+                    sync_folder(self.epoch_folder(epoch))
+                    return os.dup(file.fileno())
+
+    def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
+        def read(listing: Listing) -> Bytes | None:
+            found = listing.find(_digest(name))
+            return listing.log.read_object(found[0], offset, length) if len(found) == 1 else None
+
+        if super().holds(name):
+            return super()._read_now(name, offset, length)
+        with suppress(OSError):
+            return self._with_log(epoch_of(name), read, waits=False)
+        return None
+
+    def _read(self, name: str, offset: int, length: int | None) -> Bytes:
+        def read(listing: Listing) -> Bytes | None:
+            for look in listing.find, listing.search:
+                if found := look(_digest(name)):
+                    # An object that was put again, to repair it or by a retry, has several records.
+                    record = next(filter(listing.log.is_intact, found[1:]), found[0])
+                    if (data := listing.log.read_object(record, offset, length)) is not None:
+                        return data
+            if found:
+                raise Damaged(f"the record of {name} in {self.log_file(epoch_of(name))} is damaged")
+            return None
+
+        try:
+            return super()._read(name, offset, length)
+        except Absent:
+            if (data := self._with_log(epoch_of(name), read)) is None:
+                raise
+            return data
+
+    def _remove(self, names: Sequence[str]) -> None:
+        for epoch, group in groupby(sorted(names), epoch_of):
+            erase = partial(Listing.erase, digests=set(map(_digest, group)))
+            with suppress(FileNotFoundError), changing(self.epoch_folder(epoch)):
+                self._with_log(epoch, erase, flags=os.O_RDWR)
+            self._views.pop(epoch, None)
+        super()._remove(names)
+
+    def _with_log(
+        self, epoch: int, work: Callable[[Listing], T], waits: bool = True, flags: int = os.O_RDONLY
+    ) -> T | None:
+        """None if the epoch has no log."""
+        try:
+            listing = Listing(self.epoch_folder(epoch), epoch, self._views.get(epoch), waits, flags)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        try:
+            result = work(listing)
+            if listing.view.tail:
+                if len(self._views) >= VIEWS_KEPT:
+                    self._views = {}
+                self._views[epoch] = listing.view
+                if waits:
+                    listing.save_if_due()
+            return result
+        finally:
+            listing.close()
+
+
+def _digest(name: str) -> bytes:
+    return bytes.fromhex(name[8:])

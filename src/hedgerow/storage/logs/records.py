@@ -1,0 +1,183 @@
+"""The records of a log. Any process appends to it, and may die in the middle, so gaps can lie anywhere.
+
+A writer holds a shared lock on the file while it appends. So whoever gets the exclusive lock knows that no
+record is under way.
+"""
+
+import ctypes
+import errno
+import fcntl
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+from blake3 import blake3
+from xxhash import xxh3_64_digest
+
+from hedgerow.storage.folder import read_without_waiting
+from hedgerow.storage.objects import Bytes
+
+LARGEST_BYTES = 2 << 20
+DIGEST_BYTES = 20
+SEAL_BYTES = 8
+
+_MAGIC = b"\xffhedgerw"
+_FIELDS = struct.Struct("<8s20sI8s")
+"""The magic, the object's hash and length, and random bytes. Their checksum, the seal, ends header and record."""
+_HEADER_BYTES = _FIELDS.size + SEAL_BYTES
+_FRAME_BYTES = _HEADER_BYTES + SEAL_BYTES
+_SEARCH_BYTES = 64 << 10
+_BLOCK_BYTES = 4096
+_PUNCH_HOLE_KEEPING_SIZE = 3
+
+_fallocate = ctypes.CDLL(None).fallocate64
+_fallocate.argtypes = ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64
+
+
+class Record(NamedTuple):
+    digest: bytes
+    offset: int
+    length: int
+    """Of the object."""
+
+    @property
+    def end(self) -> int:
+        return self.offset + self.length + _FRAME_BYTES
+
+
+class Position(NamedTuple):
+    """The end of a record, from which a walk can go on."""
+
+    offset: int = 0
+    seal: bytes = b""
+    """If the log no longer has these bytes before the offset, it was cut or replaced."""
+    doubt: int = 0
+    """Up to here, what looks like a record may be part of a torn record's object."""
+
+
+def frame(epoch: int, digest: bytes, data: Bytes) -> tuple[bytes, Bytes, bytes]:
+    fields = _FIELDS.pack(_MAGIC, digest, len(data), os.urandom(8))
+    seal = xxh3_64_digest(fields, epoch)
+    return fields + seal, data, seal
+
+
+@contextmanager
+def locked(descriptor: int) -> Iterator[bool]:
+    """Take the exclusive lock if it is free, and say whether it was."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        yield False
+        return
+    try:
+        yield True
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+class LogFile:
+    """An open log, as long as it was when opened. Unless it `waits`, a read of the disk raises `OSError`."""
+
+    def __init__(self, descriptor: int, epoch: int, waits: bool) -> None:
+        self.descriptor = descriptor
+        self.epoch = epoch
+        self.waits = waits
+        self.met_bad_sector = False
+        self.status = os.fstat(descriptor)
+        self.size = self.status.st_size
+
+    def read(self, offset: int, length: int) -> Bytes:
+        return self.read_from(self.descriptor, offset, min(length, self.size - offset))
+
+    def read_from(self, descriptor: int, offset: int, length: int) -> Bytes:
+        if length <= 0:
+            return b""
+        if not self.waits:
+            return read_without_waiting(descriptor, offset, length)
+        try:
+            return os.pread(descriptor, length, offset)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            self.met_bad_sector = True
+            return bytes(length)
+
+    def reaches(self, position: Position) -> bool:
+        return not position.offset or self.read(position.offset - SEAL_BYTES, SEAL_BYTES) == position.seal
+
+    def read_object(self, record: Record, offset: int = 0, length: int | None = None) -> Bytes | None:
+        """A part of the object, or with no length all of it, unless the record around it is damaged."""
+        if length is not None:
+            return self.read(record.offset + _HEADER_BYTES + offset, min(length, record.length - offset))
+        data = memoryview(self.read(record.offset, record.end - record.offset))
+        header = bytes(data[:_HEADER_BYTES])
+        if self._parse(header, record.offset) != record or data[-SEAL_BYTES:] != header[-SEAL_BYTES:]:
+            return None
+        return data[_HEADER_BYTES:-SEAL_BYTES]
+
+    def is_intact(self, record: Record) -> bool:
+        data = self.read_object(record)
+        return data is not None and blake3(data).digest(DIGEST_BYTES) == record.digest
+
+    def walk(self, start: Position) -> Iterator[tuple[Record, Position | None]]:
+        """Each record from here on, with its end. Only a log that waits searches beyond a gap.
+
+        The end is None behind a record that is cut short but may yet be finished: a later walk may differ.
+        """
+        at, _, doubt = start
+        settled = True
+        header = bytes(self.read(at, _HEADER_BYTES))
+        while header:
+            record = self._parse(header, at)
+            if record and record.end <= self.size:
+                seam = bytes(self.read(record.end - SEAL_BYTES, _FRAME_BYTES))
+                seal = seam[:SEAL_BYTES]
+                if seal == header[-SEAL_BYTES:] and (at >= doubt or self.is_intact(record)):
+                    at, header = record.end, seam[SEAL_BYTES:]
+                    yield record, Position(at, seal, doubt) if settled else None
+                    continue
+            if not self.waits:
+                return
+            if record and record.end > self.size and settled:
+                with self.at_rest() as settled:
+                    pass
+            at = self._search(at + 1)
+            header, doubt = bytes(self.read(at, _HEADER_BYTES)), at + LARGEST_BYTES
+
+    @contextmanager
+    def at_rest(self) -> Iterator[bool]:
+        """Whether the log is as it was opened, and stays so for the length of the context."""
+        with locked(self.descriptor) as alone:
+            yield alone and os.fstat(self.descriptor).st_size == self.size
+
+    def erase(self, start: int, end: int) -> None:
+        """Zero these bytes, and free every block of theirs that then holds nothing else."""
+        self._punch(start, end)
+        for block in {start - start % _BLOCK_BYTES, end - end % _BLOCK_BYTES}:
+            if self.read(block, _BLOCK_BYTES) == bytes(_BLOCK_BYTES):
+                self._punch(block, block + _BLOCK_BYTES)
+
+    def _punch(self, start: int, end: int) -> None:
+        if _fallocate(self.descriptor, _PUNCH_HOLE_KEEPING_SIZE, start, end - start):
+            os.pwrite(self.descriptor, bytes(end - start), start)
+
+    def _parse(self, header: bytes, offset: int) -> Record | None:
+        fields = header[: _FIELDS.size]
+        if xxh3_64_digest(fields, self.epoch) != header[_FIELDS.size :]:
+            return None
+        magic, digest, length, _ = _FIELDS.unpack(fields)
+        return Record(digest, offset, length) if magic == _MAGIC and length <= LARGEST_BYTES else None
+
+    def _search(self, at: int) -> int:
+        """Where the next header starts, or else the end of the log."""
+        while at < self.size:
+            with suppress(OSError):
+                at = os.lseek(self.descriptor, at, os.SEEK_DATA)
+            chunk, found = bytes(self.read(at, _SEARCH_BYTES + _HEADER_BYTES)), -1
+            while (found := chunk.find(_MAGIC, found + 1)) >= 0:
+                if self._parse(chunk[found : found + _HEADER_BYTES], 0):
+                    return at + found
+            at += _SEARCH_BYTES
+        return self.size

@@ -1,0 +1,279 @@
+import asyncio
+import errno
+import fcntl
+import itertools
+import multiprocessing
+import os
+import random
+import signal
+
+import pytest
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.logs import LoggedObjects, listing, records
+from hedgerow.storage.objects import Absent, Damaged, Span, object_name
+
+FRAME_BYTES = 56
+
+
+def store(objects, *contents, epoch=1):
+    stored = {object_name(epoch, data): data for data in contents}
+
+    async def put_all():
+        await asyncio.gather(*(objects.put(name, data) for name, data in stored.items()))
+
+    asyncio.run(put_all())
+    return stored
+
+
+def noise(count, size, seed=0):
+    rng = random.Random(seed)
+    return [rng.randbytes(size) for _ in range(count)]
+
+
+def served(objects, stored):
+    """The names that can be read. Whatever is read must be right."""
+
+    async def read_all():
+        return await asyncio.gather(*map(objects.get, stored), return_exceptions=True)
+
+    found = dict(zip(stored, asyncio.run(read_all()), strict=True))
+    assert all(isinstance(got, Absent | Damaged) or got == stored[name] for name, got in found.items())
+    return {name for name, got in found.items() if not isinstance(got, Exception)}
+
+
+def record_of(data):
+    return b"".join(records.frame(1, bytes.fromhex(object_name(1, data)[8:]), data))
+
+
+@pytest.fixture
+def log(tmp_path):
+    return tmp_path / "00000001" / "log"
+
+
+@pytest.fixture(params=["indexed", "tail"])
+def either_listing(request, monkeypatch):
+    for limit in "LONGEST_TAIL", "LONGEST_QUIET_TAIL":
+        monkeypatch.setattr(listing, limit, 0 if request.param == "indexed" else 10**6)
+
+
+@pytest.mark.usefixtures("either_listing")
+@pytest.mark.parametrize("size", [0, 100, 200_000, records.LARGEST_BYTES, records.LARGEST_BYTES + 1])
+def test_objects_read_back_whole_and_in_spans(tmp_path, log, size):
+    [(name, data)] = store(LoggedObjects(tmp_path), *noise(1, size)).items()
+    objects, part = LoggedObjects(tmp_path), data[size // 4 : size // 2]
+    assert log.exists() == (size <= records.LARGEST_BYTES)
+    assert objects.list_epochs() == [1] and objects.list_names(1) == [name] and objects.holds(name)
+    assert asyncio.run(objects.get(name)) == data
+    assert asyncio.run(objects.get(name, Span(size // 4, len(part), lambda got: got == part))) == part
+    assert asyncio.run(objects.read(name, size // 2, size + 100)) == data[size // 2 :]
+    for epoch in 0, 1, 2:
+        with pytest.raises(Absent):
+            asyncio.run(objects.get(object_name(epoch, b"never stored")))
+
+
+def test_puts_that_arrive_together_share_a_synchronous_write(tmp_path, monkeypatch):
+    writes, writev = [], os.writev
+    monkeypatch.setattr(
+        os,
+        "writev",
+        lambda file, parts: writes.append(fcntl.fcntl(file, fcntl.F_GETFL)) or writev(file, parts),
+    )
+    stored = store(LoggedObjects(tmp_path), *noise(2000, 10))
+    assert len(writes) == 8 and all(flags & os.O_DSYNC for flags in writes)
+    assert served(LoggedObjects(tmp_path), stored) == set(stored)
+
+
+def test_an_old_log_is_listed_and_read_without_walking_it(tmp_path, monkeypatch):
+    stored = store(LoggedObjects(tmp_path), *noise(5000, 10))
+    LoggedObjects(tmp_path).list_names(1)
+    monkeypatch.delattr(records.LogFile, "walk")
+    objects = LoggedObjects(tmp_path)
+    assert served(objects, stored) == set(objects.list_names(1)) == set(stored)
+    assert all(map(objects.holds, stored))
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_a_flipped_bit_loses_only_its_object_and_a_put_mends_it(tmp_path):
+    for place in range(FRAME_BYTES + 10):
+        folder = tmp_path / str(place)
+        objects = LoggedObjects(folder)
+        _, hurt, _ = stored = store(objects, *noise(3, 10))
+        objects.list_names(1)
+        data = bytearray((log := folder / "00000001" / "log").read_bytes())
+        data[FRAME_BYTES + 10 + place] ^= 1 << place % 8
+        log.write_bytes(data)
+        assert served(objects, stored) == served(LoggedObjects(folder), stored) == set(stored) - {hurt}
+        store(objects, stored[hurt])
+        assert served(objects, stored) == served(LoggedObjects(folder), stored) == set(stored)
+        assert asyncio.run(objects.read(hurt, 0, 10)) == stored[hurt]
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_a_log_that_is_cut_anywhere_keeps_what_came_before_and_takes_more(tmp_path):
+    for size in range(2 * (FRAME_BYTES + 10)):
+        folder = tmp_path / str(size)
+        objects = LoggedObjects(folder)
+        before = store(objects, *noise(2, 10))
+        objects.list_names(1)
+        os.truncate(folder / "00000001" / "log", size)
+        after = store(LoggedObjects(folder), *noise(3, 10, seed=1))
+        kept = {*list(before)[: size // (FRAME_BYTES + 10)], *after}
+        for reader in objects, LoggedObjects(folder):
+            assert served(reader, before | after) == set(reader.list_names(1)) == kept
+
+
+def test_a_damaged_index_loses_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(listing, "LONGEST_TAIL", 0)
+    stored = store(LoggedObjects(tmp_path), *noise(3, 10))
+    LoggedObjects(tmp_path).list_names(1)
+    good = (index := tmp_path / "00000001" / "index").read_bytes()
+    for place in range(len(good)):
+        for bad in good[:place], good[:place] + bytes([good[place] ^ 1 << place % 8]) + good[place + 1 :]:
+            index.write_bytes(bad)
+            assert served(LoggedObjects(tmp_path), stored) == set(stored)
+            index.write_bytes(bad)
+            assert set(LoggedObjects(tmp_path).list_names(1)) == set(stored)
+            assert index.read_bytes() == good
+
+
+def test_a_power_cut_loses_only_the_records_whose_blocks_it_lost(tmp_path):
+    rng = random.Random(0)
+    for trial in range(30):
+        folder = tmp_path / str(trial)
+        stored = store(LoggedObjects(folder), *(rng.randbytes(rng.randrange(1, 9000)) for _ in range(20)))
+        whole = (log := folder / "00000001" / "log").read_bytes()
+        blocks = (whole[at : at + 4096] for at in range(0, len(whole), 4096))
+        log.write_bytes(torn := b"".join(bytes(len(it)) if rng.random() < 0.2 else it for it in blocks))
+        ends = itertools.accumulate((len(data) + FRAME_BYTES for data in stored.values()), initial=0)
+        spans = zip(stored, itertools.pairwise(ends), strict=True)
+        assert served(LoggedObjects(folder), stored) == {n for n, (a, b) in spans if torn[a:b] == whole[a:b]}
+
+
+def test_a_torn_second_record_does_not_spoil_the_first(tmp_path, log):
+    stored = store(LoggedObjects(tmp_path), b"x" * 100)
+    log.write_bytes(log.read_bytes() + record_of(b"x" * 100).replace(b"x" * 50, bytes(50), 1))
+    assert served(LoggedObjects(tmp_path), stored) == set(stored)
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_records_inside_an_object_that_is_being_written_do_not_hide_it(tmp_path, log):
+    objects, outer = LoggedObjects(tmp_path), record_of(b"inner") + bytes(1000)
+    stored = store(objects, b"first")
+    with open(log, "ab", buffering=0) as writer:
+        fcntl.flock(writer, fcntl.LOCK_SH)
+        writer.write((record := record_of(outer))[:500])
+        objects.list_names(1)
+        writer.write(record[500:])
+    stored[object_name(1, outer)] = outer
+    assert served(objects, stored) == set(objects.list_names(1)) == set(stored)
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_a_header_inside_a_torn_object_does_not_swallow_later_records(tmp_path, log):
+    objects, later = LoggedObjects(tmp_path), record_of(b"later")
+    stored = store(objects, b"first") | {object_name(1, b"later"): b"later"}
+    header, _, seal = records.frame(1, bytes(20), later)
+    with open(log, "ab", buffering=0) as writer:
+        writer.write(record_of(record_of(b"inner") + header + bytes(1000))[:-1008])
+        objects.list_names(1)
+        writer.write(later + seal)
+    assert served(objects, stored) == set(stored)
+
+
+def test_records_behind_a_torn_one_are_found_while_a_writer_is_paused(tmp_path, log):
+    objects = LoggedObjects(tmp_path)
+    stored = store(objects, b"first")
+    with open(log, "ab", buffering=0) as paused:
+        fcntl.flock(paused, fcntl.LOCK_SH)
+        paused.write(record_of(bytes(10_000))[:100])
+        stored |= store(objects, b"second")
+        assert served(objects, stored) == set(objects.list_names(1)) == set(stored)
+
+
+def test_a_sector_that_cannot_be_read_for_a_time_loses_nothing(tmp_path, monkeypatch):
+    monkeypatch.setattr(listing, "LONGEST_TAIL", 0)
+    first, *others = stored = store(LoggedObjects(tmp_path), *noise(3, 100_000))
+    pread = os.pread
+
+    def failing(file, length, offset):
+        if offset < 10:
+            raise OSError(errno.EIO, "Input/output error")
+        return pread(file, length, offset)
+
+    with monkeypatch.context() as patched:
+        patched.setattr(os, "pread", failing)
+        assert LoggedObjects(tmp_path).list_names(1) == others
+        asyncio.run(LoggedObjects(tmp_path).delete(others))
+    assert served(LoggedObjects(tmp_path), stored) == {first}
+
+
+@pytest.mark.usefixtures("either_listing")
+def test_deleting_erases_the_bytes_and_frees_their_blocks(tmp_path, log):
+    objects, other = LoggedObjects(tmp_path), LoggedObjects(tmp_path)
+    stored = store(objects, *noise(400, 1500), *noise(1, 500_000))
+    kept = list(stored)[::150]
+    other.list_names(1)
+    for part in 0, 1:
+        asyncio.run(objects.delete([name for name in list(stored)[part::2] if name not in kept]))
+    assert served(other, stored) == set(other.list_names(1)) == set(kept)
+    assert [name for name, data in stored.items() if data[-20:] in log.read_bytes()] == kept
+    assert log.stat().st_blocks * 512 <= 8 * 4096
+    (log.parent / "index").unlink()
+    assert served(LoggedObjects(tmp_path), stored) == set(kept)
+    asyncio.run(objects.delete(kept))
+    assert other.list_epochs() == []
+    again = store(other, b"again")
+    assert served(objects, stored | again) == set(again)
+
+
+def test_a_short_write_is_refused_and_harms_no_later_one(tmp_path, monkeypatch):
+    objects = LoggedObjects(tmp_path)
+    with monkeypatch.context() as patched, pytest.raises(Unavailable, match="only a part"):
+        patched.setattr(os, "writev", lambda file, parts: os.write(file, b"".join(parts)[:-1]))
+        store(objects, b"data")
+    stored = store(objects, b"more")
+    assert served(objects, stored) == set(objects.list_names(1)) == set(stored)
+
+
+def test_files_from_before_are_read_mended_and_deleted(tmp_path):
+    [old] = stored = store(FolderObjects(tmp_path), b"old")
+    stored |= store(objects := LoggedObjects(tmp_path), b"new")
+    (tmp_path / "00000001" / old).write_bytes(b"bad")
+    store(objects, b"old")
+    assert served(objects, stored) == set(objects.list_names(1)) == set(stored)
+    asyncio.run(objects.delete(list(stored)))
+    assert objects.list_epochs() == []
+
+
+def churn(folder, seed, acknowledged):
+    """Store objects and report them, while emptying a second epoch again and again."""
+    objects, rng = LoggedObjects(folder), random.Random(seed)
+    for turn in itertools.count():
+        data = rng.randbytes(rng.choice([100, 5000, 1 << 20]))
+        for epoch in 1, 2:
+            [name] = store(objects, data, epoch=epoch)
+            assert asyncio.run(objects.get(name)) == data
+            if epoch == 2 or turn % 3 == 0:
+                asyncio.run(objects.delete([name]))
+            else:
+                os.write(acknowledged, name.encode())
+
+
+def test_processes_share_a_log_and_may_be_killed_at_any_point(tmp_path):
+    objects, fork = LoggedObjects(tmp_path), multiprocessing.get_context("fork")
+    (reports, acknowledged), names = os.pipe(), []
+    for round in range(6):
+        children = [
+            fork.Process(target=churn, args=(tmp_path, 3 * round + n, acknowledged)) for n in range(3)
+        ]
+        for child in children:
+            child.start()
+        for child in children:
+            names += [os.read(reports, 48).decode() for _ in range(5)]
+            child.kill()
+            child.join()
+        assert [child.exitcode for child in children] == [-signal.SIGKILL] * 3
+    assert set(objects.list_names(1)) >= set(names)
+    assert all(object_name(1, asyncio.run(objects.get(name))) == name for name in names)
