@@ -197,3 +197,19 @@ def siphash(secret, text):
     first = rounds(4)
     v[1] ^= 0xDD
     return first, rounds(4)
+
+
+def logged_objects(folder):
+    """The objects in a node's logs, by name."""
+    found = {}
+    for path in folder.glob("*/log"):
+        log, epoch, at = path.read_bytes(), path.parent.name, 0
+        while 0 <= (at := log.find(b"\xffhedgerw", at)) <= len(log) - 56:
+            digest, length, _, seal = struct.unpack_from("<20sI8s8s", log, at + 8)
+            data, end = log[at + 48 : at + 48 + length], at + 56 + length
+            framed = seal == checksum(log[at : at + 40], int(epoch, 16)).to_bytes(8) == log[end - 8 : end]
+            if framed and blake3(data).digest(20) == digest:
+                found[epoch + digest.hex()], at = data, end
+            else:
+                at += 1
+    return found
