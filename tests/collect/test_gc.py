@@ -179,16 +179,18 @@ def test_gc_deletes_nothing_behind_a_pack_that_it_cannot_read(tmp_path, monkeypa
 def test_check_names_the_node_with_a_damaged_copy(shared_cluster, n):
     store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
     store.create_branch(n.main).import_rows(rows(n.row))
-    copies = [
-        (node["name"], path)
+    node, path, place = next(
+        (node["name"], path, place)
         for node in shared_cluster["nodes"]
-        for path in object_files(node["data"])
-        if f"<<{n.row}>>".encode() in path.read_bytes()
-    ]
-    node, path = copies[0]
-    os.truncate(path, 20)
+        for path in Path(node["data"], "objects").glob("*/log")
+        if (place := path.read_bytes().find(f"<<{n.row}>>".encode())) >= 0
+    )
+    start = path.read_bytes().rindex(b"\xffhedgerw", 0, place)
+    with open(path, "r+b") as log:
+        name = path.parent.name + os.pread(log.fileno(), 20, start + 8).hex()
+        os.pwrite(log.fileno(), b"!", place)
 
     [finding] = store.check().findings
 
-    assert (finding.problem, finding.object) == ("damaged", path.name)
+    assert (finding.problem, finding.object) == ("damaged", name)
     assert f"damaged on {node}" in finding.detail

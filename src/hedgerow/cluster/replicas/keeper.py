@@ -105,7 +105,13 @@ class Keeper:
         """Replace the copies that a reader, the scrub or a follower noted."""
         for name in self._disk.wanted():
             with suppress(Unavailable):
-                if await self._disk.verify(name) != "good" and name not in self._disk.deleted(epoch_of(name)):
+                condition = await self._disk.verify(name)
+                is_handed_over = condition == "missing" and self._me not in self._placement.owners(name)
+                if (
+                    condition != "good"
+                    and not is_handed_over
+                    and name not in self._disk.deleted(epoch_of(name))
+                ):
                     with suppress(Absent):
                         await self._disk.objects.put(name, await self._reader.get(name, None))
                         log.warning("restored the copy of %s on %s", name, self._me.name)
