@@ -82,6 +82,15 @@ def test_the_command_runs_workers_and_status_shows_the_coverage(store, n, noted,
     )
 
 
+def test_the_command_keeps_to_its_filter(store, n, noted, command):
+    load(store, n.main, 50)
+    done = command(*enrich(n.main, "note", "--where", "10 <= x < 20", "--json"))
+    assert json.loads(done.stdout) == {"computed": 10, "committed": 10}
+    assert calls(noted) == Counter(ids(10, 10))
+    refused = command(*enrich(n.main, "note", "--where", "z > 1"))
+    assert refused.returncode and "No match for" in refused.stderr
+
+
 def test_the_command_isolates_a_sample_that_kills_its_worker(store, n, command):
     load(store, n.main, 40)
     done = command(*enrich(n.main, "dies_on_seven", "--workers", "2", "--batch-size", "10", "--json"))

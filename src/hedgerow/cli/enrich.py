@@ -21,6 +21,7 @@ from tqdm import tqdm
 from hedgerow import EnrichmentFailed, EnrichmentReport, HedgerowError, InvalidInput, Store, Unavailable
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
+from hedgerow.cli.where import parse_where
 from hedgerow.cluster.supervisor.children import dying_with_parent
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
@@ -39,6 +40,7 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
     "--fn", required=True, metavar="MODULE:FUNCTION", help="From a table of rows to one of id and keys."
 )
 @click.option("--columns", multiple=True, callback=_names, help="What fn is given. Default: every column.")
+@click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
 @click.option(
     "--workers", type=click.IntRange(1), default=1, show_default=True, help="Processes to run here."
 )
@@ -53,6 +55,7 @@ def enrich(
     keys: list[str],
     fn: str,
     columns: list[str],
+    where: str | None,
     workers: int,
     batch_size: int,
     batch_mb: int,
@@ -64,25 +67,33 @@ def enrich(
         snapshot = store.snapshot(trunk)
         return min(snapshot.count(f"{producer}/{key}") for key in keys)
 
+    filter = None if where is None else parse_where(where)
     run = partial(
         store.enrich,
         trunk,
         producer,
         keys,
         columns=columns or None,
+        where=filter,
         batch_size=batch_size,
         batch_bytes=batch_mb << 20,
     )
     rows, before = store.snapshot(trunk).count(), covered()
     with tqdm(
-        total=rows, initial=before, unit=" samples", unit_scale=True, smoothing=0.05, disable=None
+        total=rows if filter is None else None,
+        initial=before,
+        unit=" samples",
+        unit_scale=True,
+        smoothing=0.05,
+        disable=None,
     ) as bar:
         reports = _Crew(run, fn, workers).finish(covered, bar)
     report = EnrichmentReport(sum(it.computed for it in reports), sum(it.committed for it in reports))
     if as_json:
         echo_json(report)
     else:
-        click.echo(f"Enriched {covered() - before:,} samples. Nothing is missing.")
+        scope = "" if filter is None else " where the filter passes"
+        click.echo(f"Enriched {covered() - before:,} samples. Nothing is missing{scope}.")
 
 
 class _Crew:

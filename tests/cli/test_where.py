@@ -1,0 +1,43 @@
+"""The filter of `hedgerow enrich --where`."""
+
+import pyarrow as pa
+import pytest
+
+from hedgerow import InvalidInput
+from hedgerow.cli.where import parse_where
+
+TABLE = pa.table(
+    {
+        "n": [0, 1, 2, 3],
+        "lang": ["en", "de", None, "fr"],
+        "p@1/f0": [-1.5, None, 80.0, 200.0],
+        "ok": [True, False] * 2,
+    }
+)
+
+
+@pytest.mark.parametrize(
+    ("text", "kept"),
+    [
+        (" lang == 'en'", [0]),
+        ("lang != 'en'", [1, 3]),
+        ("0 < n <= 2", [1, 2]),
+        ("field('p@1/f0') > -2 and not ok", [3]),
+        ("lang in ['de', 'fr'] or n >= 2", [1, 2, 3]),
+        ("n not in (1, 2)", [0, 3]),
+        ("lang is None", [2]),
+        ("field('p@1/f0') is not None", [0, 2, 3]),
+        ("ok == True", [0, 2]),
+    ],
+)
+def test_a_filter_keeps_its_rows(text, kept):
+    assert TABLE.filter(parse_where(text))["n"].to_pylist() == kept
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["", "n = 1", "print(1)", "n + 1 > 2", "p/k > 1", "lang == None", "n in lang", "n is 1", "n in [1, 'a']"],
+)
+def test_anything_else_is_refused(text):
+    with pytest.raises(InvalidInput, match="--where cannot read"):
+        parse_where(text)
