@@ -1,7 +1,10 @@
 """hedgerow: a versioned store for training samples. Start with `connect`."""
 
-from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Branch, Store, connect
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+# Python refuses to import its thread pools once the main thread has ended, which may be before the first use.
+from hedgerow import threads  # noqa: F401
 from hedgerow.errors import (
     AlreadyExists,
     Conflict,
@@ -14,8 +17,29 @@ from hedgerow.errors import (
     Unauthorized,
     Unavailable,
 )
-from hedgerow.outcomes import Commit, EnrichmentReport, RefInfo
-from hedgerow.service.changes import Origin
+
+if TYPE_CHECKING:
+    from hedgerow.client.snapshot import Snapshot
+    from hedgerow.client.store import Branch, Store, connect
+    from hedgerow.outcomes import Commit, EnrichmentReport, RefInfo
+    from hedgerow.service.changes import Origin
+else:
+    _MODULES = {
+        "Snapshot": "client.snapshot",
+        **dict.fromkeys(("Branch", "Store", "connect"), "client.store"),
+        **dict.fromkeys(("Commit", "EnrichmentReport", "RefInfo"), "outcomes"),
+        "Origin": "service.changes",
+    }
+
+    def __getattr__(name: str) -> object:
+        """These names need NumPy and Arrow, so they are loaded on first use."""
+        if name not in _MODULES:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return globals().setdefault(name, getattr(import_module(f"{__name__}.{_MODULES[name]}"), name))
+
+    def __dir__() -> list[str]:
+        return sorted({*globals(), *__all__})
+
 
 __all__ = [
     "AlreadyExists",

@@ -139,3 +139,12 @@ def test_help_loads_no_command():
     )
     loaded = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
     assert not {"hedgerow.cli.read", "hedgerow.corpus", "hedgerow.bench"} & set(loaded.split())
+
+
+def test_the_package_loads_arrow_only_when_it_is_used():
+    script = (
+        "import sys, hedgerow.cli; assert 'numpy' not in sys.modules; assert 'connect' in dir(hedgerow);"
+        "from hedgerow import *; assert 'pyarrow' in sys.modules and 'pyarrow.compute' not in sys.modules;"
+        "assert not hasattr(hedgerow, 'Session')"
+    )
+    subprocess.run([sys.executable, "-c", script], check=True)

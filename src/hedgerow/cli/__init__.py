@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+import sys
 from importlib import import_module
 from typing import Any
 
@@ -43,6 +45,9 @@ class _Main(click.Group):
         if cmd_name not in COMMANDS:
             return None
         module, attribute = COMMANDS[cmd_name][0].split(":")
+        if cmd_name != "enrich" and "numpy" not in sys.modules:
+            # NumPy would start a spinning thread for each core. Only the function of `enrich` may want them.
+            os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         command: click.Command = getattr(import_module(f"{__name__}.{module}"), attribute)
         return command
 

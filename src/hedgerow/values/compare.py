@@ -6,7 +6,6 @@ import math
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow.values.layout import Mask, Parts, build, select, split, stride
 from hedgerow.values.logical import logical_type, unify
@@ -25,6 +24,8 @@ def _equal(a: Parts, b: Parts) -> Mask:
     same: Mask = a.present() == b.present()
     if a.data is not None and b.data is not None:
         if a.offsets is not None:
+            import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
             return same & np.asarray(pc.equal(build(a), build(b)).fill_null(True), np.bool_)
         word = f"u{math.gcd(stride(a.type), 8)}"
         shape = a.length, stride(a.type) // np.dtype(word).itemsize

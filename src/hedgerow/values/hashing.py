@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from blake3 import blake3
 from numpy.typing import NDArray
 from pyarrow import types
@@ -117,6 +116,8 @@ def value_names(array: pa.Array | pa.ChunkedArray) -> pa.Array:
 
 def _encoded(parts: Parts) -> pa.Array:
     """Each value as a self-delimiting string of bytes."""
+    import pyarrow.compute as pc  # Imported late, as in `compare`.
+
     n = parts.length
     if parts.data is not None and parts.offsets is None:
         flagged = np.ones((n, 1 + stride(parts.type)), np.uint8)
