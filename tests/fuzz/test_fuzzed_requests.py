@@ -74,6 +74,7 @@ def reads(node):
         (messages.CountMissing(head, "p", "k", pieces), None),
         (messages.MissingAmong(head, "p", "k"), ids),
         (messages.ListCommits([head], 5, True), None),
+        (messages.ListWaypoints(head), None),
         (messages.ListRefs("", False), None),
         (messages.Describe(head), None),
         (messages.TryMerge(head, node.branch, "merge"), None),

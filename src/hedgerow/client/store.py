@@ -13,7 +13,7 @@ from typing import Any, Literal, TypeVar
 import pyarrow as pa
 
 from hedgerow import limits
-from hedgerow.client import changes
+from hedgerow.client import changes, logs
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich.protocol import ListRuns, RunInfo
@@ -32,8 +32,6 @@ from hedgerow.service import messages
 from hedgerow.service.changes import Origin
 
 T = TypeVar("T")
-
-_LOG_PAGE = 2000
 
 
 def connect(
@@ -138,7 +136,7 @@ class Store:
         """Commits, newest first, along first parents. `merged` adds those that merges brought in."""
         if limit is not None and (not isinstance(limit, int) or limit < 0):
             raise InvalidInput(f"limit must be a whole number, not {limit!r}")
-        return self._log([self.snapshot(ref).id], 2**63 if limit is None else limit, bool(merged))
+        return logs.log(self.session, self.snapshot(ref).id, 2**63 if limit is None else limit, bool(merged))
 
     def diff(self, old: str, new: str) -> pa.RecordBatchReader:
         """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""
@@ -230,13 +228,6 @@ class Store:
         while page := self.session.call(messages.ListRefs(after, with_state)):
             yield from page
             after = page[-1].name
-
-    def _log(self, frontier: list[str], limit: int, merged: bool) -> Iterator[Commit]:
-        size = 32
-        while frontier and limit:
-            page = self.session.call(messages.ListCommits(frontier, min(limit, size), merged))
-            yield from page.commits
-            frontier, limit, size = page.frontier, limit - len(page.commits), min(size * 4, _LOG_PAGE)
 
 
 @dataclass(frozen=True)

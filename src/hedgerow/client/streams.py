@@ -137,12 +137,12 @@ class Source:
             yield window
 
 
-def prefetch(fetch: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
+def prefetch(fetch: Callable[[T], U], items: Iterable[T], at_once: int = _PREFETCH) -> Iterator[U]:
     ahead: deque[Future[U]] = deque()
     try:
         for item in items:
             ahead.append(_threads(os.getpid()).submit(fetch, item))
-            if len(ahead) >= _PREFETCH:
+            if len(ahead) >= at_once:
                 yield ahead.popleft().result()
         while ahead:
             yield ahead.popleft().result()

@@ -124,6 +124,13 @@ class ListCommits(Request[LogPage], frozen=True):
     merged: bool
 
 
+class ListWaypoints(Request[list[tuple[str, int]]], frozen=True):
+    """The commit, then some that lie far apart along its first parents, each with how many lie behind it."""
+
+    answer = list[tuple[str, int]]
+    commit: str
+
+
 class ListPieces(Request[list[Piece]], frozen=True):
     answer = list[Piece]
     commit: str

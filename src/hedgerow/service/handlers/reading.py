@@ -61,6 +61,12 @@ async def list_commits(engine: Engine, request: messages.ListCommits) -> message
 
 
 @handler
+async def list_waypoints(engine: Engine, request: messages.ListWaypoints) -> list[tuple[str, int]]:
+    async with _expecting(engine, [request.commit]):
+        return await ancestry.waypoints(engine.commits, request.commit)
+
+
+@handler
 async def list_pieces(engine: Engine, request: messages.ListPieces) -> list[reads.Piece]:
     version = await version_at(engine, request.commit)
     return await reads.pieces(engine, version, request.start, request.stop, request.columns)
