@@ -20,6 +20,7 @@ def history(tmp_path, monkeypatch):
         (queue, "SHARED_TAIL", 2),
         (queue, "PRIVATE_TAIL", 2),
         (ancestry, "_WAYPOINTS", 4),
+        (ancestry, "_SHORT_PAGE", 1),
         (logs, "_FIRST_PAGES", (1, 2)),
         (logs, "_PAGE", 3),
         (logs, "_MOST_AHEAD", 7),

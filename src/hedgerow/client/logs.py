@@ -63,3 +63,5 @@ def _stretches(session: Session, start: str, limit: int) -> Iterator[tuple[str, 
                 yield first, count
                 limit -= count
         start = waypoints[-1][0]
+    if limit:
+        yield start, limit

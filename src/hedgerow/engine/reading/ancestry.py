@@ -1,6 +1,7 @@
 """Walking the commit graph, newest first."""
 
 import heapq
+from functools import partial
 
 from hedgerow.engine.commits import Commits
 from hedgerow.format import pack, tree
@@ -11,6 +12,7 @@ from hedgerow.tasks import map_eagerly
 MAX_PAGE = 2000
 _PACKS_AT_ONCE = 32
 _WAYPOINTS = 64
+_SHORT_PAGE = 32
 
 
 async def walk(
@@ -21,12 +23,15 @@ async def walk(
     Every commit is later than its parents, so none can come up again after its turn.
     """
     waiting = {commit.id: commit for commit in await map_eagerly(commits.describe, frontier, _PACKS_AT_ONCE)}
-    if merged:
-        await _read_sources(commits, list(waiting.values()), min(limit, MAX_PAGE) // 2)
+    limit = min(limit, MAX_PAGE)
+    if waiting and limit > _SHORT_PAGE:
+        # With its sources, the line that matters is the one that merges, and it makes half of the page.
+        start = max(waiting.values(), key=lambda commit: (len(commit.parents), commit.time))
+        await _read_ahead(commits, start.id, limit // 2 if merged else limit, merged)
     order = [(-commit.time.timestamp(), commit.id) for commit in waiting.values()]
     heapq.heapify(order)
     page: list[Commit] = []
-    while order and len(page) < min(limit, MAX_PAGE):
+    while order and len(page) < limit:
         page.append(waiting.pop(heapq.heappop(order)[1]))
         for parent in page[-1].parents[: None if merged else 1]:
             if parent not in waiting:
@@ -41,16 +46,12 @@ async def waypoints(commits: Commits, commit_id: Pointer) -> list[tuple[Pointer,
     Each leaf of its tree was written by the last commit of a pack on that line, and few are written again once full.
     """
 
-    async def last_commit(name: str) -> tuple[Pointer, int]:
-        held = (await commits.pack(name)).commits
-        return pack.pointer(name, len(held) - 1), held[-1].depth
-
     root = (await commits.version(commit_id)).base.root
     pointers = [root] if root else []
     for _ in range(tree.HEIGHT):
         nodes = await map_eagerly(commits.inner, pointers, _PACKS_AT_ONCE)
         pointers = [child for node in nodes for _, (child, _) in sorted(node.children.items())][-_WAYPOINTS:]
-    found = await map_eagerly(last_commit, sorted({pack.split(each)[0] for each in pointers}), _PACKS_AT_ONCE)
+    found = set(await map_eagerly(partial(_last_commit, commits), pointers, _PACKS_AT_ONCE))
     depth = (await commits.get(commit_id)).depth
     return [
         (commit_id, depth),
@@ -58,12 +59,42 @@ async def waypoints(commits: Commits, commit_id: Pointer) -> list[tuple[Pointer,
     ]
 
 
-async def _read_sources(commits: Commits, frontier: list[Commit], count: int) -> None:
-    """Fetch together what the next merges brought in, which the walk would otherwise wait for one by one."""
-    merges = [commit for commit in frontier if len(commit.parents) > 1]
-    parents = max(merges, key=lambda commit: commit.time).parents if merges else ()
-    sources: list[Pointer] = []
-    while len(parents) > 1 and len(sources) < count:
-        sources.append(parents[1])
-        parents = (await commits.get(parents[0])).parents
-    await map_eagerly(commits.get, sources, _PACKS_AT_ONCE)
+async def _last_commit(commits: Commits, node: Pointer) -> tuple[Pointer, int]:
+    """The commit that wrote a node, and its depth."""
+    name = pack.split(node)[0]
+    held = (await commits.pack(name)).commits
+    return pack.pointer(name, len(held) - 1), held[-1].depth
+
+
+async def _read_ahead(commits: Commits, start: Pointer, count: int, merged: bool) -> None:
+    """Fetch the packs of the next first parents, and maybe of their sources, several at once.
+
+    A commit's base was written a few dozen commits earlier, so the bases lead along the line in long steps.
+    """
+
+    async def follow(stretch: tuple[Pointer, int]) -> None:
+        at, length = stretch
+        for _ in range(length):
+            parents = (await commits.get(at)).parents
+            if merged and len(parents) > 1:
+                await commits.get(parents[1])
+            if not parents:
+                return
+            at = parents[0]
+
+    stretches, depth = [], (await commits.get(start)).depth
+    while count > 0:
+        name = pack.split(start)[0]
+        first = (await commits.pack(name)).commits[0]
+        if first.manifest.base is None:
+            break
+        is_own = first.manifest.base.startswith(name)
+        after = (
+            (first.parents[0], first.depth - 1)
+            if is_own
+            else await _last_commit(commits, first.manifest.base)
+        )
+        stretches.append((start, min(depth - after[1], count)))
+        count -= max(depth - after[1], 1)
+        start, depth = after
+    await map_eagerly(follow, stretches, _PACKS_AT_ONCE)
