@@ -106,3 +106,44 @@ at a time, and did not repeat that case. All five machines lost power between ru
 
 On one machine, the last source (`a8c0e92`) with the tightened checker took 35 faults on three nodes and 49 on five, with
 no violation, no error and no gap over 3 s with one node down. The longest gap with several faults in a row was 8.6 s.
+
+## Aimed flips
+
+**Problem.** 52 random flips of etcd's files broke no promise, and yet review said that one bit could. A revision number
+is a few bytes of the file, and only that of a key's newest record matters.
+
+`faults/revisions.py` finds records by their shape, so it needs no reader of bbolt's pages. It flips every 20 ms, since a
+hot key's newest record is soon another. The pairs of faults first make the damaged member the leader, which is the one
+that a rejoining member copies.
+
+| code | fault, on three nodes | result |
+| --- | --- | --- |
+| `200b950` | `flip mod_revision` | Merges into the trunk stopped at the first flip, and had not resumed three minutes later. Two reads got `NotFound` for acknowledged branches. |
+| `200b950` | `flip mod_revision, kill another` | 730 violations: two acknowledged commits overwritten, and 29 heads outside their window. Reads also met missing objects. |
+| `e14b9d3`, two witnesses | both flips, 23 times | No violation; longest gap 0.22 s. |
+| `e14b9d3` | both flips, and another node killed | The refs stopped, and waited for "2 equal copies". |
+| `b9f8893`, a checked rejoin | the same, 16 times | No violation. Gaps of 3 to 7 s, and 14.6 s when two kills fell in a row. |
+
+The records of `200b950` were checked without the audit, which a stalled store does not finish in useful time. Operations
+with no answer then add false complaints, so the count of 730 is an upper bound. A commit that two acknowledged ones
+both follow is no such artefact.
+
+## The two gaps that were seen once
+
+- **A node wakes while two of five are cut off.** In 15 tries on five nodes, merges resumed at most 2.2 s after the waking.
+  Whole gaps were 4.2 to 6.6 s when the cuts came 3 to 4.5 s before it, so the 5.6 s is no more than a lost majority gives.
+- **Damage to etcd on one node of three, and a full disk on another.** In 13 tries the median was 3.7 s. Once the damaged
+  leader hung rather than exited, and its supervisor took 30 s to give up on it.
+
+## What the longer pauses found
+
+After eight wakings on `200b950`, `gc()` had not returned after 4.5 minutes on an idle, whole cluster. Two fronts took
+`collector/full` from each other every 2 s. From the source: one that finds itself overtaken deletes `collector/full-lease`
+as it leaves, which is by then its successor's, sees no lease, and takes over at once. The fault test hung on this, so the
+audit now gives `gc()` a limit.
+
+## Injuries for any layout
+
+An old disk was made with hard links, which is right only while no file changes: with append-only logs it would not have
+been old. Damage went to the newest files, evenly, so a few large logs would have been diluted by their small neighbours, and
+flips could fall in holes. With the logs of `5c5f778`, a run of 21 faults had 281 copies restored, and no violation.
