@@ -2,8 +2,10 @@
 
 import random
 import ssl
+import threading
 import time
 from collections import deque
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 from urllib.parse import urlsplit
@@ -25,6 +27,10 @@ _AVOID_SECONDS = 10.0
 _MAX_IDLE = 512
 
 
+class _Thread(threading.local):
+    last: Connection | None = None
+
+
 class Remote:
     def __init__(self, hosts: str, token: str | None, ca_file: str | None) -> None:
         self._addresses = [_parse(host) for host in hosts.rstrip("/").split(",")]
@@ -40,6 +46,7 @@ class Remote:
         self._idle: deque[Connection] = deque()
         self._avoid_until = dict.fromkeys(self._addresses, 0.0)
         self._patience = 1
+        self._thread = _Thread()
 
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
@@ -50,8 +57,12 @@ class Remote:
             raise InvalidInput(f"the data cannot be sent: {error}") from None
         if len(body) > limits.MAX_WRITE_BYTES:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {len(body):,}")
-        # Uploads take turns, which spreads them. All else goes back to the process whose caches are warm for it.
-        connection, address = self._choose(newest=request.access == "read" or data is None)
+        # Reads go back to the process whose caches they warmed, and a merge to that of its thread's write.
+        # Uploads take turns, which spreads them.
+        is_read = request.access == "read"
+        connection, address = self._choose(
+            None if is_read or data is not None else self._thread.last, is_read
+        )
         try:
             patience = PATIENCE_SECONDS * self._patience
             connection = connection or Connection(address, self._tls, patience)
@@ -74,24 +85,31 @@ class Remote:
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS / 5
         if len(self._idle) < _MAX_IDLE and connection.reusable:
             self._idle.append(connection)
+            self._thread.last = connection
         else:
             connection.close()
         if status != HTTPStatus.OK:
             raise wire.decode(answer, Failure)[0].exception()
         return wire.decode(answer, request.answer)
 
-    def _choose(self, newest: bool) -> tuple[Connection | None, Address]:
+    def _choose(self, wanted: Connection | None, newest: bool) -> tuple[Connection | None, Address]:
         """An idle connection to a node that has not failed lately, or else just such a node."""
         now = time.monotonic()
         usable = [address for address, until in self._avoid_until.items() if until <= now] or self._addresses
-        while True:
-            try:
-                connection = self._idle.pop() if newest else self._idle.popleft()
-            except IndexError:
-                return None, random.choice(usable)
+        while connection := self._take(wanted, newest):
             if connection.address in usable and connection.is_idle():
                 return connection, connection.address
             connection.close()
+        return None, random.choice(usable)
+
+    def _take(self, wanted: Connection | None, newest: bool) -> Connection | None:
+        if wanted:
+            with suppress(ValueError):  # Another thread has it.
+                self._idle.remove(wanted)
+                return wanted
+        with suppress(IndexError):
+            return self._idle.pop() if newest else self._idle.popleft()
+        return None
 
 
 def _parse(host: str) -> Address:

@@ -9,7 +9,7 @@ from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.engine.core import LocalHomes
-from hedgerow.engine.log import BLOCK, Fence, Log
+from hedgerow.engine.log import Fence, Log
 from hedgerow.engine.queue import Proposal
 from hedgerow.errors import Unavailable
 from hedgerow.format.segment import Segment
@@ -69,9 +69,7 @@ def relay_log(cluster: Cluster, peers: Peers, refs: Refs, objects: Objects, cach
         raise Unavailable(f"{home.name} did not append segment {first} lately")
 
     async def upstream(first: int, _: int) -> list[Segment | None]:
-        return await first_answer(
-            [partial(from_home, first), partial(log.read, first, BLOCK)], _HEDGE_SECONDS
-        )
+        return await first_answer([partial(from_home, first), partial(log.read, first)], _HEDGE_SECONDS)
 
     log = Log(refs, objects, cache_bytes, upstream)
     return log

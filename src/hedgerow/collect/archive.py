@@ -9,13 +9,15 @@ from hedgerow.engine.core import Engine
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import encode
-from hedgerow.tasks import offload
+from hedgerow.tasks import map_limited, offload
 
 LEAST_KEYS = 1000
 LEAST_BYTES = 1 << 20
 """Fewer keys and bytes than these wait for a later round, so that a quiet store makes few segments."""
 _SEGMENT_BYTES = 16 << 20
 _MAX_STEPS = 64
+_LANES = 4
+"""One deletes about 4,000 keys a second, and a cycle makes four."""
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):
@@ -68,7 +70,8 @@ class Archiver:
         """Delete the keys that no open operation, and no later sweep, can look for in the ref store."""
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
-        await keys.delete_paced(self._engine.refs, (key for key, at in self._resident if at <= upto))
+        leaving = (key for key, at in self._resident if at <= upto)  # The lanes take turns at it.
+        await map_limited(lambda _: keys.delete_paced(self._engine.refs, leaving), range(_LANES))
 
     async def _store(self) -> None:
         engine = self._engine

@@ -27,7 +27,8 @@ PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 
 _FIRST_PAGE_KEYS = 32
-_PAGE_KEYS = 1000
+_PAGE_KEYS = 4000
+"""etcd walks all the rest of a range for each page, so small pages make a long scan quadratic."""
 _PAGE_BYTES = 2 << 20
 _REST_SECONDS = 0.01
 

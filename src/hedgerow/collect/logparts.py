@@ -23,7 +23,7 @@ async def entries(engine: Engine, first: int) -> AsyncIterator[tuple[int, Segmen
     """The log from number `first`, at least as far as it reached at the start."""
     end, _ = await keys.load(engine.refs, records.LOG_END, 0)
     while first <= end:
-        for entry in await engine.log.read(first, _PARTS_AT_ONCE):
+        for entry in await engine.log.read(first, 4 * BLOCK):
             yield first, entry
             first += 1
 

@@ -78,7 +78,7 @@ class Collector:
 
     async def round(self, turn_revision: int | None = None) -> None:
         """Close all but the newest epoch, sweep, archive, and open another."""
-        engine, refs = self._engine, self._engine.refs
+        engine, refs, began = self._engine, self._engine.refs, time.monotonic()
         archived, _ = await keys.load(refs, keys.ARCHIVED, Archived())
         archiver = Archiver(engine, await self._take_turn(turn_revision), archived)
         newest = await epochs.current(refs)
@@ -93,14 +93,13 @@ class Collector:
                     async for page in keys.pages(refs, prefix):
                         await archiver.take(page)
             await archiver.publish()
-        await archiver.evict()
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
-        await logparts.move_out(engine, swept.log)
+        await asyncio.gather(archiver.evict(), logparts.move_out(engine, swept.log))
         freed += await self._delete_strays(swept.epoch)
         await self._forget_merges()
-        logger.log(
-            logging.INFO if freed else logging.DEBUG, "swept to epoch %d: %d freed", swept.epoch, freed
-        )
+        seconds = time.monotonic() - began
+        level = logging.INFO if freed or seconds > self._round_seconds / 4 else logging.DEBUG
+        logger.log(level, "swept to epoch %d in %.1f s: %d freed", swept.epoch, seconds, freed)
 
     async def park(self) -> None:
         """It runs beside the rounds, so that it never holds them up."""

@@ -12,7 +12,7 @@ from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, matches
-from hedgerow.storage.refs import Refs, prefix_end
+from hedgerow.storage.refs import Refs
 from hedgerow.tasks import Batcher, Cache, Waiting, map_limited
 
 BLOCK = 512
@@ -54,19 +54,20 @@ class Log:
         """Keep an entry that this process has appended, since the merge that follows will ask for it."""
         self._own.put(number, segment, 1)
 
-    async def read(self, first: int, parts: int = 64) -> list[Segment | None]:
-        """The current entries from number `first`: at least one, unless the log ends before it."""
+    async def read(self, first: int, count: int = BLOCK) -> list[Segment | None]:
+        """The current entries from number `first`: about `count`, and at least one unless the log ends before it."""
         entries: list[Segment | None] = []
-        for _, stored in await self._refs.scan(log_key(first), prefix_end(records.LOG), parts):
+        # No part is longer than a block.
+        for _, stored in await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count):
             part = decode(stored.value, type=LogPart)
             skip = first + len(entries) - part.first
             if skip < 0:
                 raise Unavailable(f"the log has a gap before segment {part.first}")
-            if isinstance(part.entries, str):
+            if not isinstance(part.entries, str):
+                entries += part.entries[skip:]
+            elif len(entries) < count:
                 entries += decode(await self._objects.get(part.entries), type=list[Segment | None])[skip:]
             else:
-                entries += part.entries[skip:]
-            if len(entries) >= BLOCK:
                 break
         return entries
 
@@ -135,7 +136,7 @@ class Log:
     async def collected(self, first: int, last: int) -> bytes:
         """A byte for each of these segments, which is set if it has been collected."""
         flags = bytearray()
-        while first + len(flags) <= last and (entries := await self.read(first + len(flags), BLOCK)):
+        while first + len(flags) <= last and (entries := await self.read(first + len(flags))):
             flags += bytes(entry is None for entry in entries)
         return bytes(flags[: last + 1 - first])
 

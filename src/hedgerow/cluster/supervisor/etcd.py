@@ -112,6 +112,7 @@ class Etcd:
             flag or "--initial-cluster-state=existing",
         ]
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        environment.setdefault("GOGC", "300")  # At Go's default, collecting takes a sixth of its time.
         environment["GOMAXPROCS"] = str(max(2, self._me.cores))
         self._process = await children.spawn(command, environment, stderr=PIPE)
         self._tripwire = Tripwire(self._folder.snapshots, self._process.pid, lambda: self._may_copy(port))
