@@ -37,10 +37,12 @@ the healthy one. `tests/supervisor/test_damage_spread.py` has the cases.
   restart took a rejoin from 2.0 s to 3.9 s; with a small database, from 0.6 s to 0.7 s.
 - *The old member goes only once there are witnesses.* If there are none, its folder may break the tie, in a cold
   start.
-- *A voter that is sent a database* is stopped, and rejoins. etcd 3.4 has no setting for this. Polling its folder
+- *A voter that is sent a database* is stopped, and goes through the same check. etcd 3.4 has no setting for this. Polling its folder
   would leave a window that grows with the supervisor's delays. etcd renames the received file before it uses it, so we
   have dnotify send it `SIGSTOP` on any rename there. Not `SIGKILL`: defragmenting renames too, and inotify tells the two
-  apart. The price: such a member no longer restores a lost quorum by catching up, but nothing could check its copy then.
+  apart. At first we had it rejoin as a new member. That was wrong: if it wakes just as another fails, the quorum needs
+  its vote, and a rejoin needs the quorum. Its log is sound, so it now keeps its vote on the trial port. Writes resumed
+  0.9 s after such a waking, with three members and with five.
 - *In a cold start* a laggard must take a database, or there may be no quorum. It is marked on disk first, and
   does not count as a witness. If the sound members are short of a quorum, one member with each kind of damage is opened
   with them: nothing confirms its answers, and it is replaced as soon as the others have rejoined.

@@ -50,9 +50,16 @@ async def lead(rig, name):
             await gateway.call("maintenance/transfer-leadership", request, Reply, repeatable=False)
 
 
+async def leave_behind(rig, leader, name):
+    rig.signal(name, signal.SIGSTOP)
+    await asyncio.sleep(6)  # until the leader gives up its connections, and what is queued in them
+    await outrun_the_log(rig, leader)
+    await lead(rig, leader)
+
+
 async def damage(rig, name, key="x"):
     """Flip a key's revision in one member, and return the right one."""
-    revision = await rig.refs.commit({}, {key: b"1"})
+    revision = await rig.alone(name).commit({}, {key: b"1"})
     await rig.flip_revision(name, key, revision)
     return revision
 
@@ -158,14 +165,43 @@ async def test_a_tie_with_no_third_folder_waits_for_an_operator(rig):
 @with_rig("abc")
 async def test_a_paused_member_does_not_take_the_damaged_leaders_database(rig):
     leader, others = await start(rig)
-    rig.signal(others[0], signal.SIGSTOP)
-    await asyncio.sleep(6)  # until the leader gives up its connections, and what is queued in them
-    await outrun_the_log(rig, leader)
-    await lead(rig, leader)
+    await leave_behind(rig, leader, others[0])
     revision = await damage(rig, leader)
     rig.signal(others[0], signal.SIGCONT)
     await repaired(rig, leader, {"x": revision})
     assert any("sent the leader's database" in line for line in rig.messages(others[0]))
+
+
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_a_member_that_is_far_behind_restores_the_quorum(tmp_path, names):
+    @with_rig(names)
+    async def test(rig):
+        leader, others = await start(rig)
+        sleeper, *failing = others[: len(names) // 2 + 1]
+        before = (await rig.member(sleeper)).header.member_id
+        await leave_behind(rig, leader, sleeper)
+        rig.signal(failing, signal.SIGSTOP)
+        rig.signal(sleeper, signal.SIGCONT)
+        await rig.write(5, rig.connect(leader))
+        await eventually(
+            lambda: asyncio.sleep(0, rig.messages(sleeper).count("the etcd member is voting") == 2)
+        )
+        await rig.check(sleeper)
+        assert (await rig.member(sleeper)).header.member_id == before
+
+    test(tmp_path)
+
+
+@with_rig("abc")
+async def test_a_member_that_is_far_behind_refuses_damage_even_from_its_only_witness(rig):
+    leader, (sleeper, failing) = await start(rig)
+    await leave_behind(rig, leader, sleeper)
+    revision = await damage(rig, leader)
+    rig.signal(failing, signal.SIGSTOP)
+    rig.signal(sleeper, signal.SIGCONT)
+    await eventually(lambda: asyncio.sleep(0, any("not shown" in line for line in rig.messages(sleeper))))
+    rig.signal(failing, signal.SIGCONT)
+    await repaired(rig, leader, {"x": revision})
 
 
 async def cold_start_with_laggards(rig, laggards):

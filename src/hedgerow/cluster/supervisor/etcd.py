@@ -90,6 +90,10 @@ class Etcd:
         self._process: Process | None = None
         self._relay: asyncio.Task[None] | None = None
         self._tripwire: Tripwire | None = None
+        self.copies = 0
+        """How many databases it has taken from a leader."""
+        self.refused_copy = False
+        """Whether it was killed because one arrived while it was on the workers' port."""
 
     @property
     def running(self) -> bool:
@@ -100,8 +104,8 @@ class Etcd:
     ) -> None:
         """Start from the folder as it is. A founder needs the name and peer URL of every member."""
         await self.stop()
-        self._folder.snapshots.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._folder.etcd.chmod(0o700)
+        self.refused_copy = False
+        self._folder.create_etcd()
         members = ",".join(
             f"{name}={url}" for name, url in (peers or {self._me.zone: peer_url(self._me)}).items()
         )
@@ -126,11 +130,17 @@ class Etcd:
         if self._tripwire:
             self._tripwire.close()
 
+    async def exited(self) -> None:
+        if self._process:
+            await self._process.wait()
+
     def _may_copy(self, port: ClientPort) -> bool:
         if port == "etcd":
             log.warning("the etcd member fell so far behind that it was sent the leader's database")
+            self.refused_copy = True
             return False
         self._folder.mark_copy()
+        self.copies += 1
         return True
 
     def _listen_url(self, port: int) -> str:

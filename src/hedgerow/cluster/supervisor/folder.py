@@ -52,6 +52,10 @@ class Folder:
         except OSError as error:
             log.warning("delete %s by hand: %s", self._permit, error.strerror)
 
+    def create_etcd(self) -> None:
+        for folder in (self.etcd, self.snapshots.parent, self.snapshots):
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+
     def discard_etcd(self) -> None:
         if self.etcd.exists():
             shutil.rmtree(self.etcd)
@@ -59,6 +63,11 @@ class Folder:
     def has_applied_snapshot(self) -> bool:
         """Whether a new member has received another's database, and made it its own."""
         return any(self.snapshots.glob("*.snap")) and not any(self.snapshots.glob("*.snap.db"))
+
+    def discard_received(self) -> None:
+        """Delete the databases that the stopped member was sent, and never used."""
+        for file in self.snapshots.glob("*.snap.db"):
+            file.unlink()
 
     def is_copy(self) -> bool:
         """Whether the database came from another member, and has not been checked since."""

@@ -1,9 +1,10 @@
 """The life of this node's etcd member.
 
     stopped --(the others have a quorum)--> joining --> serving --(exit, hang or damage)--> stopped
+    serving --(it is sent the leader's database)--> joining --> serving
     any state --(hold)--> stopped --(try, found, salvage)--> trial --(open)--> serving
 
-Only an order under the nonce of the latest hold starts etcd from an existing folder.
+Only an order under the nonce of the latest hold starts etcd from a folder that has been out of sight.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from time import monotonic
 
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.supervisor import wal
+from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
@@ -177,11 +179,28 @@ class Member:
                 task.cancel()
 
     async def _serve(self) -> None:
-        """Watch a voting member. It raises once the member has to be replaced."""
+        """Raises once the member has to be replaced."""
         log.info("the etcd member is voting")
+        tasks = [asyncio.create_task(job) for job in (self._watch(), self._etcd.exited())]
+        try:
+            [done, *_], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        done.result()
+        if not self._etcd.refused_copy:
+            raise Unavailable("it has exited")
+        # It keeps its vote, which the others may need for a quorum. Only its database is in doubt.
+        self._state, self.has_leader = "joining", False
+        self._folder.discard_received()
+        admission = Admission(self._me, self._others, len(self._members) // 2, self._etcds)
+        await admission.run(self._etcd, self._folder)
+        self._state = "serving"
+
+    async def _watch(self) -> None:
         misses = 0
         check = SelfCheck(self._me, self._members, self._etcds)
-        while self._etcd.running:
+        while True:
             status = await self._etcds.to(self._me).gateway.status()
             misses = 0 if status else misses + 1
             self.has_leader = bool(status and status.leader)
@@ -195,4 +214,3 @@ class Member:
             if self.has_leader and await check.finds_damage():
                 raise Unavailable("its database differs from the majority's")
             await asyncio.sleep(5 * _POLL_S if self.has_leader else _POLL_S)
-        raise Unavailable("it has exited")

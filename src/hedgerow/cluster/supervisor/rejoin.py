@@ -11,7 +11,6 @@ equals members that are known to be sound, and the old member is removed only on
 
 import asyncio
 import contextlib
-import logging
 from time import monotonic
 from typing import NamedTuple
 
@@ -19,8 +18,9 @@ import msgspec
 
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.supervisor import wal
+from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
-from hedgerow.cluster.supervisor.etcd import ClientPort, Connections, Etcd, peer_url
+from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.protocol import Disputed, Waiting
 from hedgerow.errors import Unavailable
@@ -30,10 +30,6 @@ _TURN_KEY = "turn"
 _ABANDONED_S = 3.0
 _HEARTBEAT_S = 0.25
 _POLL_S = 0.05
-_COMPARISONS = 3
-_CATCH_UP_S = 600.0
-
-log = logging.getLogger(__name__)
 
 
 class _Turn(msgspec.Struct):
@@ -73,7 +69,6 @@ class Rejoin:
         self._via = via
         self._etcds = etcds
         self._folder = folder
-        self._comparer = Comparer(etcds, me.zone, on_trial=[me])
         self._revision = 0
 
     async def run(self, etcd: Etcd) -> None:
@@ -124,36 +119,28 @@ class Rejoin:
 
     async def _choose_witnesses(self, voters: list[_Member]) -> set[Node]:
         """Find the sound members while my old one still exists, and go on through one of them."""
-        groups, witnesses = await self._compare(voters)
-        if len(groups) > 1:
-            log.warning("the copies of the refs differ: %s", describe(groups))
+        groups, witnesses = await self._admission(voters).compare()
         if not witnesses:
             raise Disputed(describe(groups), await self._can_testify(voters))
-        await self._comparer.lead_from(witnesses, set[Node]().union(*groups))
+        await Comparer(self._etcds, self._me.zone).lead_from(witnesses, set[Node]().union(*groups))
         if self._via not in witnesses:
             self._via = next(iter(witnesses))
         return witnesses
 
     async def _can_testify(self, voters: list[_Member]) -> bool:
-        """Whether a cold start could start my old member."""
+        """Whether a cold start could start my old member, and count it as a witness."""
+        if self._folder.is_copy():
+            return False
         try:
             old = await asyncio.to_thread(wal.read_log, self._folder.etcd)
         except wal.Damaged:
             return False
         return old is not None and any(member.id == old.member_id for member in voters)
 
-    async def _compare(self, voters: list[_Member], *extra: Node) -> tuple[list[set[Node]], set[Node]]:
-        """The groups among the other voters and `extra`, and the voters that are sound."""
+    def _admission(self, voters: list[_Member]) -> Admission:
         zones = {member.name for member in voters}
         others = [node for node in self._nodes if node != self._me and node.zone in zones]
-        for _ in range(_COMPARISONS):
-            present = sorted(await self._etcds.answering(others), key=lambda node: node != self._via)
-            groups = await self._comparer.alike([*present, *extra]) if present else []
-            voices = [voice for group in groups if (voice := group - set(extra))]
-            heard = sum(map(len, voices))
-            if heard > len(voters) // 2 or heard == len(others) > 0:
-                return groups, await self._comparer.witnesses(voices, complete=True)
-        raise Unavailable("too few members could be compared")
+        return Admission(self._me, others, len(voters) // 2 + 1, self._etcds)
 
     async def _confirm_turn(self, witnesses: set[Node]) -> None:
         """A member that was damaged a moment ago could grant a turn that the others refuse."""
@@ -166,40 +153,12 @@ class Rejoin:
     async def _join(self, etcd: Etcd, cluster_id: int, members: list[_Member]) -> None:
         [mine] = [member for member in members if self._is_mine(member)]
         self._folder.discard_etcd()
+        self._folder.create_etcd()
         wal.create(self._folder.etcd, mine.id, cluster_id)
-        self._folder.mark_copy()
-        await etcd.start("etcd_trial")
-        await self._catch_up(etcd, "etcd_trial")
-        self._folder.mark_checked()  # so that a database that arrives from now on is noticed
-        groups, witnesses = await self._compare([each for each in members if not each.learner], self._me)
-        await etcd.stop()
-        if self._folder.is_copy() or not any(self._me in group and group & witnesses for group in groups):
-            raise Unavailable(f"the new member's copy of the refs is not shown sound: {describe(groups)}")
-        await etcd.start("etcd")
-        await self._catch_up(etcd, "etcd")
+        await self._admission([member for member in members if not member.learner]).run(etcd, self._folder)
         while not await self._promote(mine.id):
             if not etcd.running:
                 raise Unavailable("the new member stopped")
-            await asyncio.sleep(_POLL_S)
-        if len(groups) > 1:
-            with contextlib.suppress(Unavailable):
-                await self._comparer.ask_all(self._via)
-
-    async def _catch_up(self, etcd: Etcd, port: ClientPort) -> None:
-        target = (await self._status()).raft_index
-        deadline = monotonic() + _CATCH_UP_S
-        may_restart = port == "etcd_trial"
-        while True:
-            status = await self._etcds.to(self._me, port).gateway.status()
-            if status and status.raft_applied_index >= target:
-                return
-            if not status and may_restart and self._folder.has_applied_snapshot():
-                # A new member serves once it sees its own announcement in the log. If the snapshot
-                # swallowed that, it waits 6 s before it announces itself again. A restart is quicker.
-                may_restart = False
-                await etcd.start(port)
-            if not etcd.running or monotonic() > deadline:
-                raise Unavailable("the new member stopped, or never caught up")
             await asyncio.sleep(_POLL_S)
 
     async def _await_turn(self) -> _Turn:

@@ -82,7 +82,7 @@ def create(folder: Path, member_id: int, cluster_id: int) -> None:
     Left to itself, etcd first asks every other member who it is, and waits 10 s or twice that for a paused one.
     """
     file = folder / f"member/wal/{0:016x}-{0:016x}.wal"
-    file.parent.mkdir(mode=0o700, parents=True)
+    file.parent.mkdir(mode=0o700)
     metadata = encode(member_id, cluster_id)
     write_private(file, _framed(0, (_CRC, b""), (_METADATA, metadata), (_SNAPSHOT, encode(0, 0))))
     with file.open("r+b") as output:
