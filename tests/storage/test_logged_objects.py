@@ -277,19 +277,3 @@ def test_processes_share_a_log_and_may_be_killed_at_any_point(tmp_path):
         assert [child.exitcode for child in children] == [-signal.SIGKILL] * 3
     assert set(objects.list_names(1)) >= set(names)
     assert all(object_name(1, asyncio.run(objects.get(name))) == name for name in names)
-
-
-@pytest.mark.parametrize("direct_writes", [0, 1, 100])
-def test_a_large_object_is_whole_however_much_of_it_can_bypass_the_cache(
-    tmp_path, monkeypatch, direct_writes
-):
-    write, turns = os.write, itertools.count()
-
-    def fussy(file, data):
-        if fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT and next(turns) >= direct_writes:
-            raise OSError(errno.EINVAL, "Invalid argument")
-        return write(file, data)
-
-    monkeypatch.setattr(os, "write", fussy)
-    stored = store(LoggedObjects(tmp_path), *noise(1, 11_000_001))
-    assert served(LoggedObjects(tmp_path), stored) == set(stored)

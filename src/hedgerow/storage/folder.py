@@ -163,13 +163,14 @@ class FolderObjects:
 
     def _write_file(self, name: str, data: Bytes) -> None:
         target = self.file(name)
-        data = memoryview(data).cast("B")
-        self._check_room(len(data))
+        rest = memoryview(data).cast("B")
+        self._check_room(len(rest))
         unfinished = f"{self._incoming}/{os.urandom(12).hex()}"
         descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            self._fill(descriptor, data)
+            while rest:
+                rest = rest[os.write(descriptor, rest) :]
             os.fsync(descriptor)
             os.rename(unfinished, target)
         except OSError:
@@ -179,10 +180,6 @@ class FolderObjects:
         finally:
             os.close(descriptor)
         sync_folder(self.epoch_folder(epoch_of(name)))
-
-    def _fill(self, descriptor: int, rest: memoryview) -> None:
-        while rest:
-            rest = rest[os.write(descriptor, rest) :]
 
     def _get(self, name: str, span: Span | None) -> Bytes:
         data = self._read(name, *_extent(span))
@@ -207,7 +204,7 @@ class FolderObjects:
                 file.seek(offset)
                 if length is None or not _POOLED_BYTES < length <= os.fstat(file.fileno()).st_size:
                     return file.read(length)
-                buffer = pooled(length)
+                buffer = _pooled(length)
                 return buffer[: file.readinto(buffer)].toreadonly()
         except (FileNotFoundError, NotADirectoryError):
             raise Absent(f"there is no object {name}") from None
@@ -247,7 +244,7 @@ def _extent(span: Span | None) -> tuple[int, int | None]:
     return (0, None) if span is None else (span.offset, span.length)
 
 
-def pooled(size: int) -> memoryview:
+def _pooled(size: int) -> memoryview:
     """Arrow's allocator reuses large blocks, where the system's would fault in fresh pages for each."""
     return memoryview(pa.allocate_buffer(size)).cast("B")
 
@@ -255,7 +252,7 @@ def pooled(size: int) -> memoryview:
 def read_without_waiting(descriptor: int, offset: int, size: int) -> Bytes:
     """Raises `OSError` unless the bytes are few, and the page cache has them all."""
     if _NO_WAIT is not None and size <= INLINE_READ_BYTES:
-        buffer = pooled(size) if size > _POOLED_BYTES else bytearray(size)
+        buffer = _pooled(size) if size > _POOLED_BYTES else bytearray(size)
         if os.preadv(descriptor, [buffer], offset, _NO_WAIT) == size:
             return memoryview(buffer).toreadonly() if size > _POOLED_BYTES else bytes(buffer)
     raise BlockingIOError

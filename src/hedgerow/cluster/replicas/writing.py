@@ -11,14 +11,12 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import NAME_BYTES, Inspection, ask
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder import pooled
 from hedgerow.storage.objects import Bytes
 
 BACKLOG_BYTES = 48 << 20
 """A node this far behind is sent only the copies that a majority needs. Repair fetches the rest."""
 
 LEAST_COST_BYTES = 32 << 10
-POOLED_BYTES = 4 << 20
 RESTART_SECONDS = 1.0
 """A node that may have lost copies waits this long before it catches up, so a quicker put has ended by then."""
 
@@ -33,7 +31,7 @@ class Writer:
         self._backlog: Counter[str] = Counter()
 
     async def put(self, name: str, data: Bytes) -> None:
-        body = _body(name, data)
+        body = b"".join((name.encode(), data))
         began = monotonic()
         holders = await self._spread(name, body)
         if monotonic() - began < RESTART_SECONDS:
@@ -48,7 +46,7 @@ class Writer:
             if conditions != ["good"]:
                 raise Unavailable(f"{node.name} lost object {name} while it was being stored")
 
-    async def _spread(self, name: str, body: Bytes) -> list[Node]:
+    async def _spread(self, name: str, body: bytes) -> list[Node]:
         """The nodes of a majority of zones that took the object, in the order of their answers."""
         holders: list[Node] = []
         owners = self._placement.owners(name)
@@ -87,14 +85,14 @@ class Writer:
     def _lags(self, node: Node) -> bool:
         return self._backlog[node.name] >= BACKLOG_BYTES or self._peers.is_suspect(node, "blobs")
 
-    async def _send(self, node: Node, name: str, body: Bytes) -> Node:
+    async def _send(self, node: Node, name: str, body: bytes) -> Node:
         if node.name == self._me.name:
             await self._disk.objects.put(name, memoryview(body)[NAME_BYTES:])
         else:
             await self._peers.call(node, "blobs", "put", body)
         return node
 
-    async def _send_any(self, nodes: list[Node], name: str, body: Bytes) -> Node:
+    async def _send_any(self, nodes: list[Node], name: str, body: bytes) -> Node:
         best = sorted(nodes, key=self._lags)[:2]
         return await first_answer((partial(self._send, node, name, body) for node in best), None)
 
@@ -108,11 +106,3 @@ class Writer:
         self._stragglers.add(task)
         self._backlog[node.name] += cost
         task.add_done_callback(finished)
-
-
-def _body(name: str, data: Bytes) -> Bytes:
-    if len(data) < POOLED_BYTES:
-        return b"".join((name.encode(), data))
-    body = pooled(NAME_BYTES + len(data))
-    body[:NAME_BYTES], body[NAME_BYTES:] = name.encode(), memoryview(data).cast("B")
-    return body

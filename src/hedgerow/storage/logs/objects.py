@@ -14,16 +14,10 @@ from hedgerow.storage.folder import FolderObjects, sync_folder
 from hedgerow.storage.logs import records
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of
-from hedgerow.storage.uncached import write_uncached
 from hedgerow.tasks import Batcher, Waiting
 
 RECORDS_A_WRITE = 256
 VIEWS_KEPT = 64
-
-UNCACHED_BYTES = 8 << 20
-"""Larger objects are mostly payloads. Caching them costs more than writing them, and evicts the index."""
-CACHED_END_BYTES = 1 << 20
-"""A segment ends with its claims and header, which are read at once."""
 
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
@@ -122,11 +116,6 @@ class LoggedObjects(FolderObjects):
                 if os.fstat(file.fileno()).st_nlink:
                     sync_folder(self.epoch_folder(epoch))
                     return os.dup(file.fileno())
-
-    def _fill(self, descriptor: int, rest: memoryview) -> None:
-        if len(rest) > UNCACHED_BYTES:
-            rest = rest[write_uncached(descriptor, rest[:-CACHED_END_BYTES]) :]
-        super()._fill(descriptor, rest)
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         def read(listing: Listing) -> Bytes | None:
