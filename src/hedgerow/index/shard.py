@@ -25,6 +25,8 @@ LARGE_RUN_CLAIMS = 1 << 22
 MAX_RUN_CLAIMS = 5 << 24
 """Larger merges would need too much spare disk and memory."""
 _WAITING_TABLES = 4
+_FILTER_SHARE = 0.25
+"""A file's filter and directory, which probes need most, lie within this much of its start."""
 _INLINE_CLAIMS = 4096
 _SLOW_SECONDS = 0.02
 _THREADED_SECONDS = 10
@@ -87,13 +89,15 @@ class Shard(Index):
     async def warm(self) -> None:
         """Read the files through, which fills the page cache far sooner than probes would."""
 
-        def read_through(path: Path) -> None:
+        def read(path: Path, share: float) -> None:
             with suppress(OSError), path.open("rb", buffering=0) as file:
-                while file.read(1 << 20):
+                end = path.stat().st_size * share
+                while file.tell() < end and file.read(1 << 20):
                     pass
 
-        for each in self._saved:
-            await asyncio.to_thread(read_through, each.path)
+        for share in _FILTER_SHARE, 1:
+            for path in [each.path for each in self._saved]:
+                await asyncio.to_thread(read, path, share)
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
