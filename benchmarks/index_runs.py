@@ -74,6 +74,10 @@ def probes(rng: np.random.Generator, position: int, segments: int) -> dict[str, 
 async def idle() -> None:
     while others := asyncio.all_tasks() - {asyncio.current_task()}:
         await asyncio.wait(others)
+    before = 0.0
+    while time.process_time() - before > 0.001:  # Threads may still be deleting files.
+        before = time.process_time()
+        await asyncio.sleep(0.02)
 
 
 async def load(folder: Path, segments: int) -> None:

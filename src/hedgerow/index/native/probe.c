@@ -5,9 +5,9 @@
 #include <time.h>
 #include <unistd.h>
 
-#define LINES_AHEAD 48
-#define BATCH 256
-#define COLD_NANOSECONDS 200000 /* A batch that takes longer has probably waited for the disk. */
+#define LINES_AHEAD 64
+#define BATCH 64
+#define COLD_NANOSECONDS 60000 /* A batch that takes longer has probably waited for the disk. */
 #define MOST_SORTED_BITS 12
 
 /* A query that a run's filter let through. */
