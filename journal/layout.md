@@ -46,7 +46,7 @@ path also handles two addresses for one id, so there are no masks of hidden rows
   checksums that are tested on every probe.
 - Scattered values are never rewritten in place, so scanning them needs a derived copy (the bundles).
 - A replaced value is stored twice: once on the branch, and once as the merge writes it to the trunk.
-- The claims of a collected segment, 27 bytes each, leave the index only when their file is next merged.
+- The claims of a collected segment, 13 to 21 bytes each, leave the index only when their file is next merged.
 - Ids are decided by a 128-bit keyed hash (SipHash-2-4, with a key for each store), without reading the id back.
   Reading back 10,000 scattered ids would be 10,000 object reads. The chance of any collision among 10 billion
   ids is about 10^-19.

@@ -1,9 +1,10 @@
 # A native module, or NumPy
 
-**Problem.** `_native.c` is about 300 lines of C, and needs a compiler or a wheel for each platform. It hashes ids, and
-builds, merges and probes the index's runs. Could NumPy and libraries do?
+**Problem.** C needs a compiler or a wheel for each platform. `_native.c` hashes ids, and `index/native/` builds, merges
+and probes the index's runs. Could NumPy and libraries do? The figures here are for the runs of commit `200b950`, which took
+300 lines of C. `index-layout.md` has today's.
 
-**Built.** `experiments/numpy_index.py` has two NumPy indexes. `directory` has the native design, with buckets, filters
+**Built.** `experiments/numpy_index.py` has two NumPy indexes. `directory` has that native design, with buckets, filters
 and a check for damage on every use. `searchsorted` has plain sorted runs, with no filter and no check. Both sort their
 queries and merge in pieces that fit the cache. All three hold runs in memory, and merge them at the same moments.
 
