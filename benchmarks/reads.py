@@ -1,6 +1,7 @@
 """Measure reads: `python -m benchmarks.reads TARGET [CASE...]`, with any token in HEDGEROW_TOKEN.
 
 Each case loads its own branch, unless an earlier run did, and then prints warm figures.
+In place of a case, give the name of a ref, such as a trunk that `hedgerow bench` left.
 """
 
 import statistics
@@ -53,11 +54,12 @@ def scan(label: str, reader: Callable[[], Iterable[pa.RecordBatch]]) -> None:
     )
 
 
-def get(label: str, snapshot: hedgerow.Snapshot, name: str, count: int, columns: list[str] | None) -> None:
+def get(label: str, snapshot: hedgerow.Snapshot, count: int, columns: list[str] | None = None) -> None:
     """Every call asks for other ids. The first half of the calls warm the caches."""
     draws, seconds = np.random.default_rng(0), []
-    while len(seconds) < 2000 and sum(seconds) < 6:
-        ids = corpus(name).ids(draws.choice(snapshot.count(), count, replace=False).astype(np.uint64))
+    every_id = snapshot.scan(["id"]).read_all()["id"].combine_chunks()
+    while len(seconds) < 2000 and sum(seconds) < 3:
+        ids = every_id.take(draws.choice(len(every_id), count, replace=False))
         began = time.perf_counter()
         snapshot.get(ids, columns)
         seconds.append(time.perf_counter() - began)
@@ -90,8 +92,8 @@ def read_narrow(snapshot: hedgerow.Snapshot) -> None:
     scan("all seven columns", snapshot.scan)
     scan("missing 1%", lambda: snapshot.missing("b", "score"))
     for count in 1, 1000:
-        get(f"get {count}, ids and two keys", snapshot, "reads/narrow", count, columns)
-        get(f"get {count}, all seven columns", snapshot, "reads/narrow", count, None)
+        get(f"get {count}, ids and two keys", snapshot, count, columns)
+        get(f"get {count}, all seven columns", snapshot, count)
 
 
 def load_scattered(branch: hedgerow.Branch) -> None:
@@ -116,7 +118,7 @@ def load_wide(branch: hedgerow.Branch) -> None:
 def read_wide(snapshot: hedgerow.Snapshot) -> None:
     scan("1,000 keys", snapshot.scan)
     scan("two of 1,000 keys", lambda: snapshot.scan(["id", "wide0/k0", "wide9/k99"]))
-    get("get 1, 1,000 keys", snapshot, "reads/wide", 1, None)
+    get("get 1, 1,000 keys", snapshot, 1)
 
 
 def load_tiny(branch: hedgerow.Branch) -> None:
@@ -126,6 +128,12 @@ def load_tiny(branch: hedgerow.Branch) -> None:
 
 def read_tiny(snapshot: hedgerow.Snapshot) -> None:
     scan("6,000 segments of 10 values", snapshot.scan)
+
+
+def read_any(snapshot: hedgerow.Snapshot) -> None:
+    scan(f"{snapshot.count():,} rows, {len(snapshot.schema)} columns", snapshot.scan)
+    for count in 1, 1000:
+        get(f"get {count}", snapshot, count)
 
 
 CASES = {
@@ -140,6 +148,9 @@ CASES = {
 def main(target: str, *cases: str) -> None:
     store = hedgerow.connect(target)
     for case in cases or CASES:
+        if case not in CASES:
+            read_any(store.snapshot(case))
+            continue
         load, read = CASES[case]
         if f"reads/{case}/pin" not in store.pins():
             load(store.create_branch(f"reads/{case}", exist_ok=True))

@@ -30,12 +30,12 @@ def _measure(case: Case, seconds: float) -> list[str]:
     peer, ledger = case.peer(), trials.Ledger()
     with peer.serving():
         reads = _apart(trials.read, case)
-        writes = [trials.write(case, ledger, writers, seconds) for writers in peer.writers]
+        writes = [trials.write(case, ledger, writers, seconds) for writers in peer.writers if seconds]
         trials.check(case, ledger, *_apart(trials.count, case))
-    best = max(writes, key=lambda each: each.per_second)
+    best = max(writes, key=lambda each: each.per_second, default=None)
     return [
-        f"{best.per_second:.1f}",
-        f"{best.p99_ms:.0f}",
+        f"{best.per_second:.1f}" if best else "",
+        f"{best.p99_ms:.0f}" if best else "",
         " ".join(f"{each.writers}:{each.per_second:.1f}" for each in writes),
         f"{reads.scanned_per_second / 1e6:.1f}",
         f"{reads.get_one_ms:.2f}",
@@ -45,7 +45,9 @@ def _measure(case: Case, seconds: float) -> list[str]:
 
 @click.command(context_settings={"show_default": True})
 @click.option("--rows", type=click.IntRange(BATCH_ROWS), default=10_000_000, help="Rows at the start.")
-@click.option("--seconds", type=click.FloatRange(1), default=8.0, help="The length of each trial of writes.")
+@click.option(
+    "--seconds", type=click.FloatRange(0), default=8.0, help="Of each trial of writes. 0 times only reads."
+)
 @click.option("--peer", "names", type=click.Choice(PEERS), multiple=True, default=PEERS)
 @click.option("--ids", type=click.Choice(["random", "ordered"]), multiple=True, default=["random", "ordered"])
 @click.option("--dir", "parent", type=click.Path(exists=True, file_okay=False), help="Where the data goes.")

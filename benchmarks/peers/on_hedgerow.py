@@ -25,9 +25,12 @@ class Hedgerow(Peer):
         finally:
             local.down(self.folder)
 
-    def open(self) -> None:
+    def _connect(self) -> hedgerow.Store:
         cluster = json.loads((self.folder / "cluster.json").read_text())
-        self._store = hedgerow.connect(cluster["url"], cluster["token"])
+        return hedgerow.connect(cluster["url"], cluster["token"])
+
+    def open(self) -> None:
+        self._store = self._connect()
         self._trunk = self._store.create_branch("main", exist_ok=True)
         self._snapshot = self._store.snapshot("main")
 

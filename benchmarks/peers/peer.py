@@ -9,7 +9,7 @@ from typing import Any, ClassVar
 
 import pyarrow as pa
 
-PEERS = ("lance", "delta", "doltlite", "postgres", "hedgerow")
+PEERS = ("lance", "delta", "doltlite", "postgres", "hedgerow", "folder")
 PRODUCERS = ("contiguous", "scattered")
 """The two producers, named for the rows that each attach of theirs goes to."""
 
