@@ -72,6 +72,7 @@ def reads(node):
         (messages.Take(head, columns), pa.table({"position": [2, 0]})),
         (messages.MissingIn(head, "p", "k", pieces), None),
         (messages.CountMissing(head, "p", "k", pieces), None),
+        (messages.SampleMissing(head, "p", "k", pieces), None),
         (messages.MissingAmong(head, "p", "k"), ids),
         (messages.ListCommits([head], 5, True), None),
         (messages.ListWaypoints(head), None),

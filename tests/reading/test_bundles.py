@@ -9,10 +9,10 @@ import pytest
 
 import hedgerow
 from hedgerow.client.embedded import open_folder
-from hedgerow.engine.pages import Pages
 from hedgerow.engine.reading import bundler, reads
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.engine.reading.views import View
+from hedgerow.engine.segments import Segments
 from hedgerow.format import records
 from hedgerow.format.bundle import Shelf
 
@@ -63,8 +63,8 @@ def bundle(folder):
 def cold_read(tmp_path, monkeypatch):
     """Reads a commit's keys in a fresh engine. Returns them, and how many segments it had to visit."""
     visits = []
-    original = Pages.fetch
-    monkeypatch.setattr(Pages, "fetch", lambda self, wanted: visits.extend(wanted) or original(self, wanted))
+    original = Segments.header
+    monkeypatch.setattr(Segments, "header", lambda *args: visits.append(1) or original(*args))
 
     async def work(commit):
         engine = await open_folder(tmp_path)

@@ -9,13 +9,14 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.client import shuffle
 from hedgerow.client.filters import Filter, Passed
-from hedgerow.client.streams import BATCH_BYTES, BATCH_ROWS, Source
+from hedgerow.client.streams import BATCH_BYTES, BATCH_ROWS, Source, prefetch
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
 
 _SAMPLE_ROWS = 16
 _SAMPLE_BYTES = 32 << 20
 _JOINED_BYTES = 1 << 30
+_TAKES_AT_ONCE = 4
 
 
 def filtered(source: Source, columns: list[str], filter: Filter) -> Iterator[pa.RecordBatch]:
@@ -57,7 +58,7 @@ def _reordered(held: list[pa.RecordBatch], order: I64, step: int) -> Iterator[pa
     if table.nbytes > _JOINED_BYTES:
         return (_canonical(table.slice(index, 1)) for index in order.tolist())
     table = table.combine_chunks()
-    return (_canonical(table.take(part)) for part in _split([order], step))
+    return prefetch(lambda part: _canonical(table.take(part)), _split([order], step), _TAKES_AT_ONCE)
 
 
 def sample_bytes(source: Source, columns: list[str]) -> dict[str, int]:

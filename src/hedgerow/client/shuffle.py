@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hedgerow.client.streams import prefetch
 from hedgerow.format.claims import I64, U64
 
 _BUFFER_BYTES = 256 << 20
@@ -35,7 +36,8 @@ def buffers(count: int, seed: int, buffer_rows: int, shard: range, skip: int) ->
     block_rows = min(max(buffer_rows // _BLOCKS_A_BUFFER, 1), _power_of_two(count // _MIN_BLOCKS))
     blocks = count // block_rows
     rotation = int(_keys(seed, "rotation")[0]) % max(count, 1)
-    for start in shard[skip - skip % buffer_rows :: buffer_rows] if skip < len(shard) else ():
+
+    def plan(start: int) -> Buffer:
         stop = min(start + buffer_rows, shard.stop)
         places = np.arange(start // block_rows, (stop - 1) // block_rows + 1)
         whole = places < blocks
@@ -45,7 +47,9 @@ def buffers(count: int, seed: int, buffer_rows: int, shard: range, skip: int) ->
         rows[rows >= count] -= count
         rows.sort(kind="stable")
         order = np.argsort(_mix(np.arange(len(rows), dtype=np.uint64) + _keys(seed, f"rows {start}")[0]))
-        yield Buffer(rows, order[max(shard.start + skip - start, 0) :])
+        return Buffer(rows, order[max(shard.start + skip - start, 0) :])
+
+    return prefetch(plan, shard[skip - skip % buffer_rows :: buffer_rows] if skip < len(shard) else (), 2)
 
 
 def _power_of_two(at_most: int) -> int:

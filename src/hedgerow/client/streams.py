@@ -7,6 +7,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
+from itertools import chain
 from typing import Any, TypeVar
 
 import pyarrow as pa
@@ -26,6 +27,7 @@ BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
 _BATCH_PIECES = 512
 _PREFETCH = 8
+_MOST_PREFETCH = 16
 _MOST_THREADS = 512
 _SHARE_ROWS = 100
 _SEARCH_ROWS = 1 << 20
@@ -43,9 +45,9 @@ class Source:
 
     def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows from `start` to `stop`."""
-        windows = self._windows(start, stop, columns, BATCH_ROWS, BATCH_BYTES)
+        windows = _windows(self._pieces(start, stop, columns), BATCH_ROWS, BATCH_BYTES)
         requests = (messages.Read(self.commit, window, columns, self._is_remote) for window in windows)
-        for table in prefetch(self._fetch, requests):
+        for table in prefetch(self._fetch, requests, most=_MOST_PREFETCH if self._is_remote else 0):
             yield from table.to_batches()
 
     def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
@@ -80,7 +82,7 @@ class Source:
 
     def missing(self, producer: str, key: str, count: int) -> Iterator[pa.RecordBatch]:
         """The ids of the `count` rows that lack a key."""
-        windows = self._search(self._before_missing(producer, key, count), self.rows)
+        windows = _searches(self._holders(producer, key, count))
         for table in prefetch(
             lambda w: self.session.fetch(messages.MissingIn(self.commit, producer, key, w)), windows
         ):
@@ -96,53 +98,73 @@ class Source:
         sparse, table = self.session.exchange(request, data)
         return values.restore(sparse, table) if sparse else table
 
-    def _before_missing(self, producer: str, key: str, count: int) -> int:
-        """A position before which nothing is missing. The gaps are most often among the newest rows."""
-        start, step = self.rows, count
-        while count:
-            if self.rows - start + step > self.rows // 8:
-                return 0
-            count -= sum(
-                prefetch(
-                    lambda w: self.session.call(messages.CountMissing(self.commit, producer, key, w)),
-                    self._search(start - step, start),
-                )
-            )
+    def _holders(self, producer: str, key: str, count: int) -> Iterable[Piece]:
+        """Pieces that hold all the rows that lack a key. A guess at where they are is proved by their count."""
+
+        def count_in(pieces: Iterable[Piece]) -> int:
+            asked = (messages.CountMissing(self.commit, producer, key, each) for each in _searches(pieces))
+            return sum(prefetch(self.session.call, asked))
+
+        # They are most often among the newest rows,
+        start, step, left = self.rows, count, count
+        while left and self.rows - start + step <= max(count, self.rows // 32) <= self.rows // 8:
+            left -= count_in(self._pieces(start - step, start))
             start, step = start - step, 2 * step
-        return start
+        if not left:
+            return self._pieces(start, self.rows)
+        # or else in a few long stretches, which a sample of the rows will meet.
+        if count <= self.rows // 8:
+            windows = _searches(self._pieces(0, start))
+            asked = (messages.SampleMissing(self.commit, producer, key, window) for window in windows)
+            suspects = list(chain.from_iterable(prefetch(self.session.call, asked)))
+            if (
+                sum(stop - first for _, first, stop, _ in suspects) <= self.rows // 4
+                and count_in(suspects) == left
+            ):
+                return chain(suspects, self._pieces(start, self.rows))
+        return self._pieces(0, self.rows)
 
-    def _search(self, start: int, stop: int) -> Iterator[list[Piece]]:
-        return self._windows(start, stop, None, _SEARCH_ROWS, None)
-
-    def _windows(
-        self, start: int, stop: int, columns: list[str] | None, most_rows: int, most_bytes: int | None
-    ) -> Iterator[list[Piece]]:
-        """The pieces of these rows, grouped into requests."""
-        window: list[Piece] = []
-        rows = size_bytes = 0
+    def _pieces(self, start: int, stop: int, columns: list[str] | None = None) -> Iterator[Piece]:
         while start < stop:
             for piece in self.session.call(messages.ListPieces(self.commit, start, stop, columns)):
-                _, first, last, piece_bytes = piece
-                rows, size_bytes = rows + last - first, size_bytes + piece_bytes
-                if window and (
-                    rows > most_rows
-                    or len(window) >= _BATCH_PIECES
-                    or (most_bytes and size_bytes > most_bytes)
-                ):
-                    yield window
-                    window, rows, size_bytes = [], last - first, piece_bytes
-                window.append(piece)
-                start += last - first
-        if window:
+                yield piece
+                start += piece[2] - piece[1]
+
+
+def _searches(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
+    return _windows(pieces, _SEARCH_ROWS, None)
+
+
+def _windows(pieces: Iterable[Piece], most_rows: int, most_bytes: int | None) -> Iterator[list[Piece]]:
+    """Group pieces into requests."""
+    window: list[Piece] = []
+    rows = size_bytes = 0
+    for piece in pieces:
+        _, first, last, piece_bytes = piece
+        rows, size_bytes = rows + last - first, size_bytes + piece_bytes
+        if window and (
+            rows > most_rows or len(window) >= _BATCH_PIECES or (most_bytes and size_bytes > most_bytes)
+        ):
             yield window
+            window, rows, size_bytes = [], last - first, piece_bytes
+        window.append(piece)
+    if window:
+        yield window
 
 
-def prefetch(fetch: Callable[[T], U], items: Iterable[T], at_once: int = _PREFETCH) -> Iterator[U]:
+def prefetch(
+    fetch: Callable[[T], U], items: Iterable[T], at_once: int = _PREFETCH, most: int = 0
+) -> Iterator[U]:
+    """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
     ahead: deque[Future[U]] = deque()
+    answered = False
     try:
         for item in items:
             ahead.append(_threads(os.getpid()).submit(fetch, item))
-            if len(ahead) >= at_once:
+            if len(ahead) == at_once < most and answered and not ahead[0].done():
+                at_once += 1
+            elif len(ahead) >= at_once:
+                answered = True
                 yield ahead.popleft().result()
         while ahead:
             yield ahead.popleft().result()

@@ -1,11 +1,14 @@
 """Fetching the pages of segments, and keeping those that are worth their memory."""
 
 import asyncio
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
-from hedgerow.format.segment import Column, pages_span
-from hedgerow.storage.objects import Bytes, Objects
+import msgspec
+
+from hedgerow.format.segment import PAGE_BYTES, Column, Segment, pages_span
+from hedgerow.storage.objects import Objects
 from hedgerow.tasks import Cache, map_eagerly
 from hedgerow.values import Page
 
@@ -21,15 +24,16 @@ _BYTES_KEPT_A_READ = 4 << 10
 room by the time that they take: a small or slow page is kept at once, and another if it is read often."""
 
 
-class Wanted(NamedTuple):
-    """Pages of one segment."""
+class Visit(msgspec.Struct, gc=False):
+    """The ascending, separate ranges of positions that a read takes from a segment."""
 
-    object: str
+    segment: Segment
     base: int
     """The segment's first address."""
-    places: list[tuple[Column, Sequence[int], list[Page]]]
-    """A column, some of its pages, and the list to add them to."""
-    keep: bool
+    starts: Sequence[int]
+    stops: Sequence[int]
+    taken: int
+    """How many positions that is."""
 
 
 _Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]
@@ -39,46 +43,73 @@ _Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]
 class Pages:
     def __init__(self, objects: Objects, cache_bytes: int) -> None:
         self._objects = objects
-        self._cache: Cache[Bytes] = Cache(cache_bytes)
+        self.cache: Cache[bytes] = Cache(cache_bytes)
+        """By object and offset."""
         self._earned_bytes = 0.0
 
-    async def fetch(self, wanted: list[Wanted]) -> None:
-        """Add the pages to their lists, in any order. Those that lie side by side are read together."""
-        cached = self._cache.get
-        reads: list[tuple[str, bool, list[_Lacking]]] = []
-        size_bytes = 0
-        for object, base, places, keep in wanted:
-            lacking: list[_Lacking] = []
-            for column, numbers, into in places:
-                starts, offsets, checksums = column.starts, column.offsets, column.checksums
-                for n in numbers:
-                    start, stop = base + starts[n], base + starts[n + 1]
-                    if (data := cached((object, offsets[n]))) is None:
-                        lacking.append((offsets[n], offsets[n + 1], checksums[n], start, stop, into))
-                    else:
-                        into.append((start, stop, data))
-            lacking.sort()
-            start = end = 0
-            for page in lacking:
-                if page[0] != end or (page[1] - start > _READ_BYTES and size_bytes < _UNDIVIDED_BYTES):
-                    reads.append((object, keep, []))
-                    start = page[0]
-                size_bytes += page[1] - page[0]
-                reads[-1][2].append(page)
-                end = page[1]
-        await map_eagerly(self._read, reads, _READS_AT_ONCE)
-
-    async def _read(self, read: tuple[str, bool, list[_Lacking]]) -> None:
-        object, keep, pages = read
-        clock = asyncio.get_running_loop().time
+    async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
+        """Read pages that lie side by side."""
+        visit, pages = wanted
+        segment, clock = visit.segment, asyncio.get_running_loop().time
         span, began = pages_span(pages), clock()
-        data = memoryview(await self._objects.get(object, span))
-        if keep:
+        data = await self._objects.get(segment.object, span)
+        # Nobody will soon want the pages of a large segment again, if this read takes most of it.
+        if keep := visit.taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES:
             self._earned_bytes += _BYTES_KEPT_A_READ + (clock() - began) * _BYTES_KEPT_A_SECOND
-            if keep := self._earned_bytes >= span.length:
+            if keep := self._earned_bytes >= span.length and span.length <= _READ_BYTES:
                 self._earned_bytes = 0
         for offset, end, _, start, stop, into in pages:
-            page = data[offset - span.offset : end - span.offset]
+            page = data if len(pages) == 1 else memoryview(data)[offset - span.offset : end - span.offset]
             into.append((start, stop, page))
             if keep:
-                self._cache.put((object, offset), page, len(page) + _ENTRY_BYTES)
+                self.cache.put((segment.object, offset), bytes(page), len(page) + _ENTRY_BYTES)
+
+
+class Fetch:
+    """The pages of one read. They are added to their lists in any order."""
+
+    def __init__(self, pages: Pages) -> None:
+        self._pages = pages
+        self._cached = pages.cache.get
+        self._lacking: list[tuple[Visit, list[_Lacking]]] = []
+
+    def want(self, visit: Visit, column: Column, into: list[Page]) -> None:
+        """Say all that is wanted of one segment before the next."""
+        bounds, offsets, base = column.starts, column.offsets, visit.base
+        for n in (
+            (bisect_right(bounds, visit.starts[0]) - 1,) if visit.taken == 1 else _holding(bounds, visit)
+        ):
+            start, stop = base + bounds[n], base + bounds[n + 1]
+            if (data := self._cached((visit.segment.object, offsets[n]))) is not None:
+                into.append((start, stop, data))
+                continue
+            if not self._lacking or self._lacking[-1][0] is not visit:
+                self._lacking.append((visit, []))
+            self._lacking[-1][1].append((offsets[n], offsets[n + 1], column.checksums[n], start, stop, into))
+
+    async def finish(self) -> None:
+        reads: list[tuple[Visit, list[_Lacking]]] = []
+        size_bytes = 0
+        for visit, lacking in self._lacking:
+            start = end = 0
+            for page in sorted(lacking):
+                if page[0] != end or (page[1] - start > _READ_BYTES and size_bytes < _UNDIVIDED_BYTES):
+                    reads.append((visit, []))
+                    start = page[0]
+                reads[-1][1].append(page)
+                size_bytes, end = size_bytes + page[1] - page[0], page[1]
+        await map_eagerly(self._pages.read, reads, _READS_AT_ONCE)
+
+
+def _holding(bounds: list[int], visit: Visit) -> Sequence[int]:
+    """The pages, of those with these bounds, that hold any of its positions."""
+    starts, stops = visit.starts, visit.stops
+    pages = range(bisect_right(bounds, starts[0]) - 1, bisect_left(bounds, stops[-1]))
+    if len(starts) == 1 or len(pages) <= 2:
+        return pages
+    found, at, stop = list[int](), 0, 0
+    while at < len(starts):
+        first, stop = max(bisect_right(bounds, starts[at]) - 1, stop), bisect_left(bounds, stops[at])
+        found += range(first, stop)
+        at = bisect_right(stops, bounds[stop], at + 1)
+    return found

@@ -1,10 +1,9 @@
 """Reading values out of segments, by address."""
 
 import asyncio
-from bisect import bisect_left, bisect_right
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
-from typing import NamedTuple, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +11,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.log import Log
 from hedgerow.engine.memo import Memo
-from hedgerow.engine.pages import Pages, Wanted
+from hedgerow.engine.pages import Fetch, Pages, Visit
 from hedgerow.engine.rowset import Runs
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, run_starts
@@ -30,23 +29,6 @@ _SLAB_SEGMENTS = 1024
 _MOST_SPARE_BYTES = 64 << 20
 _COPY_SPEEDUP = 16
 """How much quicker a plain copy is than other work on the same bytes."""
-
-
-class _Visit(NamedTuple):
-    """The ascending, separate ranges of positions that a read takes from a segment, and how many positions."""
-
-    segment: Segment
-    number: int
-    starts: Sequence[int]
-    stops: Sequence[int]
-    taken: int
-
-    def used_bytes(self) -> int:
-        return self.segment.claims_offset * self.taken // self.segment.size
-
-    def spare_bytes(self, columns: int) -> int:
-        """About how much of the pages that it reads is of no use to it."""
-        return min(len(self.starts) * columns * PAGE_BYTES, self.segment.claims_offset - self.used_bytes())
 
 
 class Segments:
@@ -91,7 +73,7 @@ class Segments:
 
     async def read(self, segment: Segment, positions: range, types: Types) -> dict[str, list[pa.Array]]:
         """The pieces of each column at these positions."""
-        visit = _Visit(segment, 0, [positions.start], [positions.stop], len(positions))
+        visit = Visit(segment, 0, [positions.start], [positions.stop], len(positions))
         runs = Runs(*np.array([[0], [positions.start], [len(positions)]]))
         arrays = await self._assemble([visit], runs, len(positions), types)
         return {name: [array] for name, array in arrays.items()}
@@ -120,53 +102,49 @@ class Segments:
         moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
         return await _arrays(visits, list(map(list, pages)), moved, count, types)
 
-    async def _visits(self, packed: Runs) -> list[_Visit]:
+    async def _visits(self, packed: Runs) -> list[Visit]:
         firsts = run_starts(packed.stored >> POSITION_BITS)
         numbers = (packed.stored[firsts] >> POSITION_BITS).tolist()
         segments = await self.entries(numbers)
         positions = packed.stored & POSITION_MASK
-        starts, stops = positions.data, (positions + packed.lengths).data
+        are_few = len(positions) < 8 * len(numbers)  # Lists are quicker to cut, and views to make.
+        starts, stops = (
+            each.tolist() if are_few else each.data for each in (positions, positions + packed.lengths)
+        )
         bounds = pairwise([*firsts.tolist(), len(positions)])
         return [
-            _Visit(segments[number], number, starts[a:b], stops[a:b], taken)
+            Visit(segments[number], number << POSITION_BITS, starts[a:b], stops[a:b], taken)
             for number, (a, b), taken in zip(
                 numbers, bounds, np.add.reduceat(packed.lengths, firsts).tolist(), strict=True
             )
         ]
 
     async def _assemble(
-        self, visits: list[_Visit], runs: Runs, count: int, types: Types
+        self, visits: list[Visit], runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array]:
         headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
         columns = [(name, type, encode_type(type), list[values.Page]()) for name, type in types.items()]
-        wanted, narrower = [], []
+        fetch, narrower = Fetch(self._pages), []
         for visit, header in zip(visits, headers, strict=True):
-            segment, number, starts, stops, taken = visit
-            base, places = number << POSITION_BITS, []
             for name, type, encoded, pages in columns:
                 column = header.columns.get(name)
                 if column and (column.type == encoded or decode_type(column.type) == type):
-                    places.append((column, _pages_holding(column.starts, starts, stops), pages))
+                    fetch.want(visit, column, pages)
                 elif column and decode_type(column.type) != pa.null():
                     narrower.append((visit, name, decode_type(column.type), pages))
                 else:
-                    pages.append((base, base + segment.size, None))
-            # Nobody will soon want the pages of a large segment again, if this read takes most of it.
-            keep = taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES
-            wanted.append(Wanted(segment.object, base, places, keep))
-        await self._pages.fetch(wanted)
+                    pages.append((visit.base, visit.base + visit.segment.size, None))
+        await fetch.finish()
         for visit, name, stored_type, pages in narrower:
             pages += await self._widened(visit, name, stored_type, types[name])
         return await _arrays(visits, [sorted(pages) for *_, pages in columns], runs, count, types)
 
     async def _widened(
-        self, visit: _Visit, name: str, stored: pa.DataType, type: pa.DataType
+        self, visit: Visit, name: str, stored: pa.DataType, type: pa.DataType
     ) -> list[values.Page]:
         """A page of `type` for each range. Widening whole pages could take far more memory than the answer."""
         lengths = np.subtract(visit.stops, visit.starts)
-        runs = Runs(
-            np.cumsum(lengths) - lengths, np.add(visit.starts, visit.number << POSITION_BITS), lengths
-        )
+        runs = Runs(np.cumsum(lengths) - lengths, np.add(visit.starts, visit.base), lengths)
         array = values.canonical(
             (await self._assemble([visit], runs, visit.taken, {name: stored}))[name], type
         )
@@ -192,16 +170,20 @@ def join(pieces: list[pa.Array], type: pa.DataType) -> pa.Array:
     return pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces) if pieces else pa.nulls(0, type)
 
 
-def _slabs(visits: list[_Visit], columns: int) -> list[list[_Visit]]:
-    """The visits in groups whose pages can be held at once."""
-    most_bytes = max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES)
-    spares = [visit.spare_bytes(columns) for visit in visits]
-    if sum(spares) <= _MOST_SPARE_BYTES and sum(spares) <= 4 * sum(visit.used_bytes() for visit in visits):
+def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
+    """The visits in groups whose pages can be held at once, judged by the bytes in them that are of no use."""
+    most_bytes = min(max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES), _MOST_SPARE_BYTES)
+    used = list(map(_used_bytes, visits))
+    spares = [
+        min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.claims_offset - size_bytes)
+        for visit, size_bytes in zip(visits, used, strict=True)
+    ]
+    if sum(spares) <= min(4 * sum(used), _MOST_SPARE_BYTES):
         most_bytes = _MOST_SPARE_BYTES
-    slabs: list[list[_Visit]] = [[]]
+    slabs: list[list[Visit]] = [[]]
     held = 0
     for visit, spare in zip(visits, spares, strict=True):
-        if held > min(most_bytes, _MOST_SPARE_BYTES) or len(slabs[-1]) == _SLAB_SEGMENTS:
+        if held > most_bytes or len(slabs[-1]) == _SLAB_SEGMENTS:
             slabs.append([])
             held = 0
         slabs[-1].append(visit)
@@ -209,21 +191,12 @@ def _slabs(visits: list[_Visit], columns: int) -> list[list[_Visit]]:
     return slabs
 
 
-def _pages_holding(bounds: list[int], starts: Sequence[int], stops: Sequence[int]) -> Sequence[int]:
-    """The pages, of those with these bounds, that hold any of these ranges of positions."""
-    pages = range(bisect_right(bounds, starts[0]) - 1, bisect_left(bounds, stops[-1]))
-    if len(starts) == 1 or len(pages) <= 2:
-        return pages
-    found, at, stop = list[int](), 0, 0
-    while at < len(starts):
-        first, stop = max(bisect_right(bounds, starts[at]) - 1, stop), bisect_left(bounds, stops[at])
-        found += range(first, stop)
-        at = bisect_right(stops, bounds[stop], at + 1)
-    return found
+def _used_bytes(visit: Visit) -> int:
+    return visit.segment.claims_offset * visit.taken // visit.segment.size
 
 
 async def _arrays(
-    visits: list[_Visit], pages: list[list[values.Page]], runs: Runs, count: int, types: Types
+    visits: list[Visit], pages: list[list[values.Page]], runs: Runs, count: int, types: Types
 ) -> dict[str, pa.Array]:
     def assemble() -> dict[str, pa.Array]:
         return {
@@ -231,5 +204,5 @@ async def _arrays(
             for (name, type), held in zip(types.items(), pages, strict=True)
         }
 
-    size_bytes = sum(visit.used_bytes() for visit in visits) + 8 * count * len(types)
+    size_bytes = sum(map(_used_bytes, visits)) + 8 * count * len(types)
     return await offload(size_bytes // _COPY_SPEEDUP, assemble)

@@ -180,6 +180,16 @@ class CountMissing(Request[int], frozen=True):
     pieces: list[Piece]
 
 
+class SampleMissing(Request[list[Piece]], frozen=True):
+    """Those of the pieces in which one of a few rows lacks the key."""
+
+    answer = list[Piece]
+    commit: str
+    producer: str
+    key: str
+    pieces: list[Piece]
+
+
 class MissingAmong(Request[None], frozen=True):
     commit: str
     producer: str

@@ -18,7 +18,7 @@ from hedgerow.engine.reading.views import addresses_at
 from hedgerow.engine.rowset import RowSet, Runs, ranges
 from hedgerow.errors import InvalidInput
 from hedgerow.format import tree
-from hedgerow.format.claims import I64, POSITION_BITS, claim_ids
+from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 
 MAX_READ_ROWS = 1 << 21
 _PIECES_A_PAGE = 2048
@@ -26,6 +26,8 @@ _WIDE_PAGE_BYTES = 4 << 30
 _PIECE_BYTES = 40 << 20
 """Above a segment's usual size, so that only keys and absent columns divide one."""
 _ANSWER_BYTES = 128 << 20
+_SAMPLE_STEP = 1024
+"""A batch of `enrich`, by default."""
 
 
 class Piece(NamedTuple):
@@ -81,12 +83,11 @@ async def pieces(
 async def read(engine: Engine, version: Version, wanted: Sequence[Piece], columns: list[str]) -> pa.Table:
     """These ascending pieces as one batch, in canonical form."""
     schema = select(version, columns)
-    rows = await _rows(version, wanted)
-    numbers, starts, stops = np.array([piece[:3] for piece in wanted]).T
-    counts = stops - starts
+    starts, stops = await _ranges(version, wanted)
+    rows, counts = RowSet.spanning(starts, stops), stops - starts
     keys = await selection.find_keys(engine, version, schema, rows)
-    await selection.check_size(engine, schema, keys, numbers, counts)
-    runs = Runs(counts.cumsum() - counts, (numbers << POSITION_BITS) + starts, counts)
+    await selection.check_size(engine, schema, keys, starts >> POSITION_BITS, counts)
+    runs = Runs(counts.cumsum() - counts, starts, counts)
     found = await engine.segments.gather(runs, len(rows), selection.row_types(schema))
     found |= await selection.read_keys(engine, keys, rows, bundled=True)
     return selection.as_table(found, schema)
@@ -136,14 +137,25 @@ async def missing_among(
 
 async def lacking(engine: Engine, version: Version, producer: str, key: str, wanted: Sequence[Piece]) -> I64:
     """The addresses of the rows of these pieces that have no revision of a key."""
-    rows = await _rows(version, wanted)
+    starts, stops = await _ranges(version, wanted)
+    rows = RowSet.spanning(starts, stops)
     ((_, runs),) = await lookup.find_runs(engine, version, producer, [key], rows)
     gaps = uncovered(runs, len(rows))
-    sizes = np.array([piece.stop - piece.start for piece in wanted])
-    ends = np.cumsum(sizes)
-    shifts = np.array([(piece.segment << POSITION_BITS) + piece.stop for piece in wanted]) - ends
-    addresses: I64 = gaps + np.repeat(shifts, np.diff(gaps.searchsorted(ends), prepend=0))
+    ends = np.cumsum(stops - starts)
+    addresses: I64 = gaps + np.repeat(stops - ends, np.diff(gaps.searchsorted(ends), prepend=0))
     return addresses
+
+
+async def visibly_lacking(
+    engine: Engine, version: Version, producer: str, key: str, wanted: Sequence[Piece]
+) -> list[Piece]:
+    """The pieces in which the first row, the last, or one of a few between has no revision of a key."""
+    starts, stops = await _ranges(version, wanted)
+    counts = (stops - starts - 1) // _SAMPLE_STEP + 1
+    steps = ranges(np.zeros_like(counts), counts) * _SAMPLE_STEP
+    sample = distinct(np.concatenate([np.repeat(starts, counts) + steps, stops - 1]))
+    stored = (await lookup.find_values(engine, version, producer, [key], sample))[key]
+    return [wanted[at] for at in distinct(stops.searchsorted(sample[stored == 0], "right")).tolist()]
 
 
 async def missing_in(
@@ -217,13 +229,14 @@ async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
 
 def uncovered(runs: Runs, count: int) -> I64:
     """The indexes, below `count`, that no run covers."""
-    order = np.argsort(runs.firsts, kind="stable")
+    order = np.argsort(runs.firsts)
     starts = np.append(0, np.maximum.accumulate((runs.firsts + runs.lengths)[order]))
     lengths = np.append(runs.firsts[order], count) - starts
     return ranges(starts[lengths > 0], lengths[lengths > 0])
 
 
-async def _rows(version: Version, wanted: Sequence[Piece]) -> RowSet:
+async def _ranges(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
+    """The addresses at which the pieces start and stop."""
     refusal = f"a read takes ascending pieces of the commit, of at most {MAX_READ_ROWS:,} rows in all"
     if not wanted or not all(
         0 < n <= version.manifest.last and 0 <= a < b <= tree.ROWS for n, a, b, _ in wanted
@@ -234,4 +247,4 @@ async def _rows(version: Version, wanted: Sequence[Piece]) -> RowSet:
     starts, stops = starts + (numbers << POSITION_BITS), stops + (numbers << POSITION_BITS)
     if too_long or (starts[1:] < stops[:-1]).any() or (stops - starts).sum() > MAX_READ_ROWS:
         raise InvalidInput(refusal)
-    return RowSet.spanning(starts, stops)
+    return starts, stops

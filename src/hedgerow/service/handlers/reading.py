@@ -104,6 +104,13 @@ async def count_missing(engine: Engine, request: messages.CountMissing) -> int:
 
 
 @handler
+async def sample_missing(engine: Engine, request: messages.SampleMissing) -> list[reads.Piece]:
+    pieces = [reads.Piece(*piece) for piece in request.pieces]
+    version = await version_at(engine, request.commit)
+    return await reads.visibly_lacking(engine, version, request.producer, request.key, pieces)
+
+
+@handler
 async def missing_in(engine: Engine, request: messages.MissingIn) -> pa.Table:
     pieces = [reads.Piece(*piece) for piece in request.pieces]
     version = await version_at(engine, request.commit)
