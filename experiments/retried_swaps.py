@@ -15,6 +15,7 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import uvloop
@@ -43,12 +44,13 @@ class Alone(Queues):
     """A queue of one proposal. After a lost swap it waits, then rebuilds on the new head without planning again."""
 
     def __init__(self, engine, longest_seconds: float, counts: Counter) -> None:
-        super().__init__(engine.refs, engine.commits)
+        super().__init__(SimpleNamespace(get=engine.refs.get, commit=self._swap), engine.commits)
+        self._commit = engine.refs.commit
         self._longest_seconds, self._counts, self._lost = longest_seconds, counts, 0
 
     async def _swap(self, *args):
-        if landed := await super()._swap(*args):
-            return landed
+        if revision := await self._commit(*args):
+            return revision
         self._counts["lost swaps"] += 1
         await asyncio.sleep(
             random.uniform(0, min(self._longest_seconds, FIRST_BACKOFF_SECONDS * 2**self._lost))

@@ -153,6 +153,43 @@ def test_promises_hold_while_refs_are_parked(seed, caplog):
     assert_no_surprises(caplog)
 
 
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_promises_hold_while_batches_are_staged_ahead(seed, caplog):
+    run(seed, [(queue, "BACKLOG", 1)])
+    assert_no_surprises(caplog)
+
+
+@pytest.mark.parametrize("loss", [0, 0.02])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_backlog_of_merges_lands_whole(seed, loss, monkeypatch):
+    ahead = []
+
+    async def stage(self, name, ref, revision, proposals, stage=queue.Queues._stage):
+        ahead.append(not revision)
+        return await stage(self, name, ref, revision, proposals)
+
+    async def story(world):
+        history = History(world, [await world.start(is_home=True) for _ in range(2)])
+        await history.branch("main")
+        names = [f"b{number}" for number in range(40)]
+        for number, name in enumerate(names):
+            await history.branch(name, "main")
+            await history.add(name, {f"s{number % 30}": number % 35})
+        world.loss = loss
+
+        async def merge(name):
+            await asyncio.sleep(world.random.uniform(0, 0.1))
+            await history.merge(name, "main")
+
+        await asyncio.gather(*map(merge, names))
+        world.loss = 0
+        await history.verify()
+
+    monkeypatch.setattr(queue.Queues, "_stage", stage)
+    simulate(seed, story, [(queue, "BACKLOG", 2)])
+    assert any(ahead)
+
+
 def assert_no_surprises(caplog):
     surprises = [r for r in caplog.records if r.levelno >= logging.ERROR and r.name.startswith("hedgerow")]
     assert not surprises

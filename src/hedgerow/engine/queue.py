@@ -3,8 +3,10 @@
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,6 +22,8 @@ from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Refs
 from hedgerow.tasks import Cache, spawn
 
 MAX_WAITING = 8192
+BACKLOG = MAX_TRANSACTION_KEYS // 3
+"""With this many waiting, the next batch is built and stored while the last one's swap is in flight."""
 MAX_FORKS = 8
 SHARED_TAIL = 32
 PRIVATE_TAIL = 96
@@ -58,6 +62,25 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
 class _Waiting:
     proposal: Proposal
     answer: asyncio.Future[Commit | None]
+
+
+class _Staged(NamedTuple):
+    """A stored pack, and the transaction that moves the ref to it and records each op id."""
+
+    parent: Ref
+    moved: Ref
+    landed: dict[int, Commit]
+    guards: dict[str, int]
+    """All but that of the ref."""
+    changes: dict[str, bytes]
+
+
+class _Flight(NamedTuple):
+    """A batch that is being landed."""
+
+    head: asyncio.Future[Ref | None]
+    """Once its swap is sent, the ref that it would make. It is None if the batch ends without one."""
+    task: asyncio.Task[None]
 
 
 @dataclass
@@ -128,38 +151,71 @@ class Queues:
         return await asyncio.shield(waiting.answer)
 
     async def _run(self, name: str, queue: _Queue) -> None:
-        while queue.waiting or queue.is_reserved():
-            if not (batch := queue.take_batch()):
+        flight: _Flight | None = None
+        while flight or queue.waiting or queue.is_reserved():
+            if flight and len(queue.waiting) < BACKLOG:
+                await flight.task
+                flight = None
+            elif batch := queue.take_batch():
+                head: asyncio.Future[Ref | None] = asyncio.get_running_loop().create_future()
+                flight = _Flight(head, spawn(self._answer(name, queue, batch, head, flight)))
+                await head
+            else:
                 queue.arrived.clear()
                 timer = asyncio.get_running_loop().call_later(0.05, queue.arrived.set)
                 await queue.arrived.wait()
                 timer.cancel()
-                continue
-            try:
-                landed = await self._land_batch(name, [waiting.proposal for waiting in batch])
-            except Exception as error:
-                for waiting in batch:
-                    waiting.answer.set_exception(error)
-                continue
+        del self._queues[name]
+
+    async def _answer(
+        self,
+        name: str,
+        queue: _Queue,
+        batch: list[_Waiting],
+        head: asyncio.Future[Ref | None],
+        ahead: _Flight | None,
+    ) -> None:
+        def swapping(moved: Ref | None) -> None:
+            if not head.done():
+                head.set_result(moved)
+
+        try:
+            landed = await self._land_batch(name, [waiting.proposal for waiting in batch], ahead, swapping)
+        except Exception as error:
+            for waiting in batch:
+                waiting.answer.set_exception(error)
+        else:
             for waiting in batch:
                 proposal = waiting.proposal
                 waiting.answer.set_result(landed.get(id(proposal)))
                 if id(proposal) not in landed:
                     queue.reserve(proposal)
-        del self._queues[name]
+        swapping(None)
 
-    async def _land_batch(self, name: str, batch: list[Proposal]) -> dict[int, Commit]:
+    async def _land_batch(
+        self, name: str, batch: list[Proposal], ahead: _Flight | None, swapping: Callable[[Ref], None]
+    ) -> dict[int, Commit]:
         """The commits of the proposals that landed, by their `id`."""
+        staged = None
+        if ahead:
+            expected = ahead.head.result()
+            staged = expected and await self._stage(name, expected, 0, batch)
+            await ahead.task
         known = [(proposal.ref, proposal.revision) for proposal in batch]
         ref, revision = max([*known, self._heads.get(name) or known[0]], key=lambda head: head[1])
         while True:
-            accepted, commits, nodes = await self._build(ref, batch)
-            if not accepted:
+            if not (staged and staged.parent == ref) and not (
+                staged := await self._stage(name, ref, revision, batch)
+            ):
                 return {}
-            if landed := await self._swap(name, ref, revision, accepted, commits, nodes):
-                return {id(proposal): commit for proposal, commit in zip(accepted, landed, strict=True)}
+            swapping(staged.moved)
+            if swapped := await self._refs.commit(
+                {records.REF + name: revision, **staged.guards}, staged.changes
+            ):
+                self._heads.put(name, (staged.moved, swapped), 1)
+                return staged.landed
             # Something that a guard names has changed. Only the proposals that it concerns leave the batch.
-            fence = min(proposal.fence for proposal in batch)
+            staged, fence = None, min(proposal.fence for proposal in batch)
             ops = [records.OP + proposal.op_id for proposal in batch]
             current, is_open, *done = await self._refs.get(records.REF + name, *fence.guard(), *ops)
             if current is None or (found := ref_in(current)) is None:
@@ -202,16 +258,11 @@ class Queues:
             commits[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
         return list(accepted.values()), commits, nodes
 
-    async def _swap(
-        self,
-        name: str,
-        ref: Ref,
-        revision: int,
-        batch: list[Proposal],
-        commits: list[StoredCommit],
-        nodes: list[Node],
-    ) -> list[Commit] | None:
-        """Store the pack, then move the ref and record each op id in one transaction."""
+    async def _stage(self, name: str, ref: Ref, revision: int, proposals: list[Proposal]) -> _Staged | None:
+        """Store the pack of those proposals that are right on this head, if any are."""
+        batch, commits, nodes = await self._build(ref, proposals)
+        if not batch:
+            return None
         epoch = max(epoch_of(ref.head), *(proposal.fence.epoch for proposal in batch))
         ids, (guards, changes) = await asyncio.gather(
             self._commits.write(epoch, commits, nodes), self._marks(batch)
@@ -226,12 +277,9 @@ class Queues:
         moved = Ref(
             "branch", ids[-1], ref.line, landed[-1].time, shared, merged=ref.merged, tabled=ref.tabled
         )
-        guards |= {records.REF + name: revision, **min(proposal.fence for proposal in batch).guard()}
+        guards |= min(proposal.fence for proposal in batch).guard()
         changes[records.REF + name] = encode(moved)
-        if not (new_revision := await self._refs.commit(guards, changes)):
-            return None
-        self._heads.put(name, (moved, new_revision), 1)
-        return landed
+        return _Staged(ref, moved, dict(zip(map(id, batch), landed, strict=True)), guards, changes)
 
     async def _marks(self, batch: list[Proposal]) -> tuple[dict[str, int], dict[str, bytes]]:
         """The guards and changes that record how far each source is merged."""
