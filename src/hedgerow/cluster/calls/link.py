@@ -64,6 +64,10 @@ class Link:
             self._watchdog = loop.create_task(self._watch())
         return reply
 
+    def longest_wait(self) -> float:
+        """The seconds for which the oldest call has had no answer."""
+        return next((monotonic() - start for start, _ in self._calls.values()), 0.0)
+
     def tell(self, method: str, body: Bytes) -> None:
         """Send what may be lost. It is dropped unless the connection is open and keeping up."""
         transport = self._connection and self._connection.transport

@@ -18,6 +18,7 @@ T = TypeVar("T")
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
+_BEHIND_SECONDS = 0.1
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
@@ -52,6 +53,11 @@ class Peers:
         """Whether the process failed to answer, and has not been heard from since."""
         usual, bulk = self._links.get((node.name, role, False)), self._links.get((node.name, role, True))
         return bool((usual and usual.suspect) or (bulk and bulk.suspect))
+
+    def is_behind(self, node: Node, role: Role) -> bool:
+        """Whether a new call would probably wait behind old ones."""
+        link = self._links.get((node.name, role, False))
+        return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
         return sorted(nodes, key=lambda node: self.is_suspect(node, role))

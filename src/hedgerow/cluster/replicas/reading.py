@@ -72,6 +72,7 @@ class Reader:
         random.shuffle(owners)
         if self._me.storage:
             owners.sort(key=lambda node: node.zone != self._me.zone)
+        owners.sort(key=lambda node: self._peers.is_behind(node, "blobs"))
         failures: dict[str, Unavailable] = {}
 
         async def attempt(node: Node) -> Bytes:
