@@ -47,14 +47,17 @@ class Source:
         """The rows from `start` to `stop`."""
         windows = _windows(self._pieces(start, stop, columns), BATCH_ROWS, BATCH_BYTES)
         requests = (messages.Read(self.commit, window, columns, self._is_remote) for window in windows)
-        for table in prefetch(self._fetch, requests, most=_MOST_PREFETCH if self._is_remote else 0):
-            yield from table.to_batches()
+        for answer in prefetch(
+            self.session.exchange, requests, most=_MOST_PREFETCH if self._is_remote else 0
+        ):
+            yield from _restored(*answer).to_batches()
 
     def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows at each group of positions. A group makes one batch, or more if it turns out large."""
         request = messages.Take(self.commit, columns, self._is_remote)
         asked = (pa.table({"position": positions}) for positions in groups)
-        for wanted, first in prefetch(lambda each: (each, self._fetch(request, each)), asked):
+        for wanted, answer in prefetch(lambda each: (each, self.session.exchange(request, each)), asked):
+            first = _restored(*answer)
             yield from first.to_batches()
             if len(first) < len(wanted):
                 for table in self.answers(request, wanted.slice(len(first))):
@@ -70,11 +73,11 @@ class Source:
                 return pa.concat_tables(answered)
         return pa.concat_tables(self.answers(request, wanted))
 
-    def answers(self, request: messages.Get | messages.Take, wanted: pa.Table) -> Iterator[pa.Table]:
+    def answers(self, request: messages.Request[Any], wanted: pa.Table) -> Iterator[pa.Table]:
         """Ask until every row of `wanted` is answered."""
         step = BATCH_ROWS
         while True:
-            table = self._fetch(request, wanted.slice(0, step))
+            table = _restored(*self.session.exchange(request, wanted.slice(0, step)))
             yield table
             wanted, step = wanted.slice(len(table)), min(2 * len(table), BATCH_ROWS)
             if not len(wanted):
@@ -93,10 +96,6 @@ class Source:
     @property
     def _is_remote(self) -> bool:
         return self.session.target.startswith(SCHEME)
-
-    def _fetch(self, request: messages.Request[Any], data: pa.Table | None = None) -> pa.Table:
-        sparse, table = self.session.exchange(request, data)
-        return values.restore(sparse, table) if sparse else table
 
     def _holders(self, producer: str, key: str, count: int) -> Iterable[Piece]:
         """Pieces that hold all the rows that lack a key. A guess at where they are is proved by their count."""
@@ -129,6 +128,11 @@ class Source:
             for piece in self.session.call(messages.ListPieces(self.commit, start, stop, columns)):
                 yield piece
                 start += piece[2] - piece[1]
+
+
+def _restored(sparse: list[messages.Sparse] | None, table: pa.Table) -> pa.Table:
+    """It takes many short steps, so threads that did it at once would mostly pass the interpreter lock around."""
+    return values.restore(sparse, table) if sparse else table
 
 
 def _searches(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:

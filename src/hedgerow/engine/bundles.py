@@ -113,7 +113,7 @@ class Bundles:
             # A scan has used up the pages between the ends.
             for page in run[0], run[-1]:
                 if entries := pages[page]:
-                    owned = entries.take(np.arange(len(entries.rows)))
+                    owned = Entries.join([entries])
                     self._pages.put((part.object, page), owned, 2 * owned.rows.nbytes + owned.values.nbytes)
         return [entries for entries in pages.values() if entries]
 
