@@ -55,9 +55,7 @@ async def collect(engine: Engine, after: int) -> Collected:
         guards = {keys.FULL: running.revision if running else 0}
         if revision := await refs.commit(guards, {keys.FULL: b"", keys.FULL_LEASE: b""}):
             with suppress(keys.Overtaken):
-                async with Lease(refs, keys.FULL_LEASE) as alive:
-                    alive.hold(0)
-                    return await _Collection(engine, {keys.FULL: revision}).run()
+                return await _Collection(engine, {keys.FULL: revision}).run()
 
 
 class _Collection:
@@ -69,6 +67,11 @@ class _Collection:
         self._freed = 0
 
     async def run(self) -> Collected:
+        async with Lease(self._refs, keys.FULL_LEASE, lambda: self._guard) as alive:
+            alive.hold(0)
+            return await self._collect()
+
+    async def _collect(self) -> Collected:
         began = asyncio.get_running_loop().time()
         start = await epochs.open_next(self._refs)
         await self._sweep_before(start)
@@ -81,7 +84,8 @@ class _Collection:
             await keys.delete_paced(self._refs, (key for key, e in page if e.revision < start.revision))
         seconds = asyncio.get_running_loop().time() - began
         report = Collected(self._freed, packs, segments, seconds, time.time(), start.epoch)
-        await keys.swap(self._refs, self._guard, {keys.FULL: None, keys.FULL_REPORT: encode(report)})
+        ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
+        await keys.swap(self._refs, self._guard, ending)
         return report
 
     async def _sweep_before(self, fence: Fence) -> None:

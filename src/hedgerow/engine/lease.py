@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from hedgerow.errors import Unavailable
@@ -18,9 +19,13 @@ _WATCH_SECONDS = 0.1
 class Lease:
     """A key that is rewritten until the `async with` block ends. Quick work never writes it."""
 
-    def __init__(self, refs: Refs, key: str | None = None) -> None:
+    def __init__(
+        self, refs: Refs, key: str | None = None, guards: Callable[[], Mapping[str, int]] = dict
+    ) -> None:
+        """A `key` that passes from one holder to the next needs `guards` that fail once it has."""
         self._refs = refs
         self._key = key
+        self._guards = guards
         self._epoch: int | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._writing: asyncio.Task[None] | None = None
@@ -58,7 +63,7 @@ class Lease:
     async def _write(self, value: bytes | None) -> None:
         self._key = self._key or records.LEASE + os.urandom(8).hex()
         with suppress(Unavailable):
-            await self._refs.commit({}, {self._key: value})
+            await self._refs.commit(self._guards(), {self._key: value})
 
 
 async def has_lapsed(refs: Refs, key: str, revision: int) -> bool:
