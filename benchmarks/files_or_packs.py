@@ -57,7 +57,7 @@ async def puts(store, sizes, at_once):
 
 
 async def reads(kind, folder, epochs, objects_each):
-    """Microseconds to list an object, and to read a part of one that this process has not read before."""
+    """Microseconds to list an object, to read a part of it, and to read a part again."""
     store, body = kind(folder), os.urandom(2048)
     names = [any_name(epoch + 1) for epoch in range(epochs) for _ in range(objects_each)]
     for start in range(0, len(names), 1000):
@@ -68,15 +68,18 @@ async def reads(kind, folder, epochs, objects_each):
     store, began = kind(folder), time.process_time()
     for epoch in store.list_epochs():
         store.list_names(epoch)
-    listed = time.process_time()
-    for name in (sample := random.sample(names, 5000)):
-        await store.get(name, Span(0, 1024, body.startswith))
-    return f"{(listed - began) / len(names) * 1e6:.2f} | {(time.process_time() - listed) / len(sample) * 1e6:.0f}"
+    costs, sample = [(time.process_time() - began) / len(names)], random.sample(names, 5000)
+    for _ in range(2):
+        began = time.process_time()
+        for name in sample:
+            await store.get(name, Span(0, 1024, body.startswith))
+        costs.append((time.process_time() - began) / len(sample))
+    return " | ".join(f"{cost * 1e6:.1f}" for cost in costs)
 
 
 if __name__ == "__main__":
     parent = sys.argv[1] if sys.argv[1:] else None
-    print("| epochs | objects in each | layout | µs to list one | µs to read one |")
+    print("| epochs | objects in each | layout | µs to list one | to read it | again |")
     for shape in (500, 20), (1, 20_000):
         for layout, kind in ("files", FolderObjects), ("log", LoggedObjects):
             with tempfile.TemporaryDirectory(dir=parent) as folder:

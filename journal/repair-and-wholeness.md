@@ -33,7 +33,7 @@ and a put that took longer has each holder show its copy after the last one is s
 restart is quicker, and skipped the writer's own copy and the holder that answered last, which need not have stored last.
 
 **A damaged feed** hid names from every follower until its keeper restarted, while all nodes counted as whole. The keeper
-now checks the file against a running checksum, at a million names a second, and starts again if they differ.
+now checks the file against a running checksum, at 100,000 names a second, and starts again if they differ.
 
 **Known gaps.**
 - A stand-in that is rolled back before its owner fetches leaves that zone without a copy until the owner returns.

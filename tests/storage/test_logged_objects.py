@@ -277,3 +277,15 @@ def test_processes_share_a_log_and_may_be_killed_at_any_point(tmp_path):
         assert [child.exitcode for child in children] == [-signal.SIGKILL] * 3
     assert set(objects.list_names(1)) >= set(names)
     assert all(object_name(1, asyncio.run(objects.get(name))) == name for name in names)
+
+
+def test_a_span_is_read_from_where_its_object_is_now(tmp_path):
+    objects, other, span = LoggedObjects(tmp_path), LoggedObjects(tmp_path), Span(1, 2, b"at".__eq__)
+    [name] = store(objects, b"data")
+    assert [asyncio.run(objects.get(name, span)) for _ in range(2)] == [b"at"] * 2
+    asyncio.run(other.delete([name]))
+    store(other, b"something else")
+    with pytest.raises(Absent):
+        asyncio.run(objects.get(name, span))
+    store(other, b"data")
+    assert asyncio.run(objects.get(name, span)) == b"at"

@@ -189,14 +189,7 @@ class FolderObjects:
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         """None on any trouble: the ordinary read that follows reports it."""
-        with suppress(OSError):
-            descriptor = os.open(self.file(name), os.O_RDONLY)
-            try:
-                size = os.fstat(descriptor).st_size if length is None else length
-                return read_without_waiting(descriptor, offset, size)
-            finally:
-                os.close(descriptor)
-        return None
+        return read_cached(self.file(name), offset, length)
 
     def _read(self, name: str, offset: int, length: int | None) -> Bytes:
         try:
@@ -247,6 +240,18 @@ def _extent(span: Span | None) -> tuple[int, int | None]:
 def _pooled(size: int) -> memoryview:
     """Arrow's allocator reuses large blocks, where the system's would fault in fresh pages for each."""
     return memoryview(pa.allocate_buffer(size)).cast("B")
+
+
+def read_cached(path: str, offset: int, length: int | None) -> Bytes | None:
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            size = os.fstat(descriptor).st_size if length is None else length
+            return read_without_waiting(descriptor, offset, size)
+        finally:
+            os.close(descriptor)
+    except OSError:
+        return None
 
 
 def read_without_waiting(descriptor: int, offset: int, size: int) -> Bytes:

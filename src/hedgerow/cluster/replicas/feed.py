@@ -23,7 +23,7 @@ Names: TypeAlias = NDArray[np.bytes_]
 
 RECORD = np.dtype("S24")
 PAGE_NAMES = 50_000
-VERIFIED_NAMES_A_SECOND = 1_000_000
+VERIFIED_NAMES_A_SECOND = 100_000
 
 _HEADER = struct.Struct("<16sQ")
 """The feed's id, and the number of finished scans."""

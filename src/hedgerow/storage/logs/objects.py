@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -10,14 +11,15 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder import FolderObjects, sync_folder
+from hedgerow.storage.folder import FolderObjects, read_cached, sync_folder
 from hedgerow.storage.logs import records
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
-from hedgerow.storage.objects import Absent, Bytes, Damaged, epoch_of
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, epoch_of, matches
 from hedgerow.tasks import Batcher, Waiting
 
 RECORDS_A_WRITE = 256
 VIEWS_KEPT = 64
+PLACES_KEPT = 50_000
 
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
@@ -34,6 +36,8 @@ class LoggedObjects(FolderObjects):
         super().__init__(path)
         self._appends: Batcher[tuple[str, Bytes], None] = Batcher(self._append_all)
         self._views: dict[int, View] = {}
+        self._places: dict[str, tuple[str, int]] = {}
+        """The file and offset at which an object was last read. Only a read that is verified may rely on it."""
 
     async def put(self, name: str, data: Bytes) -> None:
         data = memoryview(data).cast("B")
@@ -41,6 +45,13 @@ class LoggedObjects(FolderObjects):
             await super().put(name, data)
         else:
             await self._appends.submit((name, data))
+
+    def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
+        if span and (place := self._places.get(name)):
+            data = read_cached(place[0], place[1] + span.offset, span.length)
+            if data is not None and matches(name, span, data):
+                return data
+        return super().get_cached(name, span)
 
     async def sync(self, epoch: int) -> None:
         await super().sync(epoch)
@@ -120,7 +131,12 @@ class LoggedObjects(FolderObjects):
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         def read(listing: Listing) -> Bytes | None:
             found = listing.find(_digest(name))
-            return listing.log.read_object(found[0], offset, length) if len(found) == 1 else None
+            if len(found) != 1:
+                return None
+            if len(self._places) >= PLACES_KEPT:
+                self._places.clear()
+            self._places[name] = sys.intern(self.log_file(listing.log.epoch)), found[0].start
+            return listing.log.read_object(found[0], offset, length)
 
         if super().holds(name):
             return super()._read_now(name, offset, length)

@@ -43,6 +43,11 @@ class Record(NamedTuple):
     """Of the object."""
 
     @property
+    def start(self) -> int:
+        """Of the object."""
+        return self.offset + _HEADER_BYTES
+
+    @property
     def end(self) -> int:
         return self.offset + self.length + _FRAME_BYTES
 
@@ -110,7 +115,7 @@ class LogFile:
     def read_object(self, record: Record, offset: int = 0, length: int | None = None) -> Bytes | None:
         """A part of the object, or with no length all of it, unless the record around it is damaged."""
         if length is not None:
-            return self.read(record.offset + _HEADER_BYTES + offset, min(length, record.length - offset))
+            return self.read(record.start + offset, min(length, record.length - offset))
         data = memoryview(self.read(record.offset, record.end - record.offset))
         header = bytes(data[:_HEADER_BYTES])
         if self._parse(header, record.offset) != record or data[-SEAL_BYTES:] != header[-SEAL_BYTES:]:
