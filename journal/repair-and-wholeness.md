@@ -7,10 +7,10 @@ object that it once acknowledged.
 written with each put must be shared by every process that writes, and knows nothing of a file that vanishes. Comparing
 whole listings for each epoch sends the busy epoch again to every peer in every round.
 
-**Chosen.** The keeper lists only the folders whose times changed, and appends new names to a feed. Peers follow it from
+**Chosen.** The keeper lists only the epochs whose folders or logs changed, and appends new names to a feed. Peers follow it from
 an offset. Puts pay nothing, and the feed is rebuilt from the folders at each start, so it cannot disagree with the disk.
 
-| keeper CPU, 1 million objects in 901 epochs, cached folders | s |
+| keeper CPU, 1 million files in 901 epochs, cached folders | s |
 | --- | --- |
 | first scan | 1.32 |
 | comparing one peer's whole feed | 0.46 |
@@ -35,9 +35,13 @@ restart is quicker, and skipped the writer's own copy and the holder that answer
 **A damaged feed** hid names from every follower until its keeper restarted, while all nodes counted as whole. The keeper
 now checks the file against a running checksum, at 100,000 names a second, and starts again if they differ.
 
+**A loss that the keeper has yet to see.** A flipped header hides a record from any process that walks the log afresh,
+and changes no file's times. So a node does not vouch for the absence of a name in its catalog. Fetching such names again
+at first undid hand-overs for as long as an audit ran; now only an owner does it.
+
 **Known gaps.**
 - A stand-in that is rolled back before its owner fetches leaves that zone without a copy until the owner returns.
   Stand-ins are used only when the owners in a majority of zones have failed, so this takes more than a minority.
 - Repair fetches 16 objects at once and does not yield to clients.
 - A node that missed a deletion keeps its copy until the collector deletes it again. A name that is put again after its
-  deletion is not repaired, which is sound only because deleted objects belong to closed epochs.
+  deletion is not repaired, which is sound only because every caller deletes in closed epochs alone.
