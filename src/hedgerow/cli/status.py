@@ -91,6 +91,7 @@ def _state(node: dict[str, Any]) -> str:
         "disk full": node["full"],
         "repairing": node["whole"] is False,
         "refs stopped": node["refs_serving"] is False,
+        "refs suspect": node.get("refs_suspect"),
     }
     return ", ".join(fault for fault, present in faults.items() if present) or "up" if node["up"] else "DOWN"
 

@@ -10,7 +10,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.messages import NodeStatus, ask
 from hedgerow.cluster.secrets import Secrets
-from hedgerow.cluster.supervisor.protocol import Supervisors
+from hedgerow.cluster.supervisor.protocol import Status, Supervisors
 from hedgerow.errors import Unavailable
 
 T = TypeVar("T")
@@ -27,6 +27,7 @@ class NodeReport(msgspec.Struct):
     waiting_for: str | None = None
     restarts: dict[str, int] | None = None
     refs_serving: bool | None = None
+    refs_suspect: bool | None = None
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
@@ -50,10 +51,18 @@ class Survey:
         self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
 
     async def status(self) -> dict[str, Any]:
-        reports = await asyncio.gather(*map(self.report, self._cluster.nodes))
+        answers = await asyncio.gather(*map(self._ask, self._cluster.nodes))
+        asked = max((status.checks.asked for _, status in answers if status and status.checks), default=0)
+        for report, status in answers:
+            if status and status.checks and status.checks.asked < asked:
+                report.refs_suspect = True  # It has yet to hear that damage was seen.
+        reports = [report for report, _ in answers]
         return {"nodes": reports, "spare_failures": spare_failures(self._cluster, reports)}
 
     async def report(self, node: Node) -> NodeReport:
+        return (await self._ask(node))[0]
+
+    async def _ask(self, node: Node) -> tuple[NodeReport, Status | None]:
         status, usage, queues, copies, position = await asyncio.gather(
             self._supervisors.status(node),
             _answer(self._supervisors.usage(node)),
@@ -65,6 +74,8 @@ class Survey:
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
             report.refs_serving = status.refs == "serving" and status.has_leader if node.refs else None
+            if status.checks:
+                report.refs_suspect = status.checks.passed != status.checks.asked
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
             report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes
@@ -77,7 +88,7 @@ class Survey:
             report.index_position = int(position)
         if queues:
             report.queues = msgspec.msgpack.decode(queues, type=dict[str, int])
-        return report
+        return report, status
 
     async def _copies(self, node: Node) -> NodeStatus | None:
         return await _answer(ask(self._peers, node, "status", None, NodeStatus)) if node.storage else None
@@ -92,7 +103,11 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     without_copies = {node.zone for node, it in pairs if node.storage and (not it.whole or it.full)}
     without_index = {node.zone for node, it in pairs if node.index and not it.up}
     without_refs = {node.zone for node, it in pairs if node.refs and not it.refs_serving}
-    return len(cluster.zones()) // 2 - max(map(len, (without_copies, without_index, without_refs)))
+    minority = len(cluster.zones()) // 2
+    suspect = {node.zone for node, it in pairs if it.refs_suspect}
+    # One damaged member puts all under suspicion, which is no sign that too many have failed.
+    failed_refs = max(len(without_refs), min(len(without_refs | suspect), minority))
+    return minority - max(len(without_copies), len(without_index), failed_refs)
 
 
 async def _answer(question: Awaitable[T]) -> T | None:

@@ -69,7 +69,7 @@ class _Supervisor:
             stack.push_async_callback((await self._listen()).cleanup)
             jobs: list[Coroutine[None, None, None]] = [self._log_waits()]
             if etcd:
-                self._member = Member(self._cluster, self._me, self._folder, etcd, etcds)
+                self._member = Member(self._cluster, self._me, self._folder, etcd, etcds, supervisors)
                 self._lookout = Lookout(self._cluster, self._me, self._member, supervisors, etcds)
                 jobs.append(self._lookout.run())
             else:
@@ -116,7 +116,7 @@ class _Supervisor:
         if self._member and self._lookout:
             status.refs = self._member.state
             status.unchecked_copy = self._folder.is_copy()
-            status.has_leader = self._member.has_leader
+            status.has_leader, status.checks = self._member.has_leader, self._member.checks
             status.waiting_for = self._lookout.waiting_for or self._member.waiting_for
         return status
 

@@ -21,7 +21,8 @@ from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
-from hedgerow.cluster.supervisor.protocol import Disputed, Order, Report, State, Waiting
+from hedgerow.cluster.supervisor.protocol import Checks, Disputed, Order, Report, State, Supervisors, Waiting
+from hedgerow.cluster.supervisor.pulse import Pulse
 from hedgerow.cluster.supervisor.rejoin import Rejoin
 from hedgerow.cluster.supervisor.self_check import SelfCheck
 from hedgerow.errors import Unavailable
@@ -30,15 +31,21 @@ _POLL_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _DISPUTE_S = 15.0
 """Each look at a dispute reads the others' whole databases."""
-_MISSES_OF_A_HUNG_MEMBER = 50
-"""Counted, not timed, so that a pause of the whole node does not look like a hang."""
+_HUNG_S = 30.0
 
 log = logging.getLogger(__name__)
 
 
 class Member:
-    def __init__(self, cluster: Cluster, me: Node, folder: Folder, etcd: Etcd, etcds: Connections) -> None:
-        self.has_leader = False
+    def __init__(
+        self,
+        cluster: Cluster,
+        me: Node,
+        folder: Folder,
+        etcd: Etcd,
+        etcds: Connections,
+        supervisors: Supervisors,
+    ) -> None:
         self.waiting_for: str | None = None
         self.dispute: Disputed | None = None
         self._members = cluster.members()
@@ -47,6 +54,9 @@ class Member:
         self._folder = folder
         self._etcd = etcd
         self._etcds = etcds
+        self._supervisors = supervisors
+        self._pulse: Pulse | None = None
+        self._check: SelfCheck | None = None
         self._state: State = "stopped"
         self._nonce: str | None = None
         self._changing = asyncio.Lock()
@@ -55,6 +65,15 @@ class Member:
     @property
     def state(self) -> State:
         return self._state if self._etcd.running or self._state == "joining" else "stopped"
+
+    @property
+    def checks(self) -> Checks | None:
+        return self._check.checks if self._check else None
+
+    @property
+    def has_leader(self) -> bool:
+        """False until it has looked for a request to compare, so that it is never taken for sound unasked."""
+        return bool(self._pulse and self._pulse.has_leader and self.checks)
 
     async def hold(self) -> Report:
         async with self._changing:
@@ -112,8 +131,7 @@ class Member:
         await asyncio.wait([self._task])
 
     async def _stop(self) -> None:
-        self._state, self._nonce, self.has_leader, self.waiting_for = "stopped", None, False, None
-        self.dispute = None
+        self._state, self._nonce, self.waiting_for, self.dispute = "stopped", None, None, None
         await self._etcd.stop()
 
     async def _live(self) -> None:
@@ -126,7 +144,7 @@ class Member:
                 await self._run_step(self._rejoin)
             if self._state != "serving":
                 await self._etcd.stop()
-                self._state, self.has_leader = "stopped", False
+                self._state = "stopped"
                 await asyncio.sleep(_DISPUTE_S if self.dispute else backoff_s * random.uniform(0.5, 1))
                 recent = monotonic() - started < 5 * _MAX_BACKOFF_S
                 backoff_s = min(2 * backoff_s + _POLL_S, _MAX_BACKOFF_S) if recent else 0.0
@@ -181,36 +199,40 @@ class Member:
     async def _serve(self) -> None:
         """Raises once the member has to be replaced."""
         log.info("the etcd member is voting")
-        tasks = [asyncio.create_task(job) for job in (self._watch(), self._etcd.exited())]
+        self._pulse = pulse = Pulse(self._etcds.to(self._me))
+        self._check = SelfCheck(self._me, self._members, self._etcds, pulse)
+        jobs = pulse.run(), self._check.run(), self._watch(pulse), self._etcd.exited()
+        tasks = [asyncio.create_task(job) for job in jobs]
         try:
             [done, *_], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
+            self._pulse = self._check = None
             for task in tasks:
                 task.cancel()
         done.result()
         if not self._etcd.refused_copy:
             raise Unavailable("it has exited")
         # It keeps its vote, which the others may need for a quorum. Only its database is in doubt.
-        self._state, self.has_leader = "joining", False
+        self._state = "joining"
         self._folder.discard_received()
         admission = Admission(self._me, self._others, len(self._members) // 2, self._etcds)
         await admission.run(self._etcd, self._folder)
         self._state = "serving"
 
-    async def _watch(self) -> None:
-        misses = 0
-        check = SelfCheck(self._me, self._members, self._etcds)
+    async def _watch(self, pulse: Pulse) -> None:
+        """Raises once the member hangs. Replacing it costs the others work, so that is early only if they need it."""
         while True:
-            status = await self._etcds.to(self._me).gateway.status()
-            misses = 0 if status else misses + 1
-            self.has_leader = bool(status and status.leader)
-            self.waiting_for = (
-                f"etcd's alarm to be cleared: {status.errors[0]}"
-                if status and self.has_leader and status.errors
-                else None
+            await asyncio.sleep(_POLL_S)
+            alarms = pulse.status.errors if pulse.status and pulse.has_leader else ()
+            self.waiting_for = f"etcd's alarm to be cleared: {alarms[0]}" if alarms else None
+            given_up = (pulse.silent_s > _HUNG_S and await self._find_quorum()) or (
+                pulse.is_overdue() and await self._holds_up_a_cold_start()
             )
-            if misses >= _MISSES_OF_A_HUNG_MEMBER and await self._find_quorum():
+            if given_up and pulse.silent_s:
                 raise Unavailable("it does not answer")
-            if self.has_leader and await check.finds_damage():
-                raise Unavailable("its database differs from the majority's")
-            await asyncio.sleep(5 * _POLL_S if self.has_leader else _POLL_S)
+
+    async def _holds_up_a_cold_start(self) -> bool:
+        """Whether every node is present, and too few of the other members serve to do without this one."""
+        statuses = await self._supervisors.statuses(self._others)
+        states = [status.refs for status in statuses if status]
+        return len(states) == len(statuses) and states.count("serving") <= len(self._members) // 2

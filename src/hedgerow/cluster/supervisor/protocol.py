@@ -35,6 +35,15 @@ class Disputed(Waiting):
         """Whether this node's stopped member might show it, in a cold start."""
 
 
+class Checks(msgspec.Struct):
+    """Requests to compare the members, by the revisions at which they were written. Each means damage somewhere."""
+
+    asked: int = 0
+    """The latest that the member has seen."""
+    passed: int | None = 0
+    """The latest after which it equalled another member. None if it has differed from one since."""
+
+
 class Status(msgspec.Struct):
     """The answer to `GET /status`."""
 
@@ -50,6 +59,7 @@ class Status(msgspec.Struct):
     waiting_for: str | None = None
     unchecked_copy: bool = False
     """Whether the member's database came from another's, so that their being equal proves nothing."""
+    checks: Checks | None = None
 
 
 class Usage(msgspec.Struct):

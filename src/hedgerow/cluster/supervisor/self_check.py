@@ -1,5 +1,10 @@
-"""Compares a serving member with the others: every minute, and soon after a worker has asked for it."""
+"""Compares a serving member with the others: as soon as anyone has seen damage, and otherwise rarely.
 
+A member applies no writes while it hashes. Two members vouch for every answer, so the routine comparison
+protects no answer: it only finds damage that nothing reads.
+"""
+
+import asyncio
 import contextlib
 import random
 from time import monotonic
@@ -7,51 +12,65 @@ from time import monotonic
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.supervisor.agreement import Comparer
 from hedgerow.cluster.supervisor.etcd import Connections
+from hedgerow.cluster.supervisor.protocol import Checks
+from hedgerow.cluster.supervisor.pulse import Pulse
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import COMPARE_KEY
 
-_EVERY_S = 60.0
-_MIN_REST_S = 2.0
+_MIN_ROUTINE_S = 60.0
+_ROUTINE_BYTES_PER_S = 64 << 10
+_POLL_S = 0.25
 _REST_PER_SECOND_SPENT = 5
 
 
 class SelfCheck:
-    def __init__(self, me: Node, members: list[Node], etcds: Connections) -> None:
+    def __init__(self, me: Node, members: list[Node], etcds: Connections, pulse: Pulse) -> None:
+        self.checks: Checks | None = None
+        """None until the member has been asked for the latest request."""
         self._me = me
         self._others = [node for node in members if node != me]
         self._quorum = len(members) // 2 + 1
         self._etcds = etcds
+        self._pulse = pulse
         self._comparer = Comparer(etcds, me.zone)
-        self._request = 0
-        self._due_at = monotonic() + _EVERY_S * random.uniform(0.5, 1)
-        self._rests_until = 0.0
 
-    async def finds_damage(self) -> bool:
-        """Whether a quorum agrees against this member. It compares only if that is due."""
-        started = monotonic()
-        if not self._others or started < self._rests_until:
-            return False
-        with contextlib.suppress(Unavailable):
-            request = (await self._etcds.peek(self._me, COMPARE_KEY)).mod_revision
-            if request != self._request:
-                self._request, self._due_at = request, started
-        if started < self._due_at:
-            return False
-        outvoted = await self._is_outvoted()
-        now = monotonic()
-        self._rests_until = now + min(max(_MIN_REST_S, _REST_PER_SECOND_SPENT * (now - started)), _EVERY_S)
-        if outvoted is not None:
-            self._due_at = now + _EVERY_S
-        return bool(outvoted)
+    async def run(self) -> None:
+        """Raises once a quorum agrees against this member."""
+        checks = Checks()
+        compared_at = rests_until = monotonic()
+        spread = random.uniform(0.5, 1)
+        while True:
+            with contextlib.suppress(Unavailable):
+                checks.asked = (await self._etcds.peek(self._me, COMPARE_KEY)).mod_revision
+                self.checks = checks
+            started = monotonic()
+            routine_s = spread * max(_MIN_ROUTINE_S, self._pulse.database_bytes / _ROUTINE_BYTES_PER_S)
+            urgent = checks.passed != checks.asked
+            due = started >= rests_until if urgent else started >= compared_at + routine_s
+            if due and self._pulse.has_leader:
+                await self._compare(checks, urgent)
+                compared_at = monotonic()
+                rest_s = min(_REST_PER_SECOND_SPENT * (compared_at - started), _MIN_ROUTINE_S)
+                rests_until = compared_at + rest_s
+            await asyncio.sleep(_POLL_S)
 
-    async def _is_outvoted(self) -> bool | None:
-        """Compare with one other member, and with all only if that one differs. None if it is still open."""
+    async def _compare(self, checks: Checks, urgent: bool) -> None:
+        """Compare with one other member, and with all only if a doubt remains."""
+        if not self._others:
+            checks.passed = checks.asked
+            return
         others = await self._etcds.answering(self._others)
         random.shuffle(others)
         for some in (others[:1], others) if others else ():
             groups = await self._comparer.alike([*some, self._me])
+            if len(groups) > 1 and not urgent:
+                checks.passed, urgent = None, True
+                with contextlib.suppress(Unavailable):  # the other one may be the damaged one
+                    await self._comparer.ask_all(some[0])
             if any(self._me in group and len(group) > 1 for group in groups[:1]):
-                return False
+                checks.passed = checks.asked
+                return
             if any(self._me in group for group in groups[1:]) and len(groups[0]) >= self._quorum:
-                return True
-        return None
+                raise Unavailable("its database differs from the majority's")
+            if not urgent:
+                return
