@@ -16,7 +16,7 @@ The list follows from the snapshot and the configuration entries, so we read it 
 **A trial port.** etcd's database has no checksums, and a member with flipped bits starts happily. A cold start
 runs its quorum on a port that workers do not know, compares hashes, brings in the spare members if they differ,
 and only then restarts the equal ones on the real port. While serving, each value carries its own checksum, and
-members compare hashes every minute; hashing 197 MiB took 53 ms.
+members compare hashes.
 
 **The wrong hash.** A healthy member under load was once evicted as damaged. We had asked the gateway's
 `maintenance/hash` for the hash at a revision. It ignores the revision and hashes the whole file: asked three times
@@ -56,6 +56,29 @@ the healthy one. `tests/supervisor/test_damage_spread.py` has the cases.
 A member that has diverged may count revisions differently, and the lowest revision may be compacted on the others.
 So each is hashed at the revision that it gave to one marked write. With workers asking for a comparison when they see
 a member outvoted, a flipped member was voting again with a fresh copy 0.8 to 1.6 s after the read that met the flip.
+
+**Hashing stalls the member.** A busy cluster stalled for 2 s about once a minute. We had timed a hash of 197 MiB at
+53 ms, but etcd applies nothing while it hashes, and many small keys take far longer. With 1.1 million keys in 361 MiB and a
+light load, a hash took 0.62 to 0.73 s. That member's writes waited as long, its reads nearly so, and in three tries of four so
+did a client that could use any member; between hashes they took at most 33 ms. With 32 MiB it took 40 ms. Each member was
+hashed twice a minute. Hashing in pages would not stall, but a revision is compacted after 10 s. So the routine interval is now
+a second for each 64 KiB, and a routine comparison that a compaction spoils is not repeated. Damage can lie unread for longer,
+but no answer rests on the routine: unread damage still contradicts itself, and a member that acts on it is outvoted.
+
+**A hung member.** A damaged leader once hung, with its Raft still running, while another node's disk was full. Its
+supervisor took 30 s to give up. A shorter limit everywhere would replace busy members, and each rejoin hashes the others.
+So it is short only where nothing is being served anyway: too few others serve, and a cold start is possible. A disk that
+stalls for 3 s just then costs a needless cold start. Reading the old watch showed three more faults. A member that always took
+over 0.5 s counted as hung, and three such as leaderless, so a read with 4 s to finish now counts as life. One that answered
+and applied nothing counted as healthy. And the watch stood still during a comparison, which can wait 20 s for each hash.
+
+**Whole too soon.** A rejoining node found the leader damaged, asked all to compare, and voted; the status said whole until
+the leader had finished comparing. Each member now reports the latest request that it has seen, and the latest that it has
+passed. It is suspect until it has passed the latest that any member has seen, so a slow poll opens no window.
+
+**The leader as the only witness** remains, for a waking member of three whose third peer does not answer within 0.5 s. To do
+harm, the leader must have gone its own way and compacted the evidence while that member was away, which is two failures of
+three. Waiting for the third would stop a cluster that has only one.
 
 **Founding needs a permit.** "All disks are empty" is also what unmounted disks look like. `cluster init` writes a
 file beside the secrets, which a node deletes before it first serves; and a mark in any data folder vetoes it.
