@@ -87,6 +87,11 @@ file beside the secrets, which a node deletes before it first serves; and a mark
 together, but a rolled-back disk cannot be recognised. So it is an operator's command, as is starting from a
 single copy. That one marks the log's tail as committed first, since `--force-new-cluster` drops it.
 
+**Retrying sooner gained nothing.** With one folder damaged and another disk full, we tried a refused cold start again after
+0.2 s in place of 3 s. The median gap was 6.0 s against 5.7 s, of 13 and 12 tries, so 3 s stays. The trial did expose a race: a
+node's own attempt could stop a salvaged member just as it opened, after `recover` had reported success. A salvage now waits
+until its member leads, and starts again otherwise.
+
 **The 6 s rejoin.** In five whole restarts of five members, all were voting after 8.3, 14.5, 14.4, 7.9 and 1.9 s.
 It did not recur in 16 restarts with a short log, and came back at once with 11,000 entries. etcd's log showed
 why: a new member serves only once it has applied its own announcement, the snapshot it received had swallowed

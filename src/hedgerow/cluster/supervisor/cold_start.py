@@ -92,6 +92,12 @@ class ColdStart:
         await self._order([best], "salvage")
         await self._await_write([best])
         await self._order([best], "open")
+        # Until it leads, a node's own cold start may stop it, and only a salvage can start it again.
+        deadline = monotonic() + _TRIAL_S * self._failures[best]
+        while not ((status := await self._supervisors.status(self._members[best])) and status.has_leader):
+            if (status and status.refs != "serving") or monotonic() > deadline:
+                raise Unavailable(f"etcd did not stay open on {best}")
+            await asyncio.sleep(_POLL_S)
 
     async def _hold(self) -> None:
         reports = await asyncio.gather(*map(self._supervisors.hold, self._members.values()))
