@@ -63,3 +63,31 @@ def test_large_and_small_frames_keep_their_order():
     stream = encoded(frames)
     for count in 0, 10, 3000:
         assert received(stream, sorted(rng.sample(range(len(stream)), count))) == frames
+
+
+def test_a_large_frame_waits_outside_a_transport_that_is_full():
+    frames = [(Kind.CALL, 1, b"put", random.Random(0).randbytes(5 << 20)), (Kind.PING, 0, b"", b"")]
+
+    class Slow(End):
+        def writelines(self, parts):
+            assert sum(map(len, parts)) <= 1 << 20
+            super().writelines(parts)
+            self.pause_writing()
+
+        def get_write_buffer_size(self):
+            return 0
+
+    async def send():
+        sender = Slow()
+        for frame in frames:
+            sender.send(*frame)
+        total = sender.unsent_bytes()
+        await asyncio.sleep(0)
+        assert 0 < len(sender.written) <= 1 << 20
+        while sender.unsent_bytes():
+            assert sender.unsent_bytes() + len(sender.written) == total
+            sender.resume_writing()
+            await asyncio.sleep(0)
+        return sender.written
+
+    assert received(asyncio.run(send()), []) == frames

@@ -5,6 +5,7 @@ HTTP/1.1 needs a connection for each call in flight, and then a slow moment brin
 
 import asyncio
 import struct
+from collections import deque
 from enum import IntEnum
 from typing import cast
 
@@ -13,6 +14,7 @@ from hedgerow.storage.objects import Bytes
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
 _JOINED_BYTES = 32 << 10
+_WRITE_BYTES = 512 << 10
 
 
 class Kind(IntEnum):
@@ -34,7 +36,9 @@ class Framed(asyncio.Protocol):
     def __init__(self) -> None:
         self.transport: asyncio.Transport | None = None
         self._chunks: list[Bytes] = []
-        self._outgoing: list[Bytes] = []
+        self._outgoing: deque[Bytes] = deque()
+        self._outgoing_bytes = 0
+        self._is_paused = False
         self._held = 0
         self._needed = _HEAD.size
 
@@ -52,16 +56,36 @@ class Framed(asyncio.Protocol):
         view = memoryview(body).cast("B")
         if not self._outgoing:
             asyncio.get_running_loop().call_soon(self._flush)
-        self._outgoing.append(_HEAD.pack(len(view), number, kind, len(method)) + method)
-        if len(view) <= _JOINED_BYTES:
-            self._outgoing.append(view)
-        else:
-            self._flush(view)
+        head = _HEAD.pack(len(view), number, kind, len(method)) + method
+        self._outgoing += head, view
+        self._outgoing_bytes += len(head) + len(view)
 
-    def _flush(self, *large: Bytes) -> None:
-        outgoing, self._outgoing = self._outgoing, []
-        if outgoing and self.transport and not self.transport.is_closing():
-            self.transport.writelines([b"".join(outgoing), *large])
+    def unsent_bytes(self) -> int:
+        return self._outgoing_bytes + (self.transport.get_write_buffer_size() if self.transport else 0)
+
+    def pause_writing(self) -> None:
+        self._is_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_paused = False
+        asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        """Write a little at a time: TLS keeps, for good, a buffer as large as the most that it ever held."""
+        while self._outgoing and not self._is_paused and self.transport and not self.transport.is_closing():
+            small: list[Bytes] = []
+            room = _WRITE_BYTES
+            while self._outgoing and len(self._outgoing[0]) <= min(room, _JOINED_BYTES):
+                small.append(self._outgoing.popleft())
+                room -= len(small[-1])
+            pieces: list[Bytes] = [b"".join(small)] if small else []
+            if self._outgoing and room:
+                large = memoryview(self._outgoing.popleft())
+                if len(large) > room:
+                    self._outgoing.appendleft(large[room:])
+                pieces.append(large[:room])
+            self._outgoing_bytes -= sum(map(len, pieces))
+            self.transport.writelines(pieces)
 
     def abort(self) -> None:
         if self.transport:

@@ -46,9 +46,8 @@ class Link:
         self._watchdog: asyncio.Task[None] | None = None
 
     def call(self, method: str, body: Bytes) -> asyncio.Future[bytes]:
-        transport = self._connection and self._connection.transport
         if len(self._calls) >= MAX_CALLS or (
-            transport and transport.get_write_buffer_size() > MAX_UNSENT_BYTES
+            self._connection and self._connection.unsent_bytes() > MAX_UNSENT_BYTES
         ):
             raise Unavailable(f"too many calls are waiting for {self._label}")
         loop = asyncio.get_running_loop()
@@ -70,12 +69,11 @@ class Link:
 
     def tell(self, method: str, body: Bytes) -> None:
         """Send what may be lost. It is dropped unless the connection is open and keeping up."""
-        transport = self._connection and self._connection.transport
         if self.suspect:
             return
-        if not (self._connection and transport):
+        if self._connection is None:
             self._ping()
-        elif transport.get_write_buffer_size() < _TELL_UNSENT_BYTES:
+        elif self._connection.unsent_bytes() < _TELL_UNSENT_BYTES:
             self._connection.send(Kind.TELL, 0, method.encode(), body)
 
     async def close(self) -> None:

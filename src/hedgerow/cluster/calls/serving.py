@@ -86,8 +86,7 @@ class _Caller(Framed):
 
     async def _answer(self, number: int, method: bytes, body: bytes) -> None:
         listener = self._listener
-        unsent = self.transport.get_write_buffer_size() if self.transport else 0
-        is_full = max(listener.held_bytes, unsent) >= HELD_BYTES
+        is_full = max(listener.held_bytes, self.unsent_bytes()) >= HELD_BYTES
         listener.held_bytes += len(body)
         try:
             if is_full:
