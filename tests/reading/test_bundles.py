@@ -91,6 +91,31 @@ def test_bundles_merge_in_tiers_and_replace_every_visit(tmp_path, cold_read, mon
     assert cold_read(store.snapshot("main")) == (expected(wanted), 0)
 
 
+def test_the_parts_of_an_abandoned_merge_outlive_collections_and_then_go(tmp_path, cold_read, monkeypatch):
+    monkeypatch.setattr(bundler, "FAN_IN", 4)
+    monkeypatch.setattr(bundler, "_PART_BYTES", 100_000)
+    store, publish = hedgerow.connect(str(tmp_path)), Bundler._publish
+    main, wanted = load(store, "main"), np.full(ROWS, -1)
+
+    async def die_in_a_merge(self, producer, change):
+        if change.replaced:
+            raise hedgerow.Unavailable("it has crashed")
+        await publish(self, producer, change)
+
+    with monkeypatch.context() as crashing:
+        crashing.setattr(Bundler, "_publish", die_in_a_merge)
+        for group in parts(1, 16, 300).reshape(4, 4, -1):
+            scatter(main, group, wanted)
+            spare = bundle(tmp_path).spare()
+    store.gc()
+    assert spare and all(list((tmp_path / "objects").rglob(name)) for name in spare)
+    shelf = bundle(tmp_path)
+    assert (len(shelf.bundles), shelf.spare()) == (1, [])
+    store.gc()
+    assert not any(list((tmp_path / "objects").rglob(name)) for name in spare)
+    assert cold_read(store.snapshot("main")) == (expected(wanted), 0)
+
+
 def test_each_version_takes_only_its_own_values_from_a_bundle(tmp_path, cold_read):
     store = hedgerow.connect(str(tmp_path))
     main, early = load(store, "main"), np.full(ROWS, -1)

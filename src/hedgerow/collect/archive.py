@@ -42,6 +42,8 @@ class Archiver:
         self._waiting: dict[str, bytes] = {}
         self._waiting_bytes = 0
         self._last_segment = 0
+        self.taken = 0
+        """How many keys are new to the archive."""
         self._resident: list[tuple[str, int]] = []
 
     async def take(self, page: keys.Page) -> None:
@@ -49,6 +51,7 @@ class Archiver:
             if entry.revision <= self._already:
                 self._resident.append((key, entry.revision))
             elif entry.revision <= self._revision:
+                self.taken += 1
                 self._waiting[key] = entry.value
                 self._waiting_bytes += len(entry.value)
                 if len(self._waiting) == segment.MAX_ROWS or self._waiting_bytes >= _SEGMENT_BYTES:

@@ -25,6 +25,9 @@ from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, prefix_end
 from hedgerow.tasks import spawn
 
 ROUND_SECONDS = 30.0
+ROUND_KEYS = 30_000
+"""Rounds come sooner if more keys than this settle between them. etcd stalls in proportion to the keys it holds."""
+_MOST_HURRY = 6
 TAKEOVER_ROUNDS = 3
 _RECHECK_AGES = (2, 16)
 """An epoch is searched for strays when it is this many epochs old. Later, a patrol comes by."""
@@ -43,7 +46,7 @@ class Turn(msgspec.Struct, frozen=True, array_like=True):
 class Collector:
     def __init__(self, engine: Engine, round_seconds: float = ROUND_SECONDS) -> None:
         self._engine = engine
-        self._round_seconds = round_seconds
+        self._round_seconds = self._interval = round_seconds
         self._name = os.urandom(8).hex()
         self._rechecked = 0
         self._patrolled = random.randrange(1 << 32)
@@ -74,7 +77,8 @@ class Collector:
                     self._parking = spawn(self.park())
                 if leading and (self._full is None or self._full.done()):
                     self._full = spawn(self._collect_fully_if_due())
-            await asyncio.sleep(max(self._round_seconds / 2, began + self._round_seconds - clock()))
+            interval = self._interval if leading else self._round_seconds
+            await asyncio.sleep(max(interval / _MOST_HURRY, began + interval - clock()))
 
     async def round(self, turn_revision: int | None = None) -> None:
         """Close all but the newest epoch, sweep, archive, and open another."""
@@ -93,12 +97,14 @@ class Collector:
                     async for page in keys.pages(refs, prefix):
                         await archiver.take(page)
             await archiver.publish()
+        wanted = self._interval * ROUND_KEYS / max(archiver.taken, 1)
+        self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
         await asyncio.gather(archiver.evict(), logparts.move_out(engine, swept.log))
         freed += await self._delete_strays(swept.epoch)
         await self._forget_merges()
         seconds = time.monotonic() - began
-        level = logging.INFO if freed or seconds > self._round_seconds / 4 else logging.DEBUG
+        level = logging.INFO if freed or seconds > self._interval else logging.DEBUG
         logger.log(level, "swept to epoch %d in %.1f s: %d freed", swept.epoch, seconds, freed)
 
     async def park(self) -> None:

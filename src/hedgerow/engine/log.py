@@ -134,10 +134,17 @@ class Log:
         return found
 
     async def collected(self, first: int, last: int) -> bytes:
-        """A byte for each of these segments, which is set if it has been collected."""
+        """A byte for each of the first of these segments, which is set if it has been collected.
+
+        It ends where the log has yet to move to objects: the ref store is busy, and little there is collected yet.
+        """
         flags = bytearray()
-        while first + len(flags) <= last and (entries := await self.read(first + len(flags))):
-            flags += bytes(entry is None for entry in entries)
+        for index in range(first // BLOCK, last // BLOCK + 1):
+            (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
+            if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
+                break
+            entries = decode(await self._objects.get(part.entries), type=list[Segment | None])
+            flags += bytes(entry is None for entry in entries[first + len(flags) - part.first :])
         return bytes(flags[: last + 1 - first])
 
     async def _block(self, index: int, number: int) -> list[Segment | None]:

@@ -5,6 +5,7 @@ A bundle says nothing about which segments are live, and any bundle may be lost 
 """
 
 import os
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -83,13 +84,19 @@ class Shelf(msgspec.Struct, frozen=True, array_like=True):
     """A producer's bundles. It is a `records.Root`."""
 
     objects: tuple[str, ...] = ()
+    """The parts of its bundles, and those of a merge that is under way or was abandoned."""
     upto: int = 0
     """The producer's segments up to this number have been bundled or passed over."""
     bundles: tuple[Bundle, ...] = ()
 
-    @classmethod
-    def of(cls, upto: int, bundles: list[Bundle]) -> "Shelf":
-        return cls(tuple(part.object for bundle in bundles for part in bundle.parts), upto, tuple(bundles))
+    def spare(self) -> list[str]:
+        """The objects that are in no bundle."""
+        used = set(parts_of(self.bundles))
+        return [name for name in self.objects if name not in used]
+
+
+def parts_of(bundles: Iterable[Bundle]) -> list[str]:
+    return [part.object for bundle in bundles for part in bundle.parts]
 
 
 def encode_part(epoch: int, entries: Entries) -> tuple[Part, bytes]:

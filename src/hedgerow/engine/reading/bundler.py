@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
@@ -17,10 +18,11 @@ from hedgerow.engine.memo import Memo
 from hedgerow.engine.segments import join
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part
+from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import CLAIM, Segment, decode_type
 from hedgerow.storage.objects import Absent
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited, spawn
 
 FAN_IN = 16
@@ -131,19 +133,19 @@ class Bundler:
     async def _tend(self, producer: str, enough: int, slack: int) -> None:
         pending = self._pending[producer]
         while True:
-            fence, shelf, _ = await self._read(producer)
+            _, shelf, revision = await self._read(producer)
             while pending and pending[0] <= shelf.upto:
                 pending.popleft()
-            async with Lease(self._engine.refs) as lease:
-                lease.cover(fence.epoch)
-                if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
-                    change = _Change(group, await self._merge(fence, group))
-                elif len(pending) >= max(enough, 1 if shelf.bundles else FAN_IN):
-                    upto, made = await self._bundle(fence, list(pending)[:_BATCH_SEGMENTS])
-                    change = _Change([], made, range(shelf.upto, upto))
-                else:
-                    return
-                await self._publish(producer, fence, change)
+            if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
+                change = _Change(group, await self._merge(producer, group))
+            elif len(pending) >= max(enough, 1 if shelf.bundles else FAN_IN):
+                upto, made = await self._bundle(producer, list(pending)[:_BATCH_SEGMENTS])
+                change = _Change([], made, range(shelf.upto, upto))
+            else:
+                break
+            await self._publish(producer, change)
+        if (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
+            await self._swap(producer, revision, shelf, spare[: MAX_TRANSACTION_KEYS - 1])
 
     async def _read(self, producer: str) -> tuple[Fence, Shelf, int]:
         fence, (entry,), _ = await self._engine.read([records.BUNDLE + producer], [])
@@ -151,20 +153,25 @@ class Bundler:
             (fence, records.decode(entry.value, type=Shelf), entry.revision) if entry else (fence, Shelf(), 0)
         )
 
-    async def _publish(self, producer: str, fence: Fence, change: _Change) -> None:
-        """Change the shelf, unless another bundler has done any of the same work."""
-        key = records.BUNDLE + producer
+    async def _publish(self, producer: str, change: _Change) -> None:
+        """Change the shelf, unless another bundler has done any of the same work, or dropped our parts."""
         _, shelf, revision = await self._read(producer)
         kept = [bundle for bundle in shelf.bundles if bundle not in change.replaced]
-        if len(kept) + len(change.replaced) != len(shelf.bundles) or (
-            change.advance and change.advance.start != shelf.upto
+        if (
+            len(kept) + len(change.replaced) == len(shelf.bundles)
+            and not (change.advance and change.advance.start != shelf.upto)
+            and set(parts_of(change.made)) <= set(shelf.objects)
         ):
-            return
-        changes = {records.RETIRED + part.object: b"" for bundle in change.replaced for part in bundle.parts}
-        changes[key] = records.encode(Shelf.of(max(shelf.upto, change.advance.stop), kept + change.made))
-        await self._engine.refs.commit({key: revision, **fence.guard()}, changes)
+            shelf = Shelf(shelf.objects, max(shelf.upto, change.advance.stop), (*kept, *change.made))
+            await self._swap(producer, revision, shelf, parts_of(change.replaced))
 
-    async def _bundle(self, fence: Fence, numbers: list[int]) -> tuple[int, list[Bundle]]:
+    async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> None:
+        key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
+        changes = {records.RETIRED + name: b"" for name in retired}
+        changes[key] = records.encode(replace(shelf, objects=objects))
+        await self._engine.refs.commit({key: revision}, changes)
+
+    async def _bundle(self, producer: str, numbers: list[int]) -> tuple[int, list[Bundle]]:
         """Bundle the first of these segments. Returns how far it got."""
         found = await self._engine.log.get(numbers)
         sizes = np.cumsum([found[n].claims_offset + 16 * found[n].size if n in found else 0 for n in numbers])
@@ -176,7 +183,7 @@ class Bundler:
         made = []
         for schema, parts in families.items():
             entries = await asyncio.to_thread(_sorted, parts)
-            made.append(Bundle(schema, len(entries.rows), (await self._store(fence, [entries]),)))
+            made.append(Bundle(schema, len(entries.rows), (await self._store(producer, [entries]),)))
         return numbers[-1], made
 
     async def _entries(self, number: int, segment: Segment | None) -> Entries | None:
@@ -194,7 +201,7 @@ class Bundler:
         batch = pa.record_batch({key: join(columns[key], type) for key, type in types.items()})
         return Entries(claimed_addresses(segment.producer, claims), np.full(segment.size, number), batch)
 
-    async def _merge(self, fence: Fence, group: list[Bundle]) -> list[Bundle]:
+    async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:
         """One bundle for all, without the values of collected segments. None, if an object of theirs is lost."""
 
         async def exist(numbers: list[int]) -> list[bool]:
@@ -211,13 +218,13 @@ class Bundler:
                     waiting.append(entries if len(kept) == len(entries.rows) else entries.take(kept))
                     count += len(kept)
                 if sum(2 * each.rows.nbytes + each.values.nbytes for each in waiting) >= _PART_BYTES:
-                    parts.append(await self._store(fence, waiting))
+                    parts.append(await self._store(producer, waiting))
                     waiting = []
         except Absent as error:
             logger.warning("dropping %d bundles: %s", len(group), error)
             return []
         if waiting:
-            parts.append(await self._store(fence, waiting))
+            parts.append(await self._store(producer, waiting))
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
 
     async def _chunks(self, bundle: Bundle) -> AsyncIterator[Entries]:
@@ -227,9 +234,18 @@ class Bundler:
                 pages = directory[start : start + _READ_PAGES]
                 yield Entries.join(await self._engine.bundles.pages(bundle, part, pages))
 
-    async def _store(self, fence: Fence, entries: list[Entries]) -> Part:
-        part, data = await asyncio.to_thread(lambda: encode_part(fence.epoch, Entries.join(entries)))
-        await self._engine.objects.put(part.object, data)
+    async def _store(self, producer: str, entries: list[Entries]) -> Part:
+        """Each part is listed on the shelf at once, so that a long merge keeps no epoch from closing."""
+        key = records.BUNDLE + producer
+        fence, _, _ = await self._read(producer)
+        async with Lease(self._engine.refs) as lease:
+            lease.cover(fence.epoch)
+            part, data = await asyncio.to_thread(lambda: encode_part(fence.epoch, Entries.join(entries)))
+            await self._engine.objects.put(part.object, data)
+            _, shelf, revision = await self._read(producer)
+            listed = records.encode(replace(shelf, objects=(*shelf.objects, part.object)))
+            if not await self._engine.refs.commit({key: revision, **fence.guard()}, {key: listed}):
+                raise Unavailable("another bundler, or a collection, came first")
         return part
 
 
