@@ -8,13 +8,13 @@ from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.supervisor.agreement import Comparer
 from hedgerow.errors import Unavailable
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import messages
 
 
 async def compact(rig):
     with suppress(Unavailable):
         revision = await rig.refs.commit({}, {"last": b""})
-        await rig.refs.gateway.call("kv/compaction", {"revision": revision}, Reply, repeatable=False)
+        await rig.refs.gateway.call(messages.CompactionRequest(revision=revision), repeatable=False)
 
 
 @with_rig("abc")

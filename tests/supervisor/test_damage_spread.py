@@ -7,10 +7,9 @@ import pytest
 from refs_rig import eventually, with_rig
 
 from hedgerow.cluster.supervisor import operator
-from hedgerow.cluster.supervisor.etcd import Stamps
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import COMPARE_KEY, SUPERVISOR_PREFIX
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import messages
 from hedgerow.storage.refs import Entry
 
 PAST_THE_LOG = 10_500
@@ -43,11 +42,11 @@ async def outrun_the_log(rig, name):
 
 async def lead(rig, name):
     """Make this member the leader, if there was an election."""
-    request = {"targetID": (await rig.member(name)).header.member_id}
+    request = messages.MoveLeaderRequest(targetID=(await rig.member(name)).header.member_id)
     for other in rig.processes:
         gateway = rig.alone(other).gateway
         if other != name and (status := await gateway.status()) and status.leader == status.header.member_id:
-            await gateway.call("maintenance/transfer-leadership", request, Reply, repeatable=False)
+            await gateway.call(request, repeatable=False)
 
 
 async def leave_behind(rig, leader, name):
@@ -68,8 +67,8 @@ async def hide_damage(rig, name, revision):
     """Make the damaged member go its own way, and leave it no record that contradicts itself."""
     refs = rig.alone(name)
     assert await refs.commit({"x": revision ^ 1}, {"x": b"only here"})
-    request = {"revision": await refs.commit({}, {"last": b""}), "physical": True}
-    await refs.gateway.call("kv/compaction", request, Reply, repeatable=False)
+    request = messages.CompactionRequest(revision=await refs.commit({}, {"last": b""}), physical=True)
+    await refs.gateway.call(request, repeatable=False)
 
 
 async def repaired(rig, damaged, expected):
@@ -82,7 +81,7 @@ async def repaired(rig, damaged, expected):
         try:  # as a worker confirms an answer, which a learner would serve too
             ranges = [{"key": b"hedgerow/" + key.encode(), "serializable": True} for key in expected]
             found = [
-                await members[name].gateway.call("kv/range", each, Stamps, repeatable=False)
+                await members[name].gateway.call(messages.RangeRequest(**each), repeatable=False)
                 for each in ranges
             ]
         except Unavailable:
@@ -258,7 +257,7 @@ async def test_a_request_starts_one_comparison_on_each_member(rig):
 async def test_defragmenting_replaces_no_member(rig):
     await start(rig)
     for name in rig.names:
-        await rig.alone(name).gateway.call("maintenance/defragment", {}, Reply, repeatable=False)
+        await rig.alone(name).gateway.call(messages.DefragmentRequest(), repeatable=False)
     await rig.write(5)
     await rig.check()
     assert [rig.messages(name).count("the etcd member is voting") for name in rig.names] == [1, 1, 1]

@@ -3,15 +3,15 @@
 import asyncio
 import os
 import signal
-import ssl
 
 import pytest
 from refs_rig import eventually, with_rig
 
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import messages
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, scan_prefix
+from hedgerow.tls import client_tls
 
 
 @with_rig("a")
@@ -50,8 +50,8 @@ async def test_large_values_and_transactions(rig):
 @with_rig("a")
 async def test_a_damaged_value_is_never_returned(rig):
     await rig.serve()
-    request = {"key": b"hedgerow/x", "value": b"this has no valid checksum"}
-    await rig.refs.gateway.call("kv/put", request, Reply, repeatable=False)
+    request = messages.PutRequest(key=b"hedgerow/x", value=b"this has no valid checksum")
+    await rig.refs.gateway.call(request, repeatable=False)
     with pytest.raises(Unavailable, match="damaged"):
         await rig.refs.get("x")
 
@@ -59,7 +59,7 @@ async def test_a_damaged_value_is_never_returned(rig):
 @with_rig("a")
 async def test_etcd_and_the_supervisor_need_the_node_certificate(rig):
     await rig.serve()
-    anonymous = ssl.create_default_context(cafile=rig.secrets.ca_path)
+    anonymous = client_tls(rig.secrets.ca_path)
     node = rig.cluster.node("a")
     refs = EtcdRefs([f"https://{node.address('etcd')}"], anonymous)
     rig.push_async_callback(refs.close)
@@ -120,7 +120,7 @@ async def test_history_is_compacted(rig):
 
     async def compacted():
         try:
-            await rig.refs.gateway.call("kv/range", {"key": b"?", "revision": old}, Reply, repeatable=False)
+            await rig.refs.gateway.call(messages.RangeRequest(key=b"?", revision=old), repeatable=False)
         except Unavailable as error:
             return "compacted" in str(error)
 

@@ -13,7 +13,7 @@ from hedgerow.cluster.supervisor import operator
 from hedgerow.cluster.supervisor.protocol import Order
 from hedgerow.cluster.supervisor.wal import read_log
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import messages
 
 
 def flip(path, marker=b"value-"):
@@ -40,7 +40,7 @@ async def remove_member(rig, name):
     member_id = (await rig.member(name)).header.member_id
     rig.kill(name)
     await rig.write()
-    await rig.refs.gateway.call("cluster/member/remove", {"ID": member_id}, Reply, repeatable=False)
+    await rig.refs.gateway.call(messages.MemberRemoveRequest(ID=member_id), repeatable=False)
 
 
 @with_rig("abc")

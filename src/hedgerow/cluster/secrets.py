@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hedgerow.errors import InvalidInput
+from hedgerow.tls import ClientTls, client_tls
 
 _LIFETIME = datetime.timedelta(days=30 * 365)
 _NOT_BEFORE = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
@@ -48,11 +49,9 @@ class Secrets:
             context.verify_mode = ssl.CERT_REQUIRED
         return context
 
-    def client_context(self) -> ssl.SSLContext:
+    def client_context(self) -> ClientTls:
         """TLS settings that trust only this cluster, and present the node certificate."""
-        context = ssl.create_default_context(cafile=self.ca_path)
-        context.load_cert_chain(self.certificate_path, self.key_path)
-        return context
+        return client_tls(self.ca_path, self.certificate_path, self.key_path)
 
     def certify(self, hosts: Iterable[str]) -> None:
         """Make this copy of the node certificate valid for `hosts` too. Other copies stay valid."""

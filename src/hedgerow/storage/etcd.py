@@ -3,16 +3,16 @@
 import asyncio
 import contextlib
 import logging
-import ssl
 from collections.abc import Mapping, Sequence
 
 import xxhash
 
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.etcd_gateway import ReplyTooLarge
-from hedgerow.storage.etcd_witnesses import Found, Pair, Range, Witnesses
+from hedgerow.storage.etcd_channel import Message, messages
+from hedgerow.storage.etcd_witnesses import Pair, Range, Witnesses
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry
 from hedgerow.tasks import spawn
+from hedgerow.tls import ClientTls
 
 MAX_REQUEST_BYTES = 8 << 20
 """The most bytes of keys and values in one commit."""
@@ -20,6 +20,8 @@ SUPERVISOR_PREFIX = "hedgerow-supervisor/"
 COMPARE_KEY = "compare"
 """Under that prefix. A write to it asks the supervisors to compare their members."""
 
+_VERDICT_NAME = b"\xff"
+"""No other name has this byte, so no scan meets it."""
 _CHECKSUM_BYTES = 8
 _REPORT_SECONDS = 1
 
@@ -27,12 +29,9 @@ logger = logging.getLogger(__name__)
 
 
 class EtcdRefs:
-    def __init__(
-        self, urls: Sequence[str], ssl_context: ssl.SSLContext | None, prefix: str = "hedgerow/"
-    ) -> None:
+    def __init__(self, urls: Sequence[str], tls: ClientTls, prefix: str = "hedgerow/") -> None:
         self._prefix = prefix.encode()
-        # No name has this byte, so no scan meets the verdict.
-        self._witnesses = Witnesses(urls, ssl_context, self._prefix + b"\xff", self._report)
+        self._witnesses = Witnesses(urls, tls, self._prefix + _VERDICT_NAME, self._report)
         self._reporting: asyncio.Task[None] | None = None
         self.gateway = self._witnesses.gateway
 
@@ -40,13 +39,13 @@ class EtcdRefs:
         if not keys:
             return []
         _check_count(len(keys))
-        found = await self._read([Range(self._key(key)) for key in keys])
-        return [self._entry(pairs[0]) if pairs else None for pairs in found.pairs]
+        found = await self._witnesses.read([Range(self._key(key)) for key in keys])
+        return [self._entry(pairs[0]) if pairs else None for pairs in found]
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         if limit <= 0 or start >= end:
             return []
-        (pairs,) = (await self._read([Range(self._key(start), self._key(end), limit)])).pairs
+        (pairs,) = await self._witnesses.read([Range(self._key(start), self._key(end), limit)])
         entries = [self._entry(pair) for pair in pairs]
         keys = (pair.key[len(self._prefix) :].decode() for pair in pairs)
         return list(zip(keys, entries, strict=True))
@@ -54,51 +53,34 @@ class EtcdRefs:
     async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
         _check_count(max(len(guards), len(changes)))
         size = 0
-        operations: list[object] = []
+        request = messages.TxnRequest()
         for name, value in changes.items():
             key = self._key(name)
             if value is None:
-                operations.append({"request_delete_range": {"key": key}})
+                request.success.add().request_delete_range.key = key
             else:
-                operations.append(_put(key, value))
+                _put(request, key, value)
                 size += len(key) + len(value)
         if size > MAX_REQUEST_BYTES:
             raise InvalidInput(
                 f"a change of {size} bytes to the refs is over the limit of {MAX_REQUEST_BYTES}"
             )
-        compare: list[object] = [
-            {"key": self._key(name), "target": "MOD", "mod_revision": revision}
-            for name, revision in guards.items()
-        ]
-        return await self._witnesses.commit(compare, operations)
+        for name, revision in guards.items():
+            request.compare.add(key=self._key(name), target=messages.Compare.MOD, mod_revision=revision)
+        return await self._witnesses.commit(request)
 
     async def close(self) -> None:
         if self._reporting:
             self._reporting.cancel()
         await self.gateway.close()
 
-    async def _read(self, ranges: list[Range], revision: int = 0) -> Found:
-        """Read now, or at `revision`. What is too large for one reply is read in parts, at one revision."""
-        try:
-            return await self._witnesses.read(ranges, revision)
-        except ReplyTooLarge:
-            if len(ranges) == 1 and ranges[0].limit == 1:
-                raise
-        revision = revision or (await self._witnesses.read([Range(self._prefix)])).revision
-        if len(ranges) > 1:
-            return Found([(await self._read([each], revision)).pairs[0] for each in ranges], revision)
-        start, end, limit = ranges[0]
-        (pairs,) = (await self._read([Range(start, end, limit // 2)], revision)).pairs
-        if len(pairs) == limit // 2:
-            rest = Range(pairs[-1].key + b"\0", end, limit - len(pairs))
-            pairs += (await self._read([rest], revision)).pairs[0]
-        return Found([pairs], revision)
-
     def _report(self, url: str) -> None:
         async def report() -> None:
             logger.warning("the member of the ref store at %s is damaged: two others contradict it", url)
+            request = messages.TxnRequest()
+            _put(request, (SUPERVISOR_PREFIX + COMPARE_KEY).encode(), b"")
             with contextlib.suppress(Unavailable):
-                await self._witnesses.commit([], [_put((SUPERVISOR_PREFIX + COMPARE_KEY).encode(), b"")])
+                await self._witnesses.commit(request)
             await asyncio.sleep(_REPORT_SECONDS)
 
         if self._reporting is None or self._reporting.done():
@@ -108,14 +90,21 @@ class EtcdRefs:
         return self._prefix + name.encode()
 
     def _entry(self, pair: Pair) -> Entry:
-        value = pair.value[:-_CHECKSUM_BYTES]
-        if pair.value[-_CHECKSUM_BYTES:] != _checksum(pair.key, value):
+        if not is_intact(pair.key, pair.value):
             raise Unavailable(f"a member of the ref store has a damaged copy of {pair.key!r}")
-        return Entry(value, pair.mod_revision)
+        return Entry(pair.value[:-_CHECKSUM_BYTES], pair.mod_revision)
 
 
-def _put(key: bytes, value: bytes) -> object:
-    return {"request_put": {"key": key, "value": value + _checksum(key, value)}}
+def is_intact(key: bytes, stored: bytes) -> bool:
+    """Whether a value, as etcd holds it, fits its checksum. A verdict has none, and passes."""
+    return stored[-_CHECKSUM_BYTES:] == _checksum(key, stored[:-_CHECKSUM_BYTES]) or key.endswith(
+        _VERDICT_NAME
+    )
+
+
+def _put(request: Message, key: bytes, value: bytes) -> None:
+    put = request.success.add().request_put
+    put.key, put.value = key, value + _checksum(key, value)
 
 
 def _checksum(key: bytes, value: bytes) -> bytes:

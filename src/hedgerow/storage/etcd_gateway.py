@@ -1,4 +1,4 @@
-"""Calls to an etcd cluster's JSON gateway, with failover.
+"""Calls to an etcd cluster, with failover.
 
 A fixed short deadline cannot tell a dead member from a busy one, and would turn load into retries. So a call
 may take seconds, and a watchdog ends it early only on evidence: its member cannot serve a read while
@@ -7,61 +7,39 @@ however slowly, the watchdog sends nothing.
 """
 
 import asyncio
-import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
-
-import aiohttp
-import msgspec
+from typing import NamedTuple
 
 from hedgerow.errors import Unavailable
+from hedgerow.storage.etcd_channel import Channel, Message, NotConnected, messages
+from hedgerow.tls import ClientTls
 
 DEADLINE_S = 4.0
 _STALL_S = 0.15
 _PROBE_S = 0.5
 _TICK_S = 0.05
 _RETURN_S = 2.0
-_CONNECTIONS = 64
-_ANY_READ = msgspec.json.encode({"key": b"hedgerow/", "count_only": True})
+_MOST_CALLS = 64
+_ANY_READ = messages.RangeRequest(key=b"hedgerow/", count_only=True)
 _NOT_APPLIED = ("rpc not supported for learner", "too many requests")
-
-
-class ReplyTooLarge(Unavailable):
-    """The gateway of early 3.4 releases relays at most 4 MiB."""
 
 
 class NoSuchRevision(Unavailable):
     """The member has not reached the revision that was asked for, or has compacted it."""
 
 
-class Header(msgspec.Struct):
-    member_id: int = 0
-    revision: int = 0
-    raft_term: int = 0
-
-
-class Reply(msgspec.Struct):
-    header: Header = msgspec.field(default_factory=Header)
-    url: str = ""
-    """Of the member that gave it."""
-
-
-class Status(Reply, rename="camel"):
-    leader: int = 0
-    raft_index: int = 0
-    raft_applied_index: int = 0
-    is_learner: bool = False
-    db_size: int = 0
-    errors: tuple[str, ...] = ()
-
-
-R = TypeVar("R", bound=Reply)
+class Status(NamedTuple):
+    header: Message
+    leader: int
+    is_learner: bool
+    errors: tuple[str, ...]
 
 
 @dataclass(eq=False)
 class _Member:
     url: str
+    channel: Channel
     answered_at: float = 0.0
     calls: dict[asyncio.Timeout, tuple[float, int]] = field(default_factory=dict)
     """The calls in flight, oldest first, with the time and the Raft term at which each was sent."""
@@ -70,28 +48,29 @@ class _Member:
 class Gateway:
     """Uses the first of `urls` while it is well. It belongs to the event loop of its first call."""
 
-    def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
-        self._members = [_Member(url.rstrip("/")) for url in urls]
+    def __init__(self, urls: Sequence[str], tls: ClientTls) -> None:
+        self._members = [_Member(url, Channel(url, tls)) for url in urls]
         """In the order in which they are asked. One that fails goes to the end."""
         self._preferred = self._members[0]
-        self._ssl_context = ssl_context
-        self._session: aiohttp.ClientSession | None = None
-        self._turns = asyncio.Semaphore(_CONNECTIONS)  # first come, first served, unlike aiohttp's own limit
+        self._turns = asyncio.Semaphore(_MOST_CALLS)
         self._term = 0
         self._watchdog: asyncio.Task[None] | None = None
 
-    async def call(
-        self, path: str, request: object, reply: type[R], *, repeatable: bool, asked: set[str] | None = None
-    ) -> R:
-        """Make one call. Unless `repeatable`, it is sent again only if it certainly had no effect.
+    async def call(self, request: Message, *, repeatable: bool) -> Message:
+        """Make one call. Unless `repeatable`, it is sent again only if it certainly had no effect."""
+        _, answer = await self.call_another(request, set(), repeatable=repeatable)
+        return answer
+
+    async def call_another(
+        self, request: Message, asked: set[str], *, repeatable: bool
+    ) -> tuple[str, Message]:
+        """Like `call`, and gives the URL of the member that answered too.
 
         Calls that share `asked` go to different members: it holds the URLs of those that have one, or answered one.
         """
         loop = asyncio.get_running_loop()
         if self._watchdog is None or self._watchdog.done():
             self._watchdog = loop.create_task(self._watch())
-        body = msgspec.json.encode(request)
-        asked = set() if asked is None else asked
         deadline = loop.time() + DEADLINE_S
         failures = 0
         while len(asked) < len(self._members):
@@ -102,23 +81,21 @@ class Gateway:
                     asked.add(member.url)
                     member.calls[call] = loop.time(), self._term
                     try:
-                        answer = await self._post(member, path, body, reply)
+                        answer = await self._send(member, request)
                     except BaseException:
                         asked.remove(member.url)
                         raise
                     finally:
                         del member.calls[call]
                 member.answered_at = loop.time()
-                return answer
+                return member.url, answer
             except TimeoutError:
                 cause, harmless = "no answer", False
-            except (aiohttp.ClientError, OSError, Unavailable, msgspec.DecodeError) as error:
+            except Unavailable as error:
                 cause = str(error)
-                if "received message larger than max" in cause:
-                    raise ReplyTooLarge(cause) from None
                 if "mvcc: required revision" in cause:
                     raise NoSuchRevision(cause) from None
-                harmless = isinstance(error, aiohttp.ClientConnectorError) or any(
+                harmless = isinstance(error, NotConnected) or any(
                     refusal in cause for refusal in _NOT_APPLIED
                 )
                 self.distrust(member.url)
@@ -131,7 +108,8 @@ class Gateway:
 
     async def status(self) -> Status | None:
         """What the member in use says of itself, or None if it does not answer promptly."""
-        return await self._probe(self._members[0], "maintenance/status", b"{}", Status)
+        said = await self._probe(self._members[0], messages.StatusRequest())
+        return None if said is None else Status(said.header, said.leader, said.isLearner, tuple(said.errors))
 
     def distrust(self, url: str) -> None:
         """Ask this member last."""
@@ -141,24 +119,12 @@ class Gateway:
         if self._watchdog:
             self._watchdog.cancel()
             await asyncio.wait([self._watchdog])
-        if self._session:
-            await self._session.close()
+        for member in list(self._members):
+            await member.channel.close()
 
-    async def _post(self, member: _Member, path: str, body: bytes, reply: type[R]) -> R:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0, keepalive_timeout=60),
-                timeout=aiohttp.ClientTimeout(),
-                cookie_jar=aiohttp.DummyCookieJar(),
-                skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
-            )
-        async with self._session.post(f"{member.url}/v3/{path}", data=body) as response:
-            content = await response.read()
-        if response.status != 200:
-            raise Unavailable(content[:300].decode(errors="replace"))
-        answer = msgspec.json.decode(content, type=reply, strict=False)
+    async def _send(self, member: _Member, request: Message) -> Message:
+        answer = await member.channel.call(request)
         self._term = answer.header.raft_term or self._term
-        answer.url = member.url
         return answer
 
     async def _watch(self) -> None:
@@ -215,11 +181,11 @@ class Gateway:
 
     async def _is_well(self, member: _Member) -> bool:
         """A member that is catching up after a pause names its leader, and yet serves nothing for seconds."""
-        return await self._probe(member, "kv/range", _ANY_READ, Reply) is not None
+        return await self._probe(member, _ANY_READ) is not None
 
-    async def _probe(self, member: _Member, path: str, body: bytes, reply: type[R]) -> R | None:
+    async def _probe(self, member: _Member, request: Message) -> Message | None:
         try:
             async with asyncio.timeout(_PROBE_S):
-                return await self._post(member, path, body, reply)
-        except (aiohttp.ClientError, OSError, Unavailable, msgspec.DecodeError):
+                return await self._send(member, request)
+        except (TimeoutError, Unavailable):
             return None

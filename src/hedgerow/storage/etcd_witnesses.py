@@ -10,22 +10,23 @@ not, and any of them can be asked how it ended.
 
 import asyncio
 import os
-import ssl
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import msgspec
 
-from hedgerow.storage.etcd_gateway import Gateway, NoSuchRevision, Reply
+from hedgerow.storage.etcd_channel import Message, messages
+from hedgerow.storage.etcd_gateway import Gateway, NoSuchRevision
+from hedgerow.tls import ClientTls
 
 _LEAST_MEMBERS = 3
 """Fewer survive no failure, so there one member's word is taken."""
 
 
 class Pair(msgspec.Struct, gc=False):
-    key: bytes = b""
-    value: bytes = b""
-    mod_revision: int = 0
+    key: bytes
+    value: bytes
+    mod_revision: int
 
 
 class Range(NamedTuple):
@@ -35,102 +36,94 @@ class Range(NamedTuple):
     limit: int = 1
 
 
-class Found(NamedTuple):
-    pairs: list[tuple[Pair, ...]]
-    """For each range."""
+Pairs: TypeAlias = list[list[Pair]]
+"""For each range."""
+
+
+class _Reply(NamedTuple):
+    url: str
     revision: int
-    """If none was asked for, one that was current during the call, though the pairs may be a little older."""
-
-
-class _Pairs(msgspec.Struct, gc=False):
-    kvs: tuple[Pair, ...] = ()
-
-
-class _Response(msgspec.Struct, gc=False):
-    response_range: _Pairs
-
-
-class _Reads(Reply):
-    responses: tuple[_Response, ...] = ()
-
-
-class _Outcome(Reply):
-    succeeded: bool = False
+    pairs: Pairs
 
 
 class Witnesses:
     def __init__(
         self,
         urls: Sequence[str],
-        ssl_context: ssl.SSLContext | None,
+        tls: ClientTls,
         verdict_key: bytes,
         on_dissent: Callable[[str], None],
     ) -> None:
         """`on_dissent` gets the URL of a member that two others have contradicted."""
-        self.gateway = Gateway(urls, ssl_context)
+        self.gateway = Gateway(urls, tls)
         self._is_alone = len(urls) < _LEAST_MEMBERS
         self._verdict_key = verdict_key
         self._on_dissent = on_dissent
 
-    async def read(self, ranges: Sequence[Range], revision: int = 0) -> Found:
-        """Read ranges at one instant: now, or at `revision`."""
+    async def read(self, ranges: Sequence[Range]) -> Pairs:
+        """Read ranges at one instant."""
+        request = _reads(ranges)
         asked: set[str] = set()
         if self._is_alone:
-            replies = [await self._ask(ranges, revision, asked)]
-        else:
-            replies = list(await asyncio.gather(*(self._ask(ranges, revision, asked) for _ in range(2))))
-        revision = revision or max(reply.header.revision for reply in replies)
-        if replies[0].responses != replies[-1].responses:
-            # Most likely a write came between the two. Only the later revision is sure to be current.
-            replies = [reply for reply in replies if reply.header.revision >= revision]
-            said = {reply.url: reply.responses for reply in replies}
-            responses = await self._settle(ranges, revision, said)
-        else:
-            responses = replies[0].responses
-        return Found([response.response_range.kvs for response in responses], revision)
+            return (await self._ask(request, asked)).pairs
+        first, second = await asyncio.gather(self._ask(request, asked), self._ask(request, asked))
+        if first.pairs == second.pairs:
+            return first.pairs
+        # Most likely a write came between the two. Only the later revision is sure to be current.
+        revision = max(first.revision, second.revision)
+        said = {reply.url: reply.pairs for reply in (first, second) if reply.revision == revision}
+        return await self._settle(ranges, revision, said)
 
-    async def commit(self, compare: list[object], operations: list[object]) -> int | None:
-        """Run a transaction. Returns its revision, or None if a comparison failed."""
+    async def commit(self, request: Message) -> int | None:
+        """Add the verdicts to a transaction and run it. Returns its revision, or None if a comparison failed."""
+        repeatable = not request.success
         nonce = os.urandom(8)
         verdicts = {True: nonce + b"+", False: nonce + b"-"}
-        puts = {end: {"request_put": {"key": self._verdict_key, "value": verdicts[end]}} for end in verdicts}
-        request = {"compare": compare, "success": [*operations, puts[True]], "failure": [puts[False]]}
-        outcome = await self.gateway.call("kv/txn", request, _Outcome, repeatable=not operations)
-        revision = outcome.header.revision
+        request.success.add(request_put={"key": self._verdict_key, "value": verdicts[True]})
+        request.failure.add(request_put={"key": self._verdict_key, "value": verdicts[False]})
+        url, outcome = await self.gateway.call_another(request, set(), repeatable=repeatable)
+        revision: int = outcome.header.revision
         if self._is_alone:
             return revision if outcome.succeeded else None
 
-        def stored(succeeded: bool) -> tuple[_Response, ...]:
-            return (_Response(_Pairs((Pair(self._verdict_key, verdicts[succeeded], revision),))),)
+        def stored(succeeded: bool) -> Pairs:
+            return [[Pair(self._verdict_key, verdicts[succeeded], revision)]]
 
-        said = {outcome.url: stored(outcome.succeeded)}
-        agreed = await self._settle([Range(self._verdict_key)], revision, said)
+        agreed = await self._settle([Range(self._verdict_key)], revision, {url: stored(outcome.succeeded)})
         if agreed not in (stored(True), stored(False)):
             raise NoSuchRevision(f"the other members have another transaction at revision {revision}")
         return revision if agreed == stored(True) else None
 
-    async def _settle(
-        self, ranges: Sequence[Range], revision: int, said: dict[str, tuple[_Response, ...]]
-    ) -> tuple[_Response, ...]:
+    async def _settle(self, ranges: Sequence[Range], revision: int, said: dict[str, Pairs]) -> Pairs:
         """Ask further members what they have at a revision, until one says what another has said."""
         while True:
             try:
-                reply = await self._ask(ranges, revision, set(said), serializable=True)
+                reply = await self._ask(_reads(ranges, revision, serializable=True), set(said))
             except NoSuchRevision:  # It is a moment behind, and a linearizable read waits for it.
-                reply = await self._ask(ranges, revision, set(said))
-            if reply.responses in said.values():
-                for url in (url for url, responses in said.items() if responses != reply.responses):
+                reply = await self._ask(_reads(ranges, revision), set(said))
+            if reply.pairs in said.values():
+                for url in (url for url, pairs in said.items() if pairs != reply.pairs):
                     self.gateway.distrust(url)
                     self._on_dissent(url)
-                return reply.responses
-            said[reply.url] = reply.responses
+                return reply.pairs
+            said[reply.url] = reply.pairs
 
-    async def _ask(
-        self, ranges: Sequence[Range], revision: int, asked: set[str], serializable: bool = False
-    ) -> _Reads:
-        when = {"revision": revision, "serializable": serializable} if revision else {}
-        reads = [
-            {"request_range": {"key": start, **({"range_end": end, "limit": limit} if end else {}), **when}}
-            for start, end, limit in ranges
+    async def _ask(self, request: Message, asked: set[str]) -> _Reply:
+        url, answer = await self.gateway.call_another(request, asked, repeatable=True)
+        pairs = [
+            [Pair(each.key, each.value, each.mod_revision) for each in response.response_range.kvs]
+            for response in answer.responses
         ]
-        return await self.gateway.call("kv/txn", {"success": reads}, _Reads, repeatable=True, asked=asked)
+        return _Reply(url, answer.header.revision, pairs)
+
+
+def _reads(ranges: Sequence[Range], revision: int = 0, serializable: bool = False) -> Message:
+    request = messages.TxnRequest()
+    for start, end, limit in ranges:
+        read = request.success.add().request_range
+        read.key = start
+        if end:
+            read.range_end, read.limit = end, limit
+        if revision:
+            read.revision, read.serializable = revision, serializable
+    return request

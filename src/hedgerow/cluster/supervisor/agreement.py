@@ -15,7 +15,7 @@ from hedgerow.cluster.config import Node
 from hedgerow.cluster.supervisor.etcd import ClientPort, Connections
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import COMPARE_KEY
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import messages
 
 _APPLY_S = 4.0
 _POLL_S = 0.01
@@ -77,8 +77,8 @@ class Comparer:
                 heir = next(iter(witnesses))
                 log.warning("the leader's copy of the refs is damaged: %s takes over", heir.name)
                 if target := await self._etcds.to(heir, self._port(heir)).gateway.status():
-                    request = {"targetID": target.header.member_id}
-                    await gateway.call("maintenance/transfer-leadership", request, Reply, repeatable=False)
+                    request = messages.MoveLeaderRequest(targetID=target.header.member_id)
+                    await gateway.call(request, repeatable=False)
 
     async def ask_all(self, via: Node) -> None:
         """Have every serving member compare itself soon, so that a damaged one is replaced."""

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import IO
 
 from hedgerow.cluster.supervisor.protobuf import message
-from hedgerow.storage.etcd import _checksum
+from hedgerow.storage.etcd import is_intact
 
 _PAGE = struct.Struct("<8xHH4x")
 _META = struct.Struct("<8xI4xQ")
@@ -38,11 +38,7 @@ def contradicts_itself(database: IO[bytes]) -> bool:
 
 def _fits(revision: bytes, data: bytes) -> bool:
     record = message(data)
-    key, value = record[_KEY], record[_VALUE]
-    if record[_MOD_REVISION] != int.from_bytes(revision[:8]):
-        return False
-    is_verdict = key.endswith(b"\xff")  # the one kind of value with no checksum
-    return bool(is_verdict or value.endswith(_checksum(key, value[:-8])))
+    return record[_MOD_REVISION] == int.from_bytes(revision[:8]) and is_intact(record[_KEY], record[_VALUE])
 
 
 def _records(content: mmap.mmap) -> Iterator[tuple[bytes, bytes]]:

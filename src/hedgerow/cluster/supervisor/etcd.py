@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import shutil
-import ssl
 import sys
 import tempfile
 from asyncio.subprocess import PIPE, Process
@@ -24,7 +23,8 @@ from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.tripwire import Tripwire
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, SUPERVISOR_PREFIX, EtcdRefs
-from hedgerow.storage.etcd_gateway import Reply
+from hedgerow.storage.etcd_channel import Channel, messages
+from hedgerow.tls import ClientTls
 
 ClientPort: TypeAlias = Literal["etcd", "etcd_trial"]
 """Workers know only the first. A member stays on the second until its contents have been checked."""
@@ -169,29 +169,17 @@ class Stamp(msgspec.Struct):
     mod_revision: int = 0
 
 
-class Stamps(Reply):
-    kvs: tuple[Stamp, ...] = ()
-
-
-class _Chunk(msgspec.Struct):
-    blob: bytes = b""
-
-
-class _Streamed(msgspec.Struct):
-    result: _Chunk
-
-
 class Connections(AbstractAsyncContextManager["Connections"]):
     """A connection to each member alone, with no failover, under the supervisors' own keys."""
 
-    def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._ssl_context = ssl_context
+    def __init__(self, tls: ClientTls) -> None:
+        self._tls = tls
         self._open: dict[str, EtcdRefs] = {}
 
     def to(self, node: Node, port: ClientPort = "etcd") -> EtcdRefs:
         url = f"https://{node.address(port)}"
         if url not in self._open:
-            self._open[url] = EtcdRefs([url], self._ssl_context, prefix=SUPERVISOR_PREFIX)
+            self._open[url] = EtcdRefs([url], self._tls, prefix=SUPERVISOR_PREFIX)
         return self._open[url]
 
     async def answering(self, nodes: Sequence[Node]) -> list[Node]:
@@ -201,38 +189,32 @@ class Connections(AbstractAsyncContextManager["Connections"]):
 
     async def peek(self, node: Node, key: str, port: ClientPort = "etcd") -> Stamp:
         """Read what the member has applied so far. It needs no quorum, and a learner answers too."""
-        request = {"key": (SUPERVISOR_PREFIX + key).encode(), "serializable": True}
-        found = await self.to(node, port).gateway.call("kv/range", request, Stamps, repeatable=True)
-        return found.kvs[0] if found.kvs else Stamp()
+        request = messages.RangeRequest(key=(SUPERVISOR_PREFIX + key).encode(), serializable=True)
+        found = await self.to(node, port).gateway.call(request, repeatable=True)
+        return Stamp(found.kvs[0].value, found.kvs[0].mod_revision) if found.kvs else Stamp()
 
     async def proves_damaged(self, node: Node, port: ClientPort) -> bool:
         """Fetch the member's database, and see whether it contradicts itself."""
-        url = f"https://{node.address(port)}/v3/maintenance/snapshot"
-        timeout = aiohttp.ClientTimeout(sock_connect=_HASH_S, sock_read=_HASH_S)
+        channel = Channel(f"https://{node.address(port)}", self._tls)
         try:
             with tempfile.TemporaryFile() as database:
-                async with (
-                    aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
-                    session.post(url, json={}, ssl=self._ssl_context) as response,
-                ):
-                    async for line in response.content:
-                        database.write(msgspec.json.decode(line, type=_Streamed).result.blob)
+                await channel.stream(
+                    messages.SnapshotRequest(), lambda part: database.write(part.blob), _HASH_S
+                )
                 database.flush()
                 return await asyncio.to_thread(contradicts_itself, database)
-        except (aiohttp.ClientError, OSError, ValueError, msgspec.DecodeError) as error:
+        except (Unavailable, OSError, ValueError) as error:
             raise Unavailable(f"{node.name} gave no copy of the refs: {error!r}") from None
+        finally:
+            await channel.close()
 
     async def hash(self, node: Node, revision: int) -> Hash | None:
-        """The hash of a member's keys up to a revision, if it gives one.
-
-        It is asked on the peer port. The gateway's `maintenance/hash` ignores the revision and hashes the whole
-        file, which differs between healthy members whenever they are applying writes or compacting.
-        """
+        """The hash of a member's keys up to a revision, if it gives one."""
         url, timeout = f"{peer_url(node)}/members/hashkv", aiohttp.ClientTimeout(_HASH_S)
         try:
             async with (
                 aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
-                session.get(url, json={"revision": revision}, ssl=self._ssl_context) as response,
+                session.get(url, json={"revision": revision}, ssl=self._tls) as response,
             ):
                 return msgspec.json.decode(await response.read(), type=Hash)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:

@@ -24,7 +24,7 @@ from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.protocol import Disputed, Waiting
 from hedgerow.errors import Unavailable
-from hedgerow.storage.etcd_gateway import Header, R, Reply, Status
+from hedgerow.storage.etcd_channel import Message, messages
 
 _TURN_KEY = "turn"
 _ABANDONED_S = 3.0
@@ -37,20 +37,11 @@ class _Turn(msgspec.Struct):
     doomed: frozenset[int] = frozenset()
 
 
-class _Member(msgspec.Struct):
-    id: int = msgspec.field(name="ID")
-    peer_urls: list[str] = msgspec.field(name="peerURLs")
-    name: str = ""
-    learner: bool = msgspec.field(name="isLearner", default=False)
-
-
-class _Cluster(Header):
-    cluster_id: int = 0
-
-
-class _Members(Reply, kw_only=True):
-    header: _Cluster
-    members: list[_Member]
+class _Member(NamedTuple):
+    id: int
+    peer_urls: list[str]
+    name: str
+    learner: bool
 
 
 class _Plan(NamedTuple):
@@ -72,15 +63,15 @@ class Rejoin:
         self._revision = 0
 
     async def run(self, etcd: Etcd) -> None:
+        status = await self._call(messages.StatusRequest(), repeatable=True)
         try:
-            self._folder.check_room((await self._status()).db_size)
+            self._folder.check_room(status.dbSize)
             self._folder.mark_joined()
         except OSError as error:
             raise Waiting(f"a disk with room for the refs in {self._me.data}: {error.strerror}") from None
         await self._make_way()
-        request = {"peerURLs": [peer_url(self._me)], "isLearner": True}
-        added = await self._call("cluster/member/add", request, _Members)
-        joined = asyncio.create_task(self._join(etcd, added.header.cluster_id, added.members))
+        added = await self._call(messages.MemberAddRequest(peerURLs=[peer_url(self._me)], isLearner=True))
+        joined = asyncio.create_task(self._join(etcd, added.header.cluster_id, _listed(added)))
         try:
             while not (await asyncio.wait([joined], timeout=_HEARTBEAT_S))[0]:
                 await self._write_turn(_Turn(self._me.zone))
@@ -100,7 +91,7 @@ class Rejoin:
             await self._write_turn(_Turn(self._me.zone, plan.doomed))
             await self._confirm_turn(witnesses)
             for member_id in plan.doomed:
-                await self._call("cluster/member/remove", {"ID": member_id}, Reply)
+                await self._call(messages.MemberRemoveRequest(ID=member_id))
             if plan.blocked:
                 await self._write_turn(_Turn())
         if plan.blocked:
@@ -186,17 +177,18 @@ class Rejoin:
     async def _promote(self, member_id: int) -> bool:
         # The leader refuses until it has seen the learner keep up. The list shows what came of it.
         with contextlib.suppress(Unavailable):
-            await self._call("cluster/member/promote", {"ID": member_id}, Reply)
+            await self._call(messages.MemberPromoteRequest(ID=member_id))
         return any(member.id == member_id and not member.learner for member in await self._members())
 
     async def _members(self) -> list[_Member]:
-        return (await self._call("cluster/member/list", {}, _Members, repeatable=True)).members
+        return _listed(await self._call(messages.MemberListRequest(), repeatable=True))
 
-    async def _status(self) -> Status:
-        return await self._call("maintenance/status", {}, Status, repeatable=True)
-
-    async def _call(self, path: str, request: object, reply: type[R], repeatable: bool = False) -> R:
-        return await self._etcds.to(self._via).gateway.call(path, request, reply, repeatable=repeatable)
+    async def _call(self, request: Message, repeatable: bool = False) -> Message:
+        return await self._etcds.to(self._via).gateway.call(request, repeatable=repeatable)
 
     def _is_mine(self, member: _Member) -> bool:
         return member.name == self._me.zone or peer_url(self._me) in member.peer_urls
+
+
+def _listed(reply: Message) -> list[_Member]:
+    return [_Member(each.ID, list(each.peerURLs), each.name, each.isLearner) for each in reply.members]
