@@ -32,6 +32,7 @@ class NoSuchRevision(Unavailable):
 class Status(NamedTuple):
     header: Message
     leader: int
+    raft_index: int
     is_learner: bool
     errors: tuple[str, ...]
 
@@ -109,7 +110,11 @@ class Gateway:
     async def status(self) -> Status | None:
         """What the member in use says of itself, or None if it does not answer promptly."""
         said = await self._probe(self._members[0], messages.StatusRequest())
-        return None if said is None else Status(said.header, said.leader, said.isLearner, tuple(said.errors))
+        return (
+            None
+            if said is None
+            else Status(said.header, said.leader, said.raftIndex, said.isLearner, tuple(said.errors))
+        )
 
     def distrust(self, url: str) -> None:
         """Ask this member last."""
