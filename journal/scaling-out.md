@@ -23,7 +23,7 @@ batches for all of them, and serves the log from memory.
 collector began to run between the two). Those runs had a fixed number of workers, and the limit was that etcd's
 packets queued behind bulk data on the same links; the relay added a hop. We kept it because it bounds etcd's load
 whatever the size of the cluster, and we gave etcd machines of its own. We did not run the large cluster without it.
-gRPC in place of the gateway was not tried.
+gRPC has since replaced the gateway (`etcd-failover.md`).
 
 ## Messages, not bytes
 
