@@ -28,8 +28,9 @@ semaphore none did, at 2,390 transactions a second against 2,400 with 64 callers
 failed in 5 of 6 tries through JSON and 4 of 6 through gRPC, and passes on 3.4.23. We have no cure.
 
 **A node wakes while the other is paused**, on three nodes. The fault tool once saw a gap of 3.84 s. With members and
-clients alone, 24 tries gave 0.7 to 1.9 s from the waking, and no call waited over 1.3 s after it. So the cause is not
-known. One suspect is a proposal that is dropped without an election, which the watchdog leaves to the deadline.
+clients alone, 24 tries gave 0.7 to 1.9 s from the waking, and no call waited over 1.3 s after it. Seven with whole
+nodes gave at most 1.9 s. So the cause is not known.
+One suspect is a proposal that is dropped without an election, which the watchdog leaves to the deadline.
 
 **History.** Compacting every 10 s, under 5,000 puts and deletes a second of 200-byte values, the database was
 12, 17, 20, 20, 20 and 20 MiB at each 10 s.

@@ -30,11 +30,13 @@ class NoSuchRevision(Unavailable):
 
 
 class Status(NamedTuple):
-    header: Message
-    leader: int
-    raft_index: int
-    is_learner: bool
-    errors: tuple[str, ...]
+    header: Message = messages.ResponseHeader()
+    leader: int = 0
+    raft_index: int = 0
+    raft_applied_index: int = 0
+    is_learner: bool = False
+    db_size: int = 0
+    errors: tuple[str, ...] = ()
 
 
 @dataclass(eq=False)
@@ -109,12 +111,10 @@ class Gateway:
 
     async def status(self) -> Status | None:
         """What the member in use says of itself, or None if it does not answer promptly."""
-        said = await self._probe(self._members[0], messages.StatusRequest())
-        return (
-            None
-            if said is None
-            else Status(said.header, said.leader, said.raftIndex, said.isLearner, tuple(said.errors))
-        )
+        if (said := await self._probe(self._members[0], messages.StatusRequest())) is None:
+            return None
+        indexes = said.raftIndex, said.raftAppliedIndex
+        return Status(said.header, said.leader, *indexes, said.isLearner, said.dbSize, tuple(said.errors))
 
     def distrust(self, url: str) -> None:
         """Ask this member last."""
