@@ -1,6 +1,6 @@
 """Fetching the pages of segments, and keeping those that are worth their memory."""
 
-import asyncio
+import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from typing import TypeAlias
@@ -18,7 +18,7 @@ _READ_BYTES = 1 << 20
 """A read of this size is checked while it is in the processor's cache, and needs no thread if it is local."""
 _UNDIVIDED_BYTES = 64 << 20
 """Past this much, reads are left large, so that they go to threads and the event loop is not held up."""
-_BYTES_KEPT_A_SECOND = 200 << 20
+_BYTES_KEPT_A_SECOND = 400 << 20
 _BYTES_KEPT_A_READ = 4 << 10
 """Keeping a page takes fresh memory, which costs as much as several reads from the system's own cache. So reads earn
 room by the time that they take: a small or slow page is kept at once, and another if it is read often."""
@@ -50,12 +50,11 @@ class Pages:
     async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
         """Read pages that lie side by side."""
         visit, pages = wanted
-        segment, clock = visit.segment, asyncio.get_running_loop().time
-        span, began = pages_span(pages), clock()
+        segment, span, began = visit.segment, pages_span(pages), time.monotonic()
         data = await self._objects.get(segment.object, span)
         # Nobody will soon want the pages of a large segment again, if this read takes most of it.
         if keep := visit.taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES:
-            self._earned_bytes += _BYTES_KEPT_A_READ + (clock() - began) * _BYTES_KEPT_A_SECOND
+            self._earned_bytes += _BYTES_KEPT_A_READ + (time.monotonic() - began) * _BYTES_KEPT_A_SECOND
             if keep := self._earned_bytes >= span.length and span.length <= _READ_BYTES:
                 self._earned_bytes = 0
         for offset, end, _, start, stop, into in pages:
