@@ -4,6 +4,7 @@ Each case gets a new store. A figure marked "cli" is of a whole `hedgerow` proce
 """
 
 import contextlib
+import multiprocessing
 import os
 import statistics
 import subprocess
@@ -24,6 +25,7 @@ from hedgerow.bench.data import KEY, Corpus, Producer, count_from, seed_of
 from hedgerow.cluster import local
 
 BATCH = 10_000
+WRITERS = 8
 CORPUS = Corpus(seed_of("features"), False, 32)
 
 
@@ -116,6 +118,7 @@ def small_calls(site: Site, size: int) -> None:
     timed("history", lambda _: store.history("main", one), 20)
     timed("python alone", lambda _: site.python("-c", "pass"), 3)
     timed("import hedgerow", lambda _: site.python("-c", "import hedgerow"), 3)
+    timed("import, and first use", lambda _: site.python("-c", "from hedgerow import connect"), 3)
     timed("cli --help", lambda _: site.python("-m", "hedgerow", "--help"), 3)
     timed("cli branch create", lambda n: site.cli("branch", "create", f"c{n}", "--from", "main"), 3)
     timed("cli get", lambda _: site.cli("get", "main", one), 3)
@@ -157,18 +160,31 @@ def large_merges(site: Site, size: int) -> None:
     timed("digest", lambda _: before.digest())
 
 
+def merge_each(store: hedgerow.Store, numbers: range) -> None:
+    def cycle(at: int) -> None:
+        branch = store.create_branch(f"job-{numbers[at]}", "main")
+        branch.import_rows(rows(numbers[at]))
+        store.merge(branch.name, "main")
+        store.delete_branch(branch.name)
+
+    in_parallel(cycle, len(numbers))
+
+
 def long_history(site: Site, size: int) -> None:
-    store, main, commits = site.store, site.load(BATCH), size // 10
+    store, commits = site.store, size // 10
+    site.load(BATCH)
     ahead, behind, twin = (store.create_branch(name, "main") for name in ("ahead", "behind", "twin"))
     for branch in ahead, behind:
         branch.attach(branch.name, scores(0, BATCH))
-    label = f"{commits:,} commits, 16 threads"
-    timed(label, lambda _: in_parallel(lambda n: main.import_rows(rows(BATCH + n)), commits, 16))
+    shares = [(store, range(BATCH + n, BATCH + commits, WRITERS)) for n in range(WRITERS)]
+    with multiprocessing.get_context("spawn").Pool(WRITERS) as pool:
+        timed(f"{commits:,} merges, {WRITERS} processes", lambda _: pool.starmap(merge_each, shares))
     timed("merge from far behind", lambda _: store.merge("ahead", "main"))
     timed("catch up from far behind", lambda _: store.merge("main", "behind"))
     twin.import_rows(rows(BATCH, commits))
     timed("merge duplicates of them all", lambda _: store.merge("twin", "main"))
     timed("whole log", lambda _: sum(1 for _ in store.log("main")))
+    timed("whole log, with merged commits", lambda _: sum(1 for _ in store.log("main", merged=True)))
     timed("scan", lambda _: store.snapshot("main").scan().read_all())
     timed("cli log", lambda _: site.cli("log", "main"), 3)
     timed("cli whole log", lambda _: site.cli("log", "main", "-n", "0"))
