@@ -25,8 +25,10 @@ def corpus(name: str, payload_bytes: int = 32) -> Corpus:
 
 
 def load_rows(branch: hedgerow.Branch, rows: int, batch: int, payload_bytes: int = 32) -> None:
-    for first in range(0, rows, batch):
+    def load(first: int) -> None:
         branch.import_rows(corpus(branch.name, payload_bytes).rows(count_from(first, batch)))
+
+    in_threads(load, range(0, rows, batch), batch)
 
 
 def load_key(branch: hedgerow.Branch, producer: Producer, slots: int) -> None:
@@ -35,8 +37,13 @@ def load_key(branch: hedgerow.Branch, producer: Producer, slots: int) -> None:
         table = pa.table({"id": corpus(branch.name).ids(numbers), "score": producer.values(numbers)})
         branch.attach(producer.name, table)
 
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(attach, range(slots)))
+    in_threads(attach, range(slots), producer.batch_rows)
+
+
+def in_threads(write: Callable[[int], None], numbers: range, batch: int) -> None:
+    """Tiny writes mostly wait for the disk, so many go at once."""
+    with ThreadPoolExecutor(32 if batch < 100 else 4) as pool:
+        list(pool.map(write, numbers))
 
 
 def scan(label: str, reader: Callable[[], Iterable[pa.RecordBatch]]) -> None:

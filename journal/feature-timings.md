@@ -1,84 +1,101 @@
 # Timing the other features
 
-`python -m benchmarks.features [--nodes 3] [--size N]` at fe55950, one run, on a 32-core AMD EPYC virtual machine. The
-folder and the cluster ran at the same time. Small is 10,000 rows, 1,000 commits, and 1,000 keys on 100 rows. Large is a
-million rows, 10,000 commits, and 1,000 keys on 10,000 rows. The small runs shared the machine with two long histories
-being written, which is the likely reason that their small calls are slower than the large runs'.
+`python -m benchmarks.features [--nodes 3]`, one run each, on a shared 32-core AMD EPYC virtual machine (load average 10 to 30).
+The sizes are a million rows, 10,000 merges, and 1,000 keys on 10,000 rows. The long history is at 9992777 and the rest at 0bdc34d.
+The table for 10,000 rows and 1,000 commits is in this file at 200b950. It showed no gap that this one does not.
 
-| ms | folder, small | cluster, small | folder, large | cluster, large |
-| --- | --- | --- | --- | --- |
-| **Small calls** | | | | |
-| import one row | 19.4 | 41.1 | 10.8 | 23.9 |
-| attach one value | 16.1 | 35.4 | 9.2 | 22.5 |
-| replace one value | 24.4 | 39.5 | 11.9 | 26.6 |
-| replace one cell 500 times, each | 34.2 | 45.3 | 17.7 | 35.0 |
-| create a branch | 2.9 | 10.1 | 1.5 | 7.6 |
-| merge one row | 7.8 | 15.9 | 3.9 | 11.5 |
-| list 200 refs | 205.7 | 75.0 | 105.9 | 74.9 |
-| delete a branch | 4.0 | 14.2 | 1.9 | 10.4 |
-| pin | 3.3 | 9.9 | 1.4 | 9.3 |
-| snapshot and get | 4.1 | 9.4 | 2.4 | 6.0 |
-| history | 5.4 | 18.4 | 3.2 | 11.2 |
-| python alone | 18.7 | 18.7 | 21.1 | 18.6 |
-| import hedgerow | 384.3 | 341.1 | 327.3 | 335.1 |
-| cli --help | 452.8 | 315.9 | 294.1 | 278.1 |
-| cli branch create | 501.6 | 383.5 | 361.8 | 316.4 |
-| cli get | 502.4 | 397.2 | 388.6 | 333.6 |
-| restart, to first get | - | 3288.7 | - | 3336.0 |
-| gc | 350.7 | 725.6 | 280.7 | 688.3 |
-| check | 210.2 | 352.5 | 282.8 | 405.1 |
-| **Large merges** | | | | |
-| import | 23.6 | 38.9 | 1476.3 | 1095.0 |
-| merge, clean | 8.7 | 19.3 | 6.1 | 17.2 |
-| import again | 39.2 | 61.5 | 2234.9 | 1834.2 |
-| merge, duplicate rows | 30.8 | 26.9 | 1667.4 | 1615.8 |
-| cli merge, shuffled duplicates | 618.5 | 325.6 | 3587.5 | 3462.9 |
-| attach | 19.8 | 31.3 | 1020.3 | 1422.5 |
-| merge, clean values | 8.2 | 14.7 | 4.4 | 13.7 |
-| merge, duplicate values | 38.8 | 23.2 | 192.8 | 180.2 |
-| merge, all in conflict | 44.5 | 34.8 | 147.3 | 152.2 |
-| replace | 82.7 | 69.3 | 2997.2 | 3800.0 |
-| merge, all replaced | 104.5 | 62.5 | 1405.0 | 1416.4 |
-| diff | 26.5 | 23.6 | 464.1 | 271.0 |
-| digest | 21.9 | 17.4 | 222.4 | 123.8 |
-| **Long history** | | | | |
-| make the commits, 16 threads | 10579.9 | 3899.5 | 74542.3 | 36698.4 |
-| merge from far behind | 11.7 | 13.1 | 7.9 | 19.3 |
-| catch up from far behind | 31.6 | 25.3 | 147.5 | 175.0 |
-| merge duplicates of them all | 480.1 | 289.4 | 3233.0 | 2895.6 |
-| whole log | 10.3 | 31.4 | 43.0 | 354.7 |
-| scan | 84.0 | 128.3 | 652.0 | 749.6 |
-| cli log | 518.7 | 307.7 | 378.8 | 311.9 |
-| cli whole log | 662.7 | 346.9 | 1201.2 | 787.9 |
-| cli get | 687.4 | 320.7 | 491.7 | 320.9 |
-| gc | 291.5 | 456.6 | 527.8 | 2299.7 |
-| **1,000 keys** | | | | |
-| attach | 265.6 | 203.0 | 1876.7 | 1614.9 |
-| merge, clean | 16.9 | 23.5 | 6.9 | 17.1 |
-| merge, duplicates | 1019.2 | 709.6 | 3912.5 | 3169.9 |
-| attach one more value | 24.3 | 27.8 | 7.5 | 21.2 |
-| snapshot and get | 67.0 | 37.9 | 36.3 | 45.8 |
-| scan | 205.4 | 111.8 | 88.2 | 139.4 |
-| history | 233.3 | 168.7 | 193.5 | 181.8 |
-| cli show | 524.0 | 323.4 | 387.0 | 443.8 |
+| ms | folder | cluster |
+| --- | --- | --- |
+| **Small calls** | | |
+| import one row | 7.1 | 19.1 |
+| attach one value | 6.2 | 17.9 |
+| replace one value | 7.9 | 23.2 |
+| replace one cell 500 times, each | 11.8 | 28.3 |
+| create a branch | 0.9 | 6.9 |
+| merge one row | 2.5 | 12.5 |
+| list 200 refs | 3.5 | 28.7 |
+| delete a branch | 0.9 | 7.2 |
+| pin | 1.0 | 7.4 |
+| snapshot and get | 1.6 | 4.2 |
+| history | 2.2 | 9.7 |
+| cli --help | 64 | 66 |
+| cli branch create | 325 | 421 |
+| cli get | 587 | 441 |
+| restart, to first get | - | 3,674 |
+| gc | 721 | 635 |
+| check | 214 | 350 |
+| **Large merges** | | |
+| import | 322 | 919 |
+| merge, clean | 3.5 | 11.9 |
+| import again | 726 | 1,101 |
+| merge, duplicate rows | 471 | 539 |
+| cli merge, shuffled duplicates | 1,897 | 1,548 |
+| attach | 671 | 1,297 |
+| merge, clean values | 3.4 | 9.8 |
+| merge, duplicate values | 83 | 87 |
+| merge, all in conflict | 82 | 82 |
+| replace | 1,801 | 1,852 |
+| merge, all replaced | 796 | 898 |
+| diff | 372 | 174 |
+| digest | 46 | 41 |
+| **Long history** | | |
+| make the merges, 8 processes | 63,630 | 24,580 |
+| merge from far behind | 52 | 9.2 |
+| catch up from far behind | 96 | 73 |
+| merge duplicates of them all | 880 | 615 |
+| whole log | 578 | 142 |
+| whole log, with merged commits | 822 | 671 |
+| scan | 134 | 163 |
+| cli log | 340 | 191 |
+| cli whole log | 1,025 | 371 |
+| cli get | 650 | 427 |
+| gc | 1,164 | 2,993 |
+| **1,000 keys** | | |
+| attach | 792 | 1,197 |
+| merge, clean | 4.9 | 14.0 |
+| merge, duplicates | 1,154 | 907 |
+| attach one more value | 6.7 | 16.9 |
+| snapshot and get | 21 | 29 |
+| scan | 41 | 66 |
+| history | 109 | 95 |
+| cli show | 389 | 217 |
 
-**Replacing was the worst gap.** On an overloaded machine, replacing a million values took 30 s and merging them 22 s,
+**100,000 commits behind,** measured once with the same steps, on three one-core nodes at a load average of about 40. The merges
+took 621 s to make. A merge from that far behind took 22 ms, catching up 1.0 s, merging duplicates of them all 3.4 s, a scan of
+the 100,000 one-row segments 2.0 to 2.5 s, and a collection 5.7 s. [The log](read-path.md#a-long-log) took 1.6 s.
+
+**Replacing was the first worst gap.** On an overloaded machine, replacing a million values took 30 s and merging them 22 s,
 against 1.6 s to attach them. The merge rules built Python sets for each cell. They now work on one sorted array of
 (cell, name), with a bit for each set that holds the name. For 65,536 cells, a replace fell from 1.91 to 0.15 s of CPU and
 a merge from 1.95 to 0.10 s. Old and new agreed on 120 random batches under all six policies.
 
-**A get of 1,000 ids** read and checked about 4,000 pages in one process. The client now shares it among eight requests.
-We expected several times the speed. In `benchmarks.peers` it went only from 128 and 125 ms to 106, 102, 102 and 127 ms,
-against Lance's 144 to 192, so twice Lance is still missed. The rest was not profiled.
+**Starting.** We took NumPy's and Arrow's code for the cost. But on 32 cores NumPy's linear algebra library also starts a spinning
+thread for each, which came to 3 s of CPU. The package now loads both on first use, so that commands can turn those threads off.
+The best of nine, in ms of wall time and of CPU:
 
-**Space**, on a folder of 10 million rows with index and refs: rows take 1.51 times their Arrow size. A scattered value
-takes 47.3 bytes beyond its own, which misses the target of 40. At a million rows it took 15.6. We suspect the second
-copy in bundles, but did not confirm it. The cluster's run of this size was cut short.
+| | before | after |
+| --- | --- | --- |
+| `import hedgerow` | 203, 3,323 | 25, 24 |
+| the same, and its first use | 175, 3,362 | 151, 3,036 |
+| `hedgerow --help` | 198, 3,389 | 48, 48 |
+| `hedgerow log` on a folder | 285, 3,497 | 270 to 304, the same |
 
-**Still slow or not measured.**
+So a command that opens a store is no quicker on an idle machine. It loads Arrow and NumPy (55 ms), and for a folder the engine
+(105 ms, spread over its modules). Turning down the garbage collector gained 3%. A program's own NumPy is not ours to set up.
+Where pandas is installed, Arrow loads it at the first `pa.array`, which costs `get` and `attach` another 165 ms.
 
-- One-row commits to one branch reach only 134 a second on a folder and 272 on a cluster. So the run with 100,000 commits
-  did not finish in its 290 s, and has no figures. From 1,000 to 10,000 commits behind, a merge stayed under 20 ms.
-- Merging duplicates of 1,000 keys takes 3 to 4 s, because each key is read and compared by itself.
-- `import hedgerow` takes 0.33 s, mostly in NumPy and Arrow, and every command pays it.
-- A replace that is repeated on one cell gets slower, since its past and its rivals grow.
+**`missing`** probed the index for every row. It now probes one row in 1,024, counts the gaps in the segments where that met any, and
+stops there if they are all that the commit's counts say. For 1% in ten stretches of 10 million rows, a folder went from 37 to
+18 ms. A quiet cluster takes 36 to 40 ms, against 47 in an earlier run, which is still 11% of a scan: it takes about ten exchanges
+in turn. Gaps that are scattered still cost a probe for every row.
+
+**Space** at fe55950, on a folder of 10 million rows with index and refs: rows took 1.51 times their Arrow size. A scattered value
+took 47.3 bytes beyond its own, against a target of 40. At a million rows it took 15.6.
+
+**Still slow.**
+
+- Exports that write a file or a record for each clip do 10,000 to 14,000 a second (`benchmarks/commands.py`). Parquet does 53,000.
+- A cluster's restart takes 3.7 s to its first answer.
+- Replacing a million values takes 1.4 to 2.7 times as long as attaching them, and a replace that is repeated on one cell gets slower.
+- Merging duplicates of 1,000 keys takes a second, because each key is compared by itself.
+- One-row cycles on a folder reach 157 a second from eight processes.
