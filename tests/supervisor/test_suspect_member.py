@@ -32,7 +32,7 @@ async def test_a_rolling_restart_is_not_told_to_go_on_while_the_leader_is_damage
     async def is_whole():
         reports = (await survey.status())["nodes"]
         for report in reports:
-            report.whole = True
+            report.whole, report.indexing = True, False
         return spare_failures(rig.cluster, reports) == 1
 
     await eventually(is_whole)

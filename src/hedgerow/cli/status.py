@@ -90,6 +90,7 @@ def _state(node: dict[str, Any]) -> str:
     faults = {
         "disk full": node["full"],
         "repairing": node["whole"] is False,
+        "indexing": node.get("indexing"),
         "refs stopped": node["refs_serving"] is False,
         "refs suspect": node.get("refs_suspect"),
     }

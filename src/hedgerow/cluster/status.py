@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -16,6 +17,8 @@ from hedgerow.errors import Unavailable
 T = TypeVar("T")
 
 _PATIENCE_SECONDS = 8
+_INDEX_LAG_SECONDS = 2
+_INDEX_POLL_SECONDS = 0.1
 
 
 class NodeReport(msgspec.Struct):
@@ -41,6 +44,8 @@ class NodeReport(msgspec.Struct):
     whole: bool | None = None
     full: bool | None = None
     index_position: int | None = None
+    indexing: bool | None = None
+    """Its index does not answer, or is well behind another node's."""
     queues: dict[str, int] | None = None
 
 
@@ -57,6 +62,11 @@ class Survey:
             if status and status.checks and status.checks.asked < asked:
                 report.refs_suspect = True  # It has yet to hear that damage was seen.
         reports = [report for report, _ in answers]
+        newest = max(report.index_position or 0 for report in reports)
+        pairs = zip(self._cluster.nodes, reports, strict=True)
+        await asyncio.gather(
+            *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up)
+        )
         return {"nodes": reports, "spare_failures": spare_failures(self._cluster, reports)}
 
     async def report(self, node: Node) -> NodeReport:
@@ -70,7 +80,7 @@ class Survey:
             self._copies(node),
             self._position(node),
         )
-        report = NodeReport(node.name, node.zone, up=bool(status or usage))
+        report = NodeReport(node.name, node.zone, up=bool(status or usage), index_position=position)
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
             report.refs_serving = status.refs == "serving" and status.has_leader if node.refs else None
@@ -84,24 +94,32 @@ class Survey:
         if copies:
             report.objects, report.whole, report.full = copies.objects, copies.whole, copies.full
             report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
-        if position:
-            report.index_position = int(position)
         if queues:
             report.queues = msgspec.msgpack.decode(queues, type=dict[str, int])
         return report, status
 
+    async def _judge_index(self, node: Node, report: NodeReport, newest: int) -> None:
+        """Under load every index is a moment behind some other, so it is given that moment."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_INDEX_LAG_SECONDS):
+                while report.index_position is not None and report.index_position < newest:
+                    await asyncio.sleep(_INDEX_POLL_SECONDS)
+                    report.index_position = await self._position(node)
+        report.indexing = report.index_position is None or report.index_position < newest
+
     async def _copies(self, node: Node) -> NodeStatus | None:
         return await _answer(ask(self._peers, node, "status", None, NodeStatus)) if node.storage else None
 
-    async def _position(self, node: Node) -> bytes | None:
-        return await _answer(self._peers.call(node, "index", "position", b"")) if node.index else None
+    async def _position(self, node: Node) -> int | None:
+        answer = await _answer(self._peers.call(node, "index", "position", b"")) if node.index else None
+        return int(answer) if answer else None
 
 
 def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     """How many more nodes may fail, whichever they are. It is negative once too many have."""
     pairs = list(zip(cluster.nodes, reports, strict=True))
     without_copies = {node.zone for node, it in pairs if node.storage and (not it.whole or it.full)}
-    without_index = {node.zone for node, it in pairs if node.index and not it.up}
+    without_index = {node.zone for node, it in pairs if node.index and (not it.up or it.indexing)}
     without_refs = {node.zone for node, it in pairs if node.refs and not it.refs_serving}
     minority = len(cluster.zones()) // 2
     suspect = {node.zone for node, it in pairs if it.refs_suspect}
