@@ -65,6 +65,10 @@ hashed twice a minute. Hashing in pages would not stall, but a revision is compa
 a second for each 64 KiB, and a routine comparison that a compaction spoils is not repeated. Damage can lie unread for longer,
 but no answer rests on the routine: unread damage still contradicts itself, and a member that acts on it is outvoted.
 
+Five hashes in turn cannot fit between two compactions once each takes 2.5 s, so a rejoin could never pass; on a simulated
+clock, two tries failed from 2 s. An urgent comparison that took over 5 s and was spoiled is now made again on all members
+at once. That stalls them together, which is why it is not the first try. No database that large was tested.
+
 **A hung member.** A damaged leader once hung, with its Raft still running, while another node's disk was full. Its
 supervisor took 30 s to give up. A shorter limit everywhere would replace busy members, and each rejoin hashes the others.
 So it is short only where nothing is being served anyway: too few others serve, and a cold start is possible. A disk that

@@ -29,6 +29,8 @@ from hedgerow.tls import ClientTls
 ClientPort: TypeAlias = Literal["etcd", "etcd_trial"]
 """Workers know only the first. A member stays on the second until its contents have been checked."""
 
+COMPACTION_S = 10
+
 _FLAGS = (
     "--pre-vote",
     "--heartbeat-interval=50",
@@ -37,7 +39,7 @@ _FLAGS = (
     "--max-wals=2",
     "--strict-reconfig-check=false",  # it blocks a rejoin while any member is down; our floor replaces it
     "--auto-compaction-mode=periodic",
-    "--auto-compaction-retention=10s",
+    f"--auto-compaction-retention={COMPACTION_S}s",
     f"--quota-backend-bytes={8 << 30}",
     f"--max-request-bytes={MAX_REQUEST_BYTES + (1 << 20)}",
     "--experimental-backend-bbolt-freelist-type=map",

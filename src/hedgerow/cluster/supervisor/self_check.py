@@ -62,7 +62,7 @@ class SelfCheck:
         others = await self._etcds.answering(self._others)
         random.shuffle(others)
         for some in (others[:1], others) if others else ():
-            groups = await self._comparer.alike([*some, self._me])
+            groups = await self._comparer.alike([*some, self._me], urgent)
             if len(groups) > 1 and not urgent:
                 checks.passed, urgent = None, True
                 with contextlib.suppress(Unavailable):  # the other one may be the damaged one
