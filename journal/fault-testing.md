@@ -87,6 +87,18 @@ A model that wrote none of these changes checked each against the promises.
 Each tightened rule of the checker has a test. One more run (three nodes, 100 s, 21 faults, 31,926 calls, 99 `NotMerged`)
 passed the tightened checker. The 36 runs above were not checked again.
 
+The tests that changed with the object logs, the packed index and the two witnesses had the same review.
+
+| change | as strict as before? |
+| --- | --- |
+| `tests/index/test_shard.py` | **Yes.** The same model, damage and limits under new names. The size of a merged run is still exact. |
+| `check()` names a damaged copy | **Yes.** A flip replaces a cut, since a cut record is missing and not damaged. Node and object are still both demanded. |
+| The damage in `tests/replicas` | **No; tightened.** A zeroed copy had become a flip, and an emptied file a cut. Both are back, for files and for logs. |
+| `tests/supervisor` on gRPC and `Comparer` | **Yes.** The same requests and assertions. One rig has no workers, so its test now supplies `indexing` as it does `whole`. |
+| New kinds change what a seed draws | **No; tightened.** The first six draws of the suite's two seeds lost every old disk and all damage to objects. A third run asks for those by name. |
+| Three two-node faults are not held to 3 s | **Yes.** The limit is for one node down, and several faults at once never had it. Every other check applies to them. |
+| The load does not wait for a running `gc()` | **Yes.** The audit's two collections come after it, and are now a violation if they overrun. |
+
 **The hang in `test_copies_move_when_machines_change_and_stay_readable`** was the closed listener that `ad75619` fixed.
 With three or four runs sharing two cores, and the fix taken out, `[add]` hung in 23 of 44 runs and `[replace]` in 4 of 9.
 With it, all four cases passed 150 times, and `[add]` 146 more.

@@ -10,14 +10,21 @@ import pytest
 from faults import network
 
 TOO_SLOW = 3
+DISK_FAULTS = ["flip objects", "truncate objects", "old disk", "flip etcd"]
+"""A short run draws few of the kinds, and each new kind changes which. These are asked for by name."""
 
 
-@pytest.mark.parametrize("isolated", [True, False], ids=["isolated", "loopback"])
-def test_promises_hold_through_faults(tmp_path, isolated):
+@pytest.mark.parametrize(
+    ("isolated", "only"),
+    [(True, []), (False, []), (False, DISK_FAULTS)],
+    ids=["isolated", "loopback", "disks"],
+)
+def test_promises_hold_through_faults(tmp_path, isolated, only):
     if isolated and not network.available():
         pytest.skip("this user cannot make network namespaces")
     load = ["--seconds", "25", "--rate", "4", "--rows", "200", "--processes", "1"]
     mode = ["--seed", "1"] if isolated else ["--seed", "2", "--loopback"]
+    mode += [f"--only={kind}" for kind in only]
     command = [sys.executable, "-m", "faults", "run", tmp_path / "run", *load, *mode]
     done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
     assert done.returncode in (0, TOO_SLOW), done.stdout + done.stderr

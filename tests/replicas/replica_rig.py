@@ -118,15 +118,18 @@ class Rig:
             return await LoggedObjects(self.folder / node / "objects").get(name)
 
     def harm(self, node, data, how):
-        """Flip a bit of a copy, cut its file in the middle of it, or remove its file."""
+        """Flip a bit of a copy, zero it, cut its file in the middle of it, or empty or remove its file."""
         files = Path(self.folder, node, "objects").glob("0*/*")
         [path] = [path for path in files if data in path.read_bytes()]
-        middle = path.read_bytes().index(data) + len(data) // 2
+        start = path.read_bytes().index(data)
+        middle = start + len(data) // 2
         with open(path, "r+b") as file:
             if how == "flip":
                 os.pwrite(file.fileno(), bytes([data[len(data) // 2] ^ 1]), middle)
-            elif how == "cut":
-                file.truncate(middle)
+            elif how == "zero":
+                os.pwrite(file.fileno(), bytes(len(data)), start)
+            elif how in ("cut", "empty"):
+                file.truncate(middle if how == "cut" else 0)
             else:
                 path.unlink()
 

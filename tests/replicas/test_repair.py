@@ -71,9 +71,9 @@ async def test_copies_that_go_bad_on_a_running_node_are_restored_with_no_reader(
     monkeypatch.setattr(keeper, "SCRUB_REST_SECONDS", 0.1)
     rig.describe("a b c")
     await rig.start()
-    stored = await rig.fill(1, epoch=1) | await rig.fill(1, epoch=2) | await rig.fill(1, epoch=3)
+    stored = {name: data for epoch in (1, 2, 3, 4) for name, data in (await rig.fill(1, epoch=epoch)).items()}
     await rig.settled(stored)
-    for node, data, how in zip("abc", stored.values(), ["flip", "cut", "remove"], strict=True):
+    for node, data, how in zip("abcb", stored.values(), ["flip", "cut", "remove", "empty"], strict=True):
         rig.harm(node, data, how)
 
     async def restored():
@@ -83,7 +83,7 @@ async def test_copies_that_go_bad_on_a_running_node_are_restored_with_no_reader(
 
 
 @pytest.mark.usefixtures("either_layout")
-@pytest.mark.parametrize("how", ["cut", "remove"])
+@pytest.mark.parametrize("how", ["cut", "empty", "remove"])
 @with_rig
 async def test_a_node_does_not_deny_a_copy_whose_loss_its_keeper_has_yet_to_notice(rig, monkeypatch, how):
     rig.describe("a")

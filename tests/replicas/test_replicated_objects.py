@@ -92,7 +92,7 @@ async def test_damaged_copies_are_skipped_and_audited(rig):
 
     await eventually(everywhere)
     rig.harm("a", data, "flip" if records.LARGEST_BYTES else "cut")  # A record that is cut is missing.
-    rig.harm("b", data, "flip")
+    rig.harm("b", data, "zero")
     for objects in rig.objects, rig.objects_on("a"), rig.objects_on("b"):
         assert await objects.get(name) == data
         assert await objects.get(name, Span(400, 200, data[400:600].__eq__)) == data[400:600]
