@@ -96,6 +96,17 @@ class Log:
         await map_limited(fill, wanted, 8)
         return found
 
+    async def facts(self, numbers: Iterable[int], fact: Callable[[Segment], int]) -> dict[int, int]:
+        """A fact about each of these segments and its neighbours, which cost nothing more, unless it was collected."""
+        found: dict[int, int] = {}
+
+        async def fill(last: int) -> None:
+            entries = enumerate(await self._block(last // BLOCK, last), last - last % BLOCK)
+            found.update((number, fact(entry)) for number, entry in entries if entry)
+
+        await map_limited(fill, {number // BLOCK: number for number in sorted(numbers)}.values(), 8)
+        return found
+
     async def entries(self, first: int, upto: int) -> list[Segment | None]:
         """The entries from `first`, to `upto` or for a block's length at least. Some may since have been collected."""
         last = min(upto, first + BLOCK - 1)
@@ -140,26 +151,34 @@ class Log:
         """
         flags = bytearray()
         for index in range(first // BLOCK, last // BLOCK + 1):
-            (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
-            if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
+            if not (block := await self._moved(index)):
                 break
-            entries = decode(await self._objects.get(part.entries), type=list[Segment | None])
-            flags += bytes(entry is None for entry in entries[first + len(flags) - part.first :])
+            flags += bytes(entry is None for entry in block[(first + len(flags)) % BLOCK :])
         return bytes(flags[: last + 1 - first])
+
+    async def _moved(self, index: int) -> list[Segment | None]:
+        """A block that has moved to an object, or else nothing."""
+        (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
+        if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
+            return []
+        entries = decode(await self._objects.get(part.entries), type=list[Segment | None])
+        return entries if index else [None, *entries]
 
     async def _block(self, index: int, number: int) -> list[Segment | None]:
         """A block, read at least as far as `number`."""
         start: list[Segment | None] = [] if index else [None]
 
         async def extend() -> tuple[bool, int]:
-            block = self._blocks.get(index) or start
-            first = index * BLOCK + len(block)
-            more = await (
-                self._upstream(first, number) if self._upstream else self.read(first, BLOCK - len(block))
-            )
-            if not more:
-                raise Unavailable(f"the log ends before segment {number}")
-            block = (block + more)[:BLOCK]
+            # Readers that start cold want the whole log, which would swamp a relay.
+            block = self._blocks.get(index) or (await self._moved(index) if self._upstream else []) or start
+            if len(block) <= number % BLOCK:
+                first = index * BLOCK + len(block)
+                more = await (
+                    self._upstream(first, number) if self._upstream else self.read(first, BLOCK - len(block))
+                )
+                if not more:
+                    raise Unavailable(f"the log ends before segment {number}")
+                block = (block + more)[:BLOCK]
             self._blocks.put(index, block, len(block) * _ENTRY_BYTES)
             return True, 1
 

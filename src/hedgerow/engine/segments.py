@@ -1,9 +1,10 @@
 """Reading values out of segments, by address."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from itertools import pairwise
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +20,7 @@ from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_claims, 
 from hedgerow.storage.objects import Objects
 from hedgerow.tasks import Cache, map_eagerly, offload
 
+T = TypeVar("T")
 Types: TypeAlias = Mapping[str, pa.DataType]
 
 _DECODED_BYTES_PER_BYTE = 8
@@ -39,9 +41,9 @@ class Segments:
         self._pages = Pages(objects, cache_bytes * 3 // 4)
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...]], int] = {}
         self._kinds: list[tuple[str | None, frozenset[str]]] = []
-        self.kinds = Memo(self._find_kinds, np.int32)
+        self.kinds = Memo(partial(self._facts, self._kind), np.int32)
         """A number for each combination of producer and keys, which `keys_of` explains."""
-        self.widths = Memo(self._find_widths, np.uint32)
+        self.widths = Memo(partial(self._facts, _width), np.uint32)
         """The bytes that a segment has for each position, on average."""
 
     def keys_of(self, kind: int, producer: str) -> frozenset[str]:
@@ -51,10 +53,7 @@ class Segments:
 
     async def entries(self, numbers: Sequence[int]) -> dict[int, Segment]:
         """The log's entries for segments that a commit refers to."""
-        found = await self._log.get(numbers)
-        if gone := next((number for number in numbers if number not in found), None):
-            raise Unavailable(f"segment {gone} was collected, because no branch or pin holds it")
-        return found
+        return _complete(await self._log.get(numbers), numbers)
 
     async def header(self, segment: Segment) -> Header:
         if (header := self._headers.get(segment.object)) is None:
@@ -153,17 +152,24 @@ class Segments:
             for first, address, length in zip(*(each.tolist() for each in runs), strict=True)
         ]
 
-    async def _find_kinds(self, numbers: list[int]) -> list[int]:
-        segments = await self.entries(numbers)
-        for segment in segments.values():
-            if (segment.producer, segment.keys) not in self._kind_numbers:
-                self._kind_numbers[segment.producer, segment.keys] = len(self._kinds)
-                self._kinds.append((segment.producer, frozenset(segment.keys)))
-        return [self._kind_numbers[segments[number].producer, segments[number].keys] for number in numbers]
+    async def _facts(self, fact: Callable[[Segment], int], numbers: list[int]) -> dict[int, int]:
+        return _complete(await self._log.facts(numbers, fact), numbers)
 
-    async def _find_widths(self, numbers: list[int]) -> list[int]:
-        segments = await self.entries(numbers)
-        return [segments[number].claims_offset // segments[number].size for number in numbers]
+    def _kind(self, segment: Segment) -> int:
+        if (kind := self._kind_numbers.get((segment.producer, segment.keys))) is None:
+            kind = self._kind_numbers[segment.producer, segment.keys] = len(self._kinds)
+            self._kinds.append((segment.producer, frozenset(segment.keys)))
+        return kind
+
+
+def _width(segment: Segment) -> int:
+    return segment.claims_offset // segment.size
+
+
+def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
+    if gone := next((number for number in numbers if number not in found), None):
+        raise Unavailable(f"segment {gone} was collected, because no branch or pin holds it")
+    return found
 
 
 def join(pieces: list[pa.Array], type: pa.DataType) -> pa.Array:

@@ -204,9 +204,8 @@ class Bundler:
     async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:
         """One bundle for all, without the values of collected segments. None, if an object of theirs is lost."""
 
-        async def exist(numbers: list[int]) -> list[bool]:
-            found = await self._engine.log.get(numbers)
-            return [number in found for number in numbers]
+        async def exist(numbers: list[int]) -> dict[int, int]:
+            return dict.fromkeys(numbers, 0) | await self._engine.log.facts(numbers, lambda _: 1)
 
         existing = Memo(exist, np.int8)
         parts: list[Part] = []

@@ -38,9 +38,9 @@ class View(Version):
 
     @cached_property
     def _live(self) -> Memo:
-        async def find(numbers: list[int]) -> list[int]:
-            live: list[int] = (await Version.are_live(self, numbers)).tolist()
-            return live
+        async def find(numbers: list[int]) -> dict[int, int]:
+            live = await Version.are_live(self, numbers)
+            return dict(zip(numbers, live.tolist(), strict=True))
 
         return Memo(find, np.int8)
 
