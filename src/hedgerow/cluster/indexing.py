@@ -4,6 +4,7 @@ import asyncio
 import logging
 import shutil
 import struct
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from pathlib import Path
@@ -13,7 +14,7 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Hedging, Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.messages import NAME_BYTES
@@ -60,6 +61,7 @@ def shards(cluster: Cluster, zone: str) -> list[tuple[Node, range]]:
 class ClusterIndex(Index):
     def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
         self._peers = peers
+        self._hedging: defaultdict[str, Hedging] = defaultdict(Hedging)
         zones = {zone: held for zone in cluster.zones() if (held := shards(cluster, zone))}
         others = peers.ranked(me.name, (held[0][0] for zone, held in zones.items() if zone != me.zone))
         self._zones = [zones[node.zone] for node in (me, *others) if node.zone in zones]
@@ -140,7 +142,7 @@ class ClusterIndex(Index):
         self, node: Node, ask: Callable[[], Awaitable[T]], ask_elsewhere: Callable[[], Awaitable[T]]
     ) -> T:
         order = -1 if self._peers.is_suspect(node, "index") else 1
-        return await first_answer([ask, ask_elsewhere][::order], _HEDGE_SECONDS)
+        return await self._hedging[node.name].first_answer([ask, ask_elsewhere][::order], _HEDGE_SECONDS)
 
 
 class ShardServer:

@@ -27,7 +27,8 @@ MAX_RUN_CLAIMS = 5 << 24
 _WAITING_TABLES = 4
 _FILTER_SHARE = 0.25
 """A file's filter and directory, which probes need most, lie within this much of its start."""
-_INLINE_CLAIMS = 4096
+_INLINE_LOOKUPS = 8192
+"""A probe of more claims times runs goes to a thread, so that a shard can use several cores."""
 _SLOW_SECONDS = 0.02
 _THREADED_SECONDS = 10
 """After a slow probe, which may have waited for the disk, all probes run in threads for this long."""
@@ -77,7 +78,7 @@ class Shard(Index):
             try:
                 chain: list[Run | Table] = [*self._saved, *self._fresh]
                 began = monotonic()
-                if len(claims.keys) > _INLINE_CLAIMS or began < self._threaded_until:
+                if len(claims.keys) * len(chain) > _INLINE_LOOKUPS or began < self._threaded_until:
                     return await asyncio.to_thread(run.probe, chain, claims)
                 found = run.probe(chain, claims)
                 if monotonic() - began > _SLOW_SECONDS:

@@ -19,6 +19,8 @@ T = TypeVar("T")
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
 _BEHIND_SECONDS = 0.1
+_SLOW_SHARE = 0.1
+_SLOW_BURST = 100.0
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
@@ -86,6 +88,23 @@ class Peers:
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)
         return link
+
+
+class Hedging:
+    """Races slow calls, except while over a tenth of them are slow, when that would only add to an overload."""
+
+    def __init__(self) -> None:
+        self._credit = _SLOW_BURST
+
+    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], patience: float) -> T:
+        self._credit = min(self._credit + _SLOW_SHARE, _SLOW_BURST)
+        clock = asyncio.get_running_loop().time
+        began = clock()
+        try:
+            return await first_answer(attempts, patience if self._credit >= 1 else None)
+        finally:
+            if clock() - began > patience:
+                self._credit = max(self._credit - 1, 0)
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float | None) -> T:

@@ -7,7 +7,7 @@ from functools import partial
 
 import msgspec
 
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Inspection, Read, ask
@@ -19,10 +19,6 @@ HEDGE_SECONDS = 0.05
 HEDGE_BYTES_PER_SECOND = 20 << 20
 USUAL_OBJECT_BYTES = 2 << 20
 
-SLOW_SHARE = 0.1
-SLOW_BURST = 100
-"""Hedging stops while more than that share of reads are slow, since it would only add to an overload."""
-
 
 class Reader:
     def __init__(self, placement: Placement, me: Node, disk: Disk, peers: Peers) -> None:
@@ -30,7 +26,7 @@ class Reader:
         self._me = me
         self._disk = disk
         self._peers = peers
-        self._hedge_credit = float(SLOW_BURST)
+        self._hedging = Hedging()
         self._reports: dict[tuple[str, str], asyncio.Task[None]] = {}
 
     async def get(self, name: str, span: Span | None) -> Bytes:
@@ -83,17 +79,8 @@ class Reader:
                 raise
 
         patience = HEDGE_SECONDS + (span.length if span else USUAL_OBJECT_BYTES) / HEDGE_BYTES_PER_SECOND
-        self._hedge_credit = min(self._hedge_credit + SLOW_SHARE, SLOW_BURST)
-        clock = asyncio.get_running_loop().time
-        began = clock()
-        try:
-            attempts = (partial(attempt, node) for node in owners)
-            return await first_answer(attempts, patience if self._hedge_credit >= 1 else None)
-        except Unavailable:
-            pass
-        finally:
-            if clock() - began > patience:
-                self._hedge_credit = max(self._hedge_credit - 1, 0)
+        with suppress(Unavailable):
+            return await self._hedging.first_answer((partial(attempt, node) for node in owners), patience)
 
         # Copies move only towards their owners, so asking those last cannot miss one that is on its way.
         if others := [node for node in nodes if node not in owners]:
