@@ -52,6 +52,7 @@ _FLAGS = (
     "--log-level=error",
 )
 _HASH_S = 20.0
+_ALIVE_S = 1.5
 
 log = logging.getLogger(__name__)
 
@@ -212,16 +213,25 @@ class Connections(AbstractAsyncContextManager["Connections"]):
 
     async def hash(self, node: Node, revision: int) -> Hash | None:
         """The hash of a member's keys up to a revision, if it gives one."""
-        url, timeout = f"{peer_url(node)}/members/hashkv", aiohttp.ClientTimeout(_HASH_S)
-        try:
-            async with (
-                aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session,
-                session.get(url, json={"revision": revision}, ssl=self._tls) as response,
-            ):
-                return msgspec.json.decode(await response.read(), type=Hash)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            log.info("%s gave no hash of the refs: %r", node.name, error)
-            return None
+        async with aiohttp.ClientSession(peer_url(node), raise_for_status=True) as session:
+
+            async def get(path: str, timeout_s: float, body: object = None) -> bytes:
+                timeout = aiohttp.ClientTimeout(timeout_s)
+                async with session.get(path, json=body, ssl=self._tls, timeout=timeout) as response:
+                    return await response.read()
+
+            hashing = asyncio.create_task(get("/members/hashkv", _HASH_S, {"revision": revision}))
+            try:
+                # Hashing may take long, and stalls the database. A member that is alive still tells its version.
+                while not (await asyncio.wait([hashing], timeout=_ALIVE_S / 4))[0]:
+                    await get("/version", _ALIVE_S)
+                return msgspec.json.decode(hashing.result(), type=Hash)
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                log.info("%s gave no hash of the refs: %r", node.name, error)
+                return None
+            finally:
+                hashing.cancel()
+                await asyncio.gather(hashing, return_exceptions=True)
 
     async def __aexit__(self, *_: object) -> None:
         for refs in self._open.values():
