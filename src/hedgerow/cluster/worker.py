@@ -76,9 +76,9 @@ async def run_home(cluster: Cluster, me: Node, peers: Peers) -> None:
 
 
 async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
-    # Each follows the whole log, and moves much data, which would delay a machine that is kept for the refs.
+    # Each follows the whole log and moves much data. Machines that are there for the index's memory have idle cores.
     fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
-    bundlers = fit[:_BUNDLERS]
+    bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
     async def collect() -> None:
         engine = await open_engine(cluster, me, peers, _SMALL_CACHE_BYTES)

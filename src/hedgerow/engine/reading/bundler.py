@@ -71,6 +71,7 @@ class Bundler:
         self._pending: dict[str, deque[int]] = {}
         self._heard: dict[str, float] = {}
         """When each producer that may need work last wrote."""
+        self._merging: set[str] = set()
         self._task: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
@@ -85,19 +86,28 @@ class Bundler:
 
     async def round(self) -> None:
         """Read the log to its end, and do the work that is due."""
-        await self._follow()
-        for producer, heard in list(self._heard.items()):
-            slack = self._slack(producer)
-            quiet = time.monotonic() - heard > _QUIET_SECONDS * slack
-            if quiet or len(self._pending[producer]) >= FAN_IN * slack:
-                try:
-                    await self._tend(producer, 1 if quiet else FAN_IN * slack, slack)
-                except Unavailable as error:
-                    logger.info("bundling %r waits: %s", producer, error)
-                    continue
-            if quiet:
-                del self._heard[producer]
+        is_done = False
+        while not is_done:
+            await self._follow()
+            is_done = all([await self._visit(*each) for each in list(self._heard.items())])
         await self._save_cursor()
+
+    async def _visit(self, producer: str, heard: float) -> bool:
+        """Returns whether the producer needs no more in this round."""
+        slack = self._slack(producer)
+        quiet = time.monotonic() - heard > _QUIET_SECONDS * slack
+        if quiet or producer in self._merging or len(self._pending[producer]) >= FAN_IN * slack:
+            self._merging.discard(producer)
+            try:
+                if await self._tend(producer, 1 if quiet else FAN_IN * slack, slack):
+                    self._merging.add(producer)
+                    return False
+            except Unavailable as error:
+                logger.info("bundling %r waits: %s", producer, error)
+                return True
+        if quiet:
+            del self._heard[producer]
+        return True
 
     async def _try_round(self) -> None:
         try:
@@ -130,22 +140,22 @@ class Bundler:
             await self._engine.refs.commit({}, {self._cursor_key: records.encode(cursor)})
             self._saved = cursor
 
-    async def _tend(self, producer: str, enough: int, slack: int) -> None:
+    async def _tend(self, producer: str, enough: int, slack: int) -> bool:
+        """Bundle what is pending, which scans need most, and then make one merge. Returns whether one was due."""
         pending = self._pending[producer]
         while True:
             _, shelf, revision = await self._read(producer)
             while pending and pending[0] <= shelf.upto:
                 pending.popleft()
-            if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
-                change = _Change(group, await self._merge(producer, group))
-            elif len(pending) >= max(enough, 1 if shelf.bundles else FAN_IN):
-                upto, made = await self._bundle(producer, list(pending)[:_BATCH_SEGMENTS])
-                change = _Change([], made, range(shelf.upto, upto))
-            else:
+            if len(pending) < max(enough, 1 if shelf.bundles else FAN_IN):
                 break
-            await self._publish(producer, change)
-        if (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
+            upto, made = await self._bundle(producer, list(pending)[:_BATCH_SEGMENTS])
+            await self._publish(producer, _Change([], made, range(shelf.upto, upto)))
+        if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
+            await self._publish(producer, _Change(group, await self._merge(producer, group)))
+        elif (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
             await self._swap(producer, revision, shelf, spare[: MAX_TRANSACTION_KEYS - 1])
+        return bool(group)
 
     async def _read(self, producer: str) -> tuple[Fence, Shelf, int]:
         fence, (entry,), _ = await self._engine.read([records.BUNDLE + producer], [])
@@ -155,21 +165,24 @@ class Bundler:
 
     async def _publish(self, producer: str, change: _Change) -> None:
         """Change the shelf, unless another bundler has done any of the same work, or dropped our parts."""
-        _, shelf, revision = await self._read(producer)
-        kept = [bundle for bundle in shelf.bundles if bundle not in change.replaced]
-        if (
-            len(kept) + len(change.replaced) == len(shelf.bundles)
-            and not (change.advance and change.advance.start != shelf.upto)
-            and set(parts_of(change.made)) <= set(shelf.objects)
-        ):
+        while True:
+            _, shelf, revision = await self._read(producer)
+            kept = [bundle for bundle in shelf.bundles if bundle not in change.replaced]
+            if (
+                len(kept) + len(change.replaced) != len(shelf.bundles)
+                or (change.advance and change.advance.start != shelf.upto)
+                or not set(parts_of(change.made)) <= set(shelf.objects)
+            ):
+                return
             shelf = Shelf(shelf.objects, max(shelf.upto, change.advance.stop), (*kept, *change.made))
-            await self._swap(producer, revision, shelf, parts_of(change.replaced))
+            if await self._swap(producer, revision, shelf, parts_of(change.replaced)):
+                return
 
-    async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> None:
+    async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> int | None:
         key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
         changes = {records.RETIRED + name: b"" for name in retired}
         changes[key] = records.encode(replace(shelf, objects=objects))
-        await self._engine.refs.commit({key: revision}, changes)
+        return await self._engine.refs.commit({key: revision}, changes)
 
     async def _bundle(self, producer: str, numbers: list[int]) -> tuple[int, list[Bundle]]:
         """Bundle the first of these segments. Returns how far it got."""
@@ -177,7 +190,7 @@ class Bundler:
         sizes = np.cumsum([found[n].claims_offset + 16 * found[n].size if n in found else 0 for n in numbers])
         numbers = numbers[: int(sizes.searchsorted(2 * _PART_BYTES)) + 1]
         families: dict[bytes, list[Entries]] = {}
-        for entries in await map_limited(lambda n: self._entries(n, found.get(n)), numbers, 8):
+        for entries in await map_limited(lambda n: self._entries(n, found.get(n)), numbers, 32):
             if entries:
                 families.setdefault(entries.values.schema.serialize().to_pybytes(), []).append(entries)
         made = []
@@ -241,11 +254,12 @@ class Bundler:
             lease.cover(fence.epoch)
             part, data = await asyncio.to_thread(lambda: encode_part(fence.epoch, Entries.join(entries)))
             await self._engine.objects.put(part.object, data)
-            _, shelf, revision = await self._read(producer)
-            listed = records.encode(replace(shelf, objects=(*shelf.objects, part.object)))
-            if not await self._engine.refs.commit({key: revision, **fence.guard()}, {key: listed}):
-                raise Unavailable("another bundler, or a collection, came first")
-        return part
+            while (await self._engine.refs.get(*fence.guard()))[0]:
+                _, shelf, revision = await self._read(producer)
+                listed = records.encode(replace(shelf, objects=(*shelf.objects, part.object)))
+                if await self._engine.refs.commit({key: revision, **fence.guard()}, {key: listed}):
+                    return part
+        raise Unavailable("the epoch closed while a part was being stored")
 
 
 async def _interleave(inputs: list[AsyncIterator[Entries]]) -> AsyncIterator[Entries]:
