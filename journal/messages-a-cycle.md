@@ -49,6 +49,14 @@ index the same question up to three times. At 33 a second they now take 40 to 74
   loaded a second cluster, so we blamed the neighbour. But the first shard of every zone was at twice the others' CPU: probes
   under 4,096 claims ran on its event loop, however many runs there were, and callers who waited 0.6 s sent the probe to the
   same shard of the next zone. Probes now go to threads by claims times runs, and hedging stops while a tenth of calls are slow.
-- **A cold scan.** The first check of a trunk of 300,000 segments never finished a read. Each of 114 fronts needed the whole
-  log, once for each request in flight, through three relays whose caches were too small for it. Old blocks now come straight
-  from their objects, one look-up serves all waiting reads, and it learns about every segment of a block.
+- **The final check timed out**, in three runs at 1,000 a second, so their contents were never compared.
+  **Wrong guess:** the log. Each of 114 fronts did need all of it, once for each request in flight, through three relays whose
+  caches were too small. Old blocks now come straight from their objects, and one look-up serves all waiting reads. That was
+  worth fixing, but the next check timed out too. The busiest producer's bundler was 18,000 segments behind, so each window of a
+  scan visited 17,000 segments. It ran on a one-core object machine, put its long merges before new segments, and threw a part
+  away whenever it lost a swap. Bundlers now go to the index machines, bundle what is pending first, and retry the swap.
+  The benchmark's backlog counts only cycles, so nothing but the scan showed this one.
+- **The index outgrew memory again.** With 32 GB for the index in each zone, 1,000 a second held for 135 s and then fell to
+  between 500 and 700, at 38,000 page refaults a second. It slows down now, where it used to stop. Ten minutes at that rate add
+  4.5 billion entries, or about 100 GB a zone with the load, and 1.5 TB of disk. The machines come with 4 GiB a core and
+  24 GB of disk each, so the ten minutes need 188 cores for their memory and disks, though the CPU of 128 is enough.

@@ -66,24 +66,33 @@ falsely, and those are spread evenly, so every page of entries is in use.
 With the first two, the run held for ten minutes, with a merge p99 of 169 ms. We changed both at once, so we do not
 know how the rate falls now when the index does not fit.
 
-## Beyond 333, and what we did not find
+## Beyond 333
 
-On 128 cores, 600 a second holds and 800 does not: 655 get through. The backlog builds in the write (median 1.8 s),
-while the merge call's median stays at 122 ms, so the limit is not the trunk's queue. The store's own processes use
-only 73 ms a cycle, or 48 of the 128 cores. We suspect the two-core machines' tunnels, and did not profile it.
+At this point 600 a second held on 128 cores and 800 did not: 655 got through. The backlog built in the write (median 1.8 s),
+while the merge call's median stayed at 122 ms. We suspected the tunnels. `messages-a-cycle.md` has the profile, and
+`etcd-at-a-thousand.md` the limit after that. The other misses of the time, and what became of each:
 
-- **Twice the machines** gave 1.62 and 1.55 times the rate, with CPU a cycle level at 55 to 58 ms. With three machines
-  every copy of the index and one copy of each object is local; with more, they are not. Not profiled.
-- **30 trunks** did 571 of 600 where one trunk did 600. That run came later, on a larger store, and a trunk with little
-  traffic batches less: CPU a cycle was 88 ms against 73.
-- **One machine** is no faster than the baseline, though a cycle takes less CPU. With the data in memory it did 296 a
-  second against about 200, so the disk is the limit: a cycle writes two objects to each zone, with two fsyncs each
-  (`files-or-packs.md`).
-- **A scattered value** costs 47 bytes beyond its own: 18 for its stored claim, 27 in the index, and the bundle's share.
-  Storing claims as addresses would save 10, and was not built.
-- **Reading a long log** fetches one pack after another: checking 200,000 commits and a pin took over two minutes.
-- **Stalls on one machine** grew from 0.4 to 0.5 s at the baseline to 1.3 to 2.9 s. They vanish with the data in memory.
-  The first thing to test is the fsync of merged index files, which are larger with a fan-in of 8, on a disk that three
-  nodes and etcd share.
-- **The hour at 33 a second** had a merge p99 of 141 ms, and 185 ms in its last fifth. Two merges in a hundred are
-  duplicates or conflicts, which make some twenty calls in turn, so the p99 is probably about their median.
+| miss | then | what we found |
+| --- | --- | --- |
+| Twice the machines | 1.62 and 1.55 times | Now 1.63 and 1.71; see below. |
+| One machine no faster than the baseline | 296 a second in memory, about 200 on disk | Two fsyncs for each object (`files-or-packs.md`). |
+| A scattered value | 47 bytes beyond its own | 31.5 with narrower entries (`index-layout.md`). |
+| A long log | over two minutes for 200,000 commits and a pin | Packs were fetched in turn. A log of 100,000 merges now takes 1.6 s. |
+| The hour at 33 a second | merge p99 141 ms, and 185 in the last fifth | Duplicates and conflicts probed up to three times (`messages-a-cycle.md`). |
+
+## Twice the machines
+
+One run each, 30 s from 10 million rows, with a fixed number of workers:
+
+| machines | cycles/s before | cycles/s now | the store's CPU a cycle |
+| --- | --- | --- | --- |
+| 3 x 4 cores | 135 | 197 | 32.5 ms |
+| 6 x 4 | 218 | 322 | 34.5 ms |
+| 6 x 2 | 103 | 128 | 41.2 ms |
+| 12 x 2 | 160 | 220 | 41.8 ms |
+
+The store's own CPU a cycle is level, so the loss is outside its processes. With three machines, every copy of the index and
+one copy of each object is local. With six, the bytes between machines rise from 1.3 to 2.2 MB a cycle, and the tunnels take
+about a third of all CPU. The busiest machines, which also run etcd, saturate while the others have time to spare. Sending claims ahead
+raised every row by a quarter to a half, and left the first ratio where it was. Giving etcd machines a smaller share of the
+objects was not tried.
