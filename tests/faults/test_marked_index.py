@@ -1,0 +1,49 @@
+"""A zone's index on two marked nodes of three keeps racing imports apart, even after it is lost."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from faults.clusters import LoopbackCluster
+from hedgerow.cluster import ports, setup
+
+MARKS = {1: False, 2: True, 3: True}
+ROWS = 300
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    nodes = [
+        {"name": f"node{node}", "host": "127.0.0.1", "port": port, "data": f"node{node}", "index": marked}
+        for (node, marked), port in zip(MARKS.items(), ports.reserve(tmp_path, len(MARKS)), strict=True)
+    ]
+    setup.create(tmp_path, {"cores": 1}, nodes, zones=1)
+    with closing(LoopbackCluster(tmp_path, len(MARKS))) as cluster:
+        yield cluster
+
+
+def test_overlapping_imports_add_each_id_once(cluster):
+    store = cluster.target.connect()
+    store.create_branch("main")
+    fronts = [node.connect() for node in cluster.target.nodes()]
+
+    def work(job):
+        front = fronts[job % len(fronts)]
+        front.create_branch(f"job{job}", source="main").import_rows(
+            {"id": [f"s{number}" for number in range(job * ROWS // 3, job * ROWS // 3 + ROWS)]}
+        )
+        return front.merge(f"job{job}", into="main").added
+
+    with ThreadPoolExecutor(6) as pool:
+        added = sum(pool.map(work, range(0, 12, 2)))
+        cluster.stop(2)
+        shutil.rmtree(cluster.data(2) / "index")
+        cluster.start(2)
+        added += sum(pool.map(work, range(1, 12, 2)))
+
+    wanted = [f"s{number}" for number in range(11 * ROWS // 3 + ROWS)]
+    assert sorted(store.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == sorted(wanted)
+    assert added == len(wanted)
+    assert {node: (cluster.data(node) / "index").exists() for node in MARKS} == MARKS
