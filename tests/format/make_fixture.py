@@ -1,6 +1,6 @@
-"""Writes the stored fixture of this format version: `python tests/format/make_fixture.py`.
+"""Writes the stored fixture of this release: `python tests/format/make_fixture.py`.
 
-Run it once for each new version. The fixtures of released versions stay as they are.
+Run it once for each release. The fixtures of earlier ones stay as they are: `v1` is that of 0.1.0.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ import sqlite3
 import tarfile
 import tempfile
 from contextlib import closing
+from importlib.metadata import version
 from pathlib import Path
 from unittest.mock import patch
 
@@ -59,13 +60,13 @@ def write_store(folder: Path) -> dict:
 
 def main() -> None:
     os.environ["HEDGEROW_AUTHOR"] = "ada@lab"
-    FIXTURES.mkdir(exist_ok=True)
+    name = f"v{VERSION}-{version('hedgerow')}"
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
-        (FIXTURES / f"v{VERSION}.json").write_text(json.dumps(write_store(folder), indent=1) + "\n")
+        (FIXTURES / f"{name}.json").write_text(json.dumps(write_store(folder), indent=1) + "\n")
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))
-        with tarfile.open(FIXTURES / f"v{VERSION}.tar.gz", "w:gz") as packed:
+        with tarfile.open(FIXTURES / f"{name}.tar.gz", "w:gz") as packed:
             packed.add(refs, refs.name)
             packed.add(folder / "objects", "objects")
 
