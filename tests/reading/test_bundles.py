@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from itertools import count, cycle, islice
 
 import numpy as np
 import pyarrow as pa
@@ -9,12 +10,16 @@ import pytest
 
 import hedgerow
 from hedgerow.client.embedded import open_folder
+from hedgerow.engine import lease
+from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.reading import bundler, reads
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.engine.reading.views import View
 from hedgerow.engine.segments import Segments
 from hedgerow.format import records
-from hedgerow.format.bundle import Shelf
+from hedgerow.format.bundle import Shelf, parts_of
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.sqlite import SqliteRefs
 
 ROWS = 60_000
 IDS = pa.array([f"{i:06}" for i in range(ROWS)])
@@ -167,3 +172,143 @@ def test_scans_stay_the_same_while_the_store_bundles_by_itself(store, n):
         scans.add(b"".join(batch.serialize() for batch in table.to_batches()))
         time.sleep(0.25)
     assert len(scans) == 1
+
+
+@pytest.fixture
+def scattered(tmp_path, monkeypatch):
+    """Scatters more segments, and returns the values so far. A merge takes 4 bundles and makes several parts."""
+    monkeypatch.setattr(bundler, "FAN_IN", 4)
+    monkeypatch.setattr(bundler, "_BATCH_SEGMENTS", 4)
+    monkeypatch.setattr(bundler, "_PART_BYTES", 50_000)
+    monkeypatch.setattr(bundler, "_READ_PAGES", 1)
+    monkeypatch.setattr("hedgerow.format.bundle.PAGE_ENTRIES", 100)
+    main, wanted = load(hedgerow.connect(str(tmp_path)), "main"), np.full(ROWS, -1)
+    left = iter(parts(1, 64, 300))
+
+    def more(count):
+        scatter(main, islice(left, count), wanted)
+        return expected(wanted)
+
+    return more
+
+
+def before_each(monkeypatch, owner, name, hook):
+    original = getattr(owner, name)
+
+    async def hooked(*arguments):
+        await hook(*arguments)
+        return await original(*arguments)
+
+    monkeypatch.setattr(owner, name, hooked)
+
+
+def assert_bundled(folder, cold_read, wanted):
+    """After a collection, the shelf's parts hold every value once."""
+    store = hedgerow.connect(str(folder))
+    shelf = bundle(folder)
+    store.gc()
+    assert sum(each.entries for each in shelf.bundles) == ROWS - wanted["p/k"].null_count
+    assert sorted(shelf.objects) == sorted(parts_of(shelf.bundles))
+    assert cold_read(store.snapshot("main")) == (wanted, 0)
+    assert store.check().findings == []
+
+
+def test_pending_segments_go_before_each_merge(tmp_path, scattered, cold_read, monkeypatch):
+    scattered(32)
+    bundled, wanted = [], []
+
+    async def write_meanwhile(self, *_):
+        bundled.append(sum(each.entries for each in (await shelf_of(self._engine)).bundles) // 300)
+        if not wanted:
+            wanted.append(await asyncio.to_thread(scattered, 4))
+
+    before_each(monkeypatch, Bundler, "_merge", write_meanwhile)
+    bundle(tmp_path)
+    assert bundled == [32, 36]
+    assert_bundled(tmp_path, cold_read, *wanted)
+
+
+def test_a_lost_swap_is_retried_with_the_same_part(tmp_path, scattered, cold_read, monkeypatch):
+    wanted, key, commit = scattered(16), records.BUNDLE + "p", SqliteRefs.commit
+    losing, stored = cycle([True, False]), []
+
+    async def rewrite_the_shelf(refs, guards, _):
+        if key in guards and next(losing):
+            (entry,) = await refs.get(key)
+            await commit(refs, {}, {key: entry.value if entry else records.encode(Shelf())})
+
+    async def note(_, name, data):
+        stored.append(name)
+
+    with monkeypatch.context() as racing:
+        before_each(racing, SqliteRefs, "commit", rewrite_the_shelf)
+        before_each(racing, FolderObjects, "put", note)
+        (merged,) = bundle(tmp_path).bundles
+    assert stored[4:] == parts_of([merged])
+    assert_bundled(tmp_path, cold_read, wanted)
+
+
+@pytest.mark.parametrize("turn", range(5))
+def test_a_swap_is_not_retried_after_a_rival_did_the_work(tmp_path, scattered, cold_read, monkeypatch, turn):
+    wanted, swaps = scattered(16), count()
+
+    async def overtake(*_):
+        if next(swaps) == turn:
+            await Bundler(await open_folder(tmp_path), "rival").round()
+
+    before_each(monkeypatch, Bundler, "_swap", overtake)
+    bundle(tmp_path)
+    assert_bundled(tmp_path, cold_read, wanted)
+
+
+def test_a_part_is_not_listed_after_its_epoch_was_swept(tmp_path, scattered, cold_read, monkeypatch):
+    wanted, swaps = scattered(8), count()
+
+    async def collect(_, guards, changes):
+        if records.BUNDLE + "p" in guards and next(swaps) == 2:
+            await asyncio.to_thread(hedgerow.connect(str(tmp_path)).gc)
+
+    monkeypatch.setattr(lease, "SLOW_SECONDS", 10_000)
+    before_each(monkeypatch, SqliteRefs, "commit", collect)
+    assert len(bundle(tmp_path).objects) == 1
+    assert_bundled(tmp_path, cold_read, wanted)
+
+
+@pytest.mark.parametrize("harm", ["lost", "damaged"])
+def test_a_harmed_bundle_does_not_stop_the_merges(tmp_path, scattered, cold_read, harm):
+    scattered(12)
+    (file,) = (tmp_path / "objects").rglob(bundle(tmp_path).objects[0])
+    data = file.read_bytes()
+    file.unlink()
+    if harm == "damaged":
+        file.write_bytes(data[:-1000] + bytes(100) + data[-900:])
+    wanted = scattered(20)
+    shelf = bundle(tmp_path)
+    assert (len(shelf.bundles), shelf.spare()) == (1, [])
+    assert cold_read(hedgerow.connect(str(tmp_path)).snapshot("main"))[0] == wanted
+
+
+def test_the_parts_of_a_failing_merge_do_not_pile_up(tmp_path, scattered, cold_read, monkeypatch):
+    wanted = scattered(16)
+
+    async def fail_near_the_end(_, bundle, part, pages):
+        if pages["high"][-1] == part.high:
+            raise hedgerow.Unavailable("no copy can be reached")
+
+    with monkeypatch.context() as failing:
+        before_each(failing, Bundles, "pages", fail_near_the_end)
+        assert [bundle(tmp_path).spare() for _ in range(3)] == [[]] * 3
+    assert_bundled(tmp_path, cold_read, wanted)
+
+
+def test_the_cursor_is_saved_while_merges_keep_a_round_going(tmp_path, scattered, monkeypatch):
+    scattered(32)
+    cursors = []
+
+    async def note(self, *_):
+        cursors.extend(await self._engine.refs.get(records.BUNDLER + "test"))
+
+    monkeypatch.setattr(bundler, "_SAVE_EVERY", 8)
+    before_each(monkeypatch, Bundler, "_merge", note)
+    shelf = bundle(tmp_path)
+    assert cursors[-1] and records.decode(cursors[-1].value, type=int) == shelf.upto + 1

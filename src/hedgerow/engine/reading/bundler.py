@@ -21,7 +21,7 @@ from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import CLAIM, Segment, decode_type
-from hedgerow.storage.objects import Absent
+from hedgerow.storage.objects import Absent, Damaged
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited, spawn
 
@@ -90,7 +90,7 @@ class Bundler:
         while not is_done:
             await self._follow()
             is_done = all([await self._visit(*each) for each in list(self._heard.items())])
-        await self._save_cursor()
+            await self._save_cursor()
 
     async def _visit(self, producer: str, heard: float) -> bool:
         """Returns whether the producer needs no more in this round."""
@@ -215,7 +215,7 @@ class Bundler:
         return Entries(claimed_addresses(segment.producer, claims), np.full(segment.size, number), batch)
 
     async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:
-        """One bundle for all, without the values of collected segments. None, if an object of theirs is lost."""
+        """One bundle for all, without the values of collected segments. None, if one of them is lost or damaged."""
 
         async def exist(numbers: list[int]) -> dict[int, int]:
             return dict.fromkeys(numbers, 0) | await self._engine.log.facts(numbers, lambda _: 1)
@@ -232,11 +232,17 @@ class Bundler:
                 if sum(2 * each.rows.nbytes + each.values.nbytes for each in waiting) >= _PART_BYTES:
                     parts.append(await self._store(producer, waiting))
                     waiting = []
-        except Absent as error:
+            if waiting:
+                parts.append(await self._store(producer, waiting))
+        except (Absent, Damaged) as error:
             logger.warning("dropping %d bundles: %s", len(group), error)
             return []
-        if waiting:
-            parts.append(await self._store(producer, waiting))
+        except Unavailable:
+            if parts:  # Spare parts stay while a merge is due, so each failed attempt would add its own.
+                _, shelf, revision = await self._read(producer)
+                ours = [part.object for part in parts if part.object in shelf.objects]
+                await self._swap(producer, revision, shelf, ours[: MAX_TRANSACTION_KEYS - 1])
+            raise
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
 
     async def _chunks(self, bundle: Bundle) -> AsyncIterator[Entries]:
