@@ -10,7 +10,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.calls.frames import Kind
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Link
-from hedgerow.cluster.calls.peers import ranked
+from hedgerow.cluster.calls.peers import Hedging, ranked
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
@@ -143,3 +143,28 @@ async def test_ranking_is_even_and_stable(rig):
     assert all(900 < count < 1100 for count in Counter(order[0].name for order in orders.values()).values())
     for key, order in orders.items():
         assert ranked(key, nodes[:0:-1]) == [node for node in order if node != nodes[0]]
+
+
+def test_racing_stops_while_many_calls_are_slow_and_then_resumes():
+    async def work():
+        hedging = Hedging()
+
+        async def slow():
+            for _ in range(20):
+                await asyncio.sleep(0)
+            return "waited"
+
+        async def other():
+            return "raced"
+
+        async def fail():
+            raise Unavailable("it is down")
+
+        answers = [await hedging.first_answer([slow, other], 0) for _ in range(300)]
+        assert set(answers[:100]) == {"raced"} and answers[200:].count("raced") <= 10
+        assert {await hedging.first_answer([fail, other], 0) for _ in range(20)} == {"raced"}
+        for _ in range(20):
+            await hedging.first_answer([other], 10_000)
+        assert await hedging.first_answer([slow, other], 0) == "raced"
+
+    asyncio.run(work())
