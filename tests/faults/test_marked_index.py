@@ -29,21 +29,28 @@ def test_overlapping_imports_add_each_id_once(cluster):
     store.create_branch("main")
     fronts = [node.connect() for node in cluster.target.nodes()]
 
-    def work(job):
-        front = fronts[job % len(fronts)]
-        front.create_branch(f"job{job}", source="main").import_rows(
+    def write(job):
+        fronts[job % len(fronts)].create_branch(f"job{job}", source="main").import_rows(
             {"id": [f"s{number}" for number in range(job * ROWS // 3, job * ROWS // 3 + ROWS)]}
         )
-        return front.merge(f"job{job}", into="main").added
 
-    with ThreadPoolExecutor(6) as pool:
-        added = sum(pool.map(work, range(0, 12, 2)))
-        cluster.stop(2)
-        shutil.rmtree(cluster.data(2) / "index")
-        cluster.start(2)
-        added += sum(pool.map(work, range(1, 12, 2)))
+    def merge(job):
+        return fronts[job % len(fronts)].merge(f"job{job}", into="main").added
 
-    wanted = [f"s{number}" for number in range(11 * ROWS // 3 + ROWS)]
+    def race(jobs):
+        """All import before any merges, so only the index can tell them of each other."""
+        with ThreadPoolExecutor(6) as pool:
+            list(pool.map(write, jobs))
+            return sum(pool.map(merge, jobs))
+
+    added = race(range(0, 12, 2))
+    for node in filter(MARKS.get, MARKS):
+        cluster.stop(node)
+        shutil.rmtree(cluster.data(node) / "index")
+        cluster.start(node)
+    added += race([*range(1, 12, 2), *range(12, 18)])  # These repeat old ids, and then share new ones.
+
+    wanted = [f"s{number}" for number in range(17 * ROWS // 3 + ROWS)]
     assert sorted(store.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == sorted(wanted)
     assert added == len(wanted)
     assert {node: (cluster.data(node) / "index").exists() for node in MARKS} == MARKS
