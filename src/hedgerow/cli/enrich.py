@@ -106,16 +106,16 @@ class _Crew:
         """The workers' reports. The first error, or SIGTERM, has the others stop cleanly."""
         signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         reports: list[EnrichmentReport] = []
-        deaths = 0
+        deaths, done = 0, bar.n  # With no terminal, the bar does not count.
         try:
             for _ in range(self._size):
                 self._start()
             while self._workers:
                 ready = wait(list(self._workers), 1)
                 with suppress(Unavailable):
-                    if more := covered() - bar.n:
+                    if more := covered() - done:
                         bar.update(more)
-                        deaths = 0
+                        deaths, done = 0, done + more
                 for pipe in [pipe for pipe in self._workers if pipe in ready]:
                     outcome, status = self._reap(pipe)
                     if isinstance(outcome, HedgerowError):

@@ -1,0 +1,38 @@
+"""How `hedgerow enrich` looks after its workers."""
+
+import subprocess
+import sys
+
+import hedgerow
+
+WORKS_ONCE = """
+import os, pathlib, time
+import hedgerow
+
+if pathlib.Path("broken").exists():
+    os._exit(9)
+
+def fn(rows, seen=[]):
+    if seen:
+        while not hedgerow.connect("store").snapshot("main").count("p/y"):
+            time.sleep(0.05)
+        pathlib.Path("broken").touch()
+        os._exit(9)
+    seen.append(rows)
+    return rows.select(["id"]).append_column("y", rows["id"])
+"""
+
+
+def test_it_gives_up_on_workers_that_keep_dying_after_some_progress_with_no_terminal(tmp_path):
+    hedgerow.connect(tmp_path / "store").create_branch("main").import_rows({"id": list("abcdef")})
+    (tmp_path / "works_once.py").write_text(WORKS_ONCE)
+    arguments = "enrich main --store store --producer p --keys y --fn works_once:fn --batch-size 1"
+    done = subprocess.run(
+        [sys.executable, "-m", "hedgerow", *arguments.split()],
+        cwd=tmp_path,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    assert done.returncode == 1
+    assert "26 workers in a row died, the last with status 9" in done.stderr
