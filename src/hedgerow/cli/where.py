@@ -2,7 +2,7 @@
 
 import ast
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import reduce
 from typing import Any
 
@@ -59,12 +59,18 @@ def _comparison(left: ast.expr, op: ast.cmpop, right: ast.expr) -> pc.Expression
         case ast.Is() | ast.IsNot(), ast.Constant(None):
             found = _expression(left).is_null()
         case ast.In() | ast.NotIn(), ast.List() | ast.Tuple():
-            found = _expression(left).isin(ast.literal_eval(right))
+            found = _membership(_expression(left), ast.literal_eval(right))
         case _ if type(op) in _OPERATORS:
             return _OPERATORS[type(op)](_expression(left), _expression(right))
         case _:
             raise ValueError
     return ~found if isinstance(op, ast.IsNot | ast.NotIn) else found
+
+
+def _membership(column: pc.Expression, values: Sequence[Any]) -> pc.Expression:
+    """A null gives null, as it does with `==`, unless None is listed. So `not in` agrees with `!=`."""
+    found = column.isin(values)
+    return found if None in values else found | (column.is_null() & pa.scalar(None, pa.bool_()))
 
 
 def _value(node: ast.expr) -> pc.Expression:
