@@ -240,7 +240,7 @@ class Bundler:
         except Unavailable:
             if parts:  # Spare parts stay while a merge is due, so each failed attempt would add its own.
                 _, shelf, revision = await self._read(producer)
-                ours = [part.object for part in parts if part.object in shelf.objects]
+                ours = [part.object for part in parts if part.object in shelf.spare()]
                 await self._swap(producer, revision, shelf, ours[: MAX_TRANSACTION_KEYS - 1])
             raise
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
