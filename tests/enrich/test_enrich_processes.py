@@ -88,7 +88,7 @@ def test_the_command_keeps_to_its_filter(store, n, noted, command):
     assert json.loads(done.stdout) == {"computed": 10, "committed": 10}
     assert calls(noted) == Counter(ids(10, 10))
     refused = command(*enrich(n.main, "note", "--where", "z > 1"))
-    assert refused.returncode and "No match for" in refused.stderr
+    assert refused.returncode and "there is no column 'z'" in refused.stderr
 
 
 def test_the_command_isolates_a_sample_that_kills_its_worker(store, n, command):

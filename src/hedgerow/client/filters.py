@@ -1,5 +1,6 @@
 """Filters. They run in the client, so that no node ever has to trust an expression."""
 
+import re
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -29,6 +30,8 @@ class Filter:
             outcome = self._evaluate(schema.empty_table())
         except pa.ArrowException as error:
             reason = str(error).partition(" in id: ")[0]
+            if missing := re.fullmatch(r"No match for FieldRef\.Name\((.*)\)", reason):
+                raise NotFound(f"where: there is no column {missing[1]!r:.500}") from None
             raise (NotFound if "No match for" in reason else InvalidInput)(f"where: {reason:.500}") from None
         if outcome.type != pa.bool_():
             raise InvalidInput(f"where must be true or false for each row, not {outcome.type}")
