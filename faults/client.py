@@ -44,7 +44,8 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return store.create_branch(name, source=source or None, op_id=op_id)
         case "import":
             # `store.branch` would refuse the name of a deleted branch before the op id could be replayed.
-            rows = samples.rearranged(samples.rows(request.space, request.blocks))
+            rows = samples.rows(request.space, request.blocks)
+            rows = samples.rearranged(rows.sort_by("id") if request.mingled else rows)
             return hedgerow.Branch(store, name).import_rows(rows, op_id=op_id)
         case "attach":
             keys = samples.rearranged(
@@ -103,7 +104,10 @@ def _describe(answer: Any) -> Reply:
         case Reply():
             return answer
         case hedgerow.Commit(id=id, parents=parents, op_id=op_id, added=added, unchanged=unchanged):
-            return Reply(id=id, parents=tuple(parents), op_id=op_id, added=added, unchanged=unchanged)
+            signed = f"{answer.time} {answer.author}"
+            return Reply(
+                id=id, parents=tuple(parents), op_id=op_id, signed=signed, added=added, unchanged=unchanged
+            )
         case hedgerow.Snapshot():
             return Reply(id=answer.id)
         case str():

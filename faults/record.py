@@ -34,6 +34,7 @@ class Request(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_default
     source: str | None = None
     op_id: str | None = None
     blocks: tuple[tuple[Block, int], ...] = ()  # each with the variant of its values
+    mingled: bool = False  # An import is in the order of its ids, which spreads each block all over it.
     producer: str = ""
     keys: tuple[str, ...] = ()
     force: bool = False  # `replace` in an attach, `force` in a delete
@@ -51,6 +52,7 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=
     id: str = ""  # of a commit or snapshot
     parents: tuple[str, ...] = ()
     op_id: str = ""
+    signed: str = ""  # a commit's time and author
     added: int = 0
     unchanged: int = 0
     total: int = 0  # conflicts

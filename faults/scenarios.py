@@ -42,6 +42,10 @@ class Plan:
     def bulk_trunk(self) -> str:
         return f"{self.run}/bulk/main"
 
+    @property
+    def orchard(self) -> str:
+        return f"{self.run}/orchard/main"
+
 
 class Actor:
     """One thread's identity: its seed, and its supply of names and op ids."""

@@ -32,6 +32,7 @@ def study(store: Any, space: str, snapshot: Any) -> Reply:
         *_shard_flaws(table, tables[:SHARDS]),
         *_shard_flaws(table, tables[SHARDS:]),
         *_lookup_flaws(snapshot, table, tables[-1]),
+        *_key_flaws(snapshot, table),
         *_history_flaws(store, snapshot, table),
     ]
     prints = tuple((way, samples.fingerprint(batches)) for way, batches in parts.items())
@@ -64,6 +65,16 @@ def _lookup_flaws(snapshot: Any, table: pa.Table, last_shard: pa.Table) -> Itera
         yield "a filtered scan differs"
     if snapshot.keys() != {key: snapshot.count(key) for key in keys}:
         yield "keys() and count() disagree"
+
+
+def _key_flaws(snapshot: Any, table: pa.Table) -> Iterator[str]:
+    for key in (name for name in table.column_names if "/" in name):
+        if not snapshot.scan([key]).read_all().equals(table.select([key])):
+            yield f"a scan of one key differs, for {key}"
+        missing = snapshot.missing(*key.split("/")).read_all()["id"]
+        nulls = table["id"].filter(table[key].is_null())
+        if len(nulls.filter(pc.is_in(nulls, missing.combine_chunks()))) != len(missing):
+            yield f"missing() repeats an id, or names one that has {key}"
 
 
 def _history_flaws(store: Any, snapshot: Any, table: pa.Table) -> Iterator[str]:
