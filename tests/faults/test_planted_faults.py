@@ -2,18 +2,22 @@
 
 import shutil
 import threading
+import time
 
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
 import hedgerow
-from faults import audit, record, samples
+from faults import audit, orchard, record, samples
 from faults.checks import check
 from faults.client import Client, Target
 from faults.nemesis import Episode
 from faults.record import Block, Recorder, Request
 from faults.report import judge
+from faults.scenarios import Actor, Plan
 from faults.trial import _longest_gaps
+from hedgerow.engine import bundles
 
 TRUNK, WORK, PIN, GARDEN = "run/space/main", "run/space/work", "run/space/pin", "run/garden/main"
 LATER, LATER_PIN = "run/space/later", "run/space/later-pin"
@@ -135,6 +139,7 @@ LIES = {
     "a result is forgotten": (1, lie_once("result", lambda c: record.Reply(absent=True))),
     "a pin leaves the list": (1, lie_once("names", lambda c: replace(c.reply, names=(TRUNK, GARDEN)))),
     "a replay makes a new commit": (2, lie_once("merge", lambda c: replace(c.reply, id="other"))),
+    "a replay has another time": (2, lie_once("merge", lambda c: replace(c.reply, signed="other"))),
     "a replay revives a branch": (
         2,
         lie_once("names", lambda c: replace(c.reply, names=(*c.reply.names, WORK))),
@@ -241,9 +246,11 @@ def scanning(**changes):
     """Changes each of these arguments of a scan, where it is given."""
     scan = hedgerow.Snapshot.scan
 
-    def wrong(snapshot, **options):
+    def wrong(snapshot, *columns, **options):
         return scan(
-            snapshot, **options | {name: changes[name](options[name]) for name in changes & options.keys()}
+            snapshot,
+            *columns,
+            **options | {name: changes[name](options[name]) for name in changes & options.keys()},
         )
 
     return hedgerow.Snapshot, "scan", wrong
@@ -257,8 +264,17 @@ def spoiling(owner, name, spoil):
 def in_reverse_order_of_columns():
     scan = hedgerow.Snapshot.scan
 
-    def wrong(snapshot, **options):
-        return scan(snapshot, snapshot.schema.names[::-1], **options)
+    def wrong(snapshot, columns=None, **options):
+        return scan(snapshot, columns or snapshot.schema.names[::-1], **options)
+
+    return hedgerow.Snapshot, "scan", wrong
+
+
+def with_chosen_columns_out_of_order():
+    scan = hedgerow.Snapshot.scan
+
+    def wrong(snapshot, columns=None, **options):
+        return scan(snapshot, columns, **options | ({"shuffle": 1} if columns else {}))
 
     return hedgerow.Snapshot, "scan", wrong
 
@@ -269,6 +285,7 @@ WRONG_READS = {
     "a resumed scan": scanning(start=lambda start: start - 1),
     "a filtered scan": scanning(where=lambda where: ~where),
     "columns are out of order": in_reverse_order_of_columns(),
+    "a scan of one key": with_chosen_columns_out_of_order(),
     "take()": spoiling(hedgerow.Snapshot, "take", lambda table: table.sort_by("n")),
     "keys()": spoiling(hedgerow.Snapshot, "keys", lambda keys: {}),
     "history()": spoiling(hedgerow.Store, "history", lambda origins: origins * 2),
@@ -281,6 +298,47 @@ def test_a_store_that_reads_wrongly_in_one_way_is_caught(tmp_path, monkeypatch, 
     monkeypatch.setattr(hedgerow.Snapshot, "digest", lambda snapshot: "")  # It would notice first.
     play(tmp_path)
     assert any(flaw in violation.what for violation in check(record.load(tmp_path / "record")))
+
+
+def test_a_store_that_misses_the_wrong_ids_is_caught(tmp_path, monkeypatch):
+    def as_many_others(snapshot, producer, key, ids=None):
+        reader = missing(snapshot, producer, key, ids)
+        return reader if ids else snapshot.scan(["id"]).read_all()[: len(reader.read_all())].to_reader()
+
+    missing = hedgerow.Snapshot.missing
+    monkeypatch.setattr(hedgerow.Snapshot, "missing", as_many_others)
+    steps = {step: SCRIPT[step] for step in ("trunk", "seed", "ours")}
+    steps |= {"more": Request("import", TRUNK, blocks=((TWO, 1),)), "study": Request("study", TRUNK)}
+    play(tmp_path, steps)
+    [violation] = check(record.load(tmp_path / "record"))
+    assert "missing() repeats an id, or names one" in violation.what
+
+
+@pytest.mark.parametrize("spoiled", [False, True], ids=["honest", "spoiled"])
+def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, monkeypatch, spoiled):
+    decode, decoded = bundles.decode_pages, threading.Event()
+
+    def backwards(page):
+        values = page.values.take(pa.array(range(len(page.values))[::-1]))
+        return type(page)(page.rows, page.numbers, values)
+
+    def watched(*args, **options):
+        decoded.set()
+        return [backwards(page) if spoiled else page for page in decode(*args, **options)]
+
+    monkeypatch.setattr(bundles, "decode_pages", watched)
+    client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "orchard.calls"))
+    plan = Plan("run", time.monotonic(), seconds=120, seed=0, rate=0, rows=0, processes=0)
+    actor = Actor(plan, client, 0)
+    client.insist(actor.request("create", plan.orchard))
+    client.insist(orchard.plot(plan, 0))
+    while not decoded.is_set():
+        assert plan.running, "no scan read a bundle"
+        for _ in range(50):
+            orchard.graft(actor, plots=1)
+        client.insist(Request("read", plan.orchard))
+    promises = broken(check(record.load(tmp_path)))
+    assert 3 in promises if spoiled else not promises
 
 
 def test_a_collection_that_never_ends_is_caught(tmp_path, monkeypatch):
