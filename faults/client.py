@@ -65,6 +65,9 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
         case "head":
             snapshot = store.snapshot(name)
             return Reply(id=snapshot.id, rows=snapshot.count())
+        case "listed head":
+            heads = [Reply(id=ref.head) for ref in store.refs() if ref.name == name]
+            return heads[0] if heads else hedgerow.NotFound(f"refs() lacks {name}")
         case "read" if enrichment.is_garden(request.space):
             return enrichment.harvest(store.snapshot(name))
         case "read":

@@ -143,7 +143,7 @@ class History:
         request, reply = op.request, op.reply
         if reply.error:
             return
-        if request.kind in (*MOVES, *SNAPSHOTS):
+        if request.kind in (*MOVES, *SNAPSHOTS, "listed head"):
             yield request.ref, reply.id
         if request.kind in ("log", "ancestry"):
             yield request.ref, reply.commits[0].id

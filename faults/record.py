@@ -11,7 +11,7 @@ import msgspec
 Kind = Literal[
     "create", "import", "attach", "merge", "pin", "delete",
     "head", "read", "log", "result", "names", "gc", "check", "enrich",
-    "study", "ancestry", "list", "diff", "dry run", "ensure",
+    "study", "ancestry", "list", "diff", "dry run", "ensure", "listed head",
 ]  # fmt: skip
 NO_ANSWER = "Unavailable"
 

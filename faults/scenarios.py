@@ -136,7 +136,7 @@ def research(actor: Actor) -> None:
         if trunks := [name for name in names if name.endswith(("/left", "/right"))]:
             trunk = rng.choice(trunks)
             ask("dry run", trunk, rng.choice(pins + trunks))
-            ask(rng.choice(("ancestry", "ensure", "study")), trunk)
+            ask(rng.choice(("ancestry", "ensure", "study", "listed head")), trunk)
         actor.rest(0.5)
 
 

@@ -52,6 +52,7 @@ SCRIPT = {
     "ancestry": Request("ancestry", TRUNK),
     "ensure": Request("ensure", TRUNK),
     "list": Request("list", "run/space/"),
+    "listed head": Request("listed head", TRUNK),
 }
 
 
@@ -151,6 +152,7 @@ LIES = {
     "enrich commits twice": (3, lie("enrich", added=301)),
     "a head is stale": (4, stale_head),
     "a head is from the future": (4, head_from_the_future),
+    "refs() has a stale head": (4, lie("listed head", id=lambda steps: steps["seed"].reply.id)),
     "a pin's bytes change": (4, lie_once("read", lambda c: replace(c.reply, digest="other"))),
     "a pin moves": (4, lie("read", id=lambda steps: steps["seed"].reply.id)),
     "a row is duplicated": (5, lie("read", rows=9)),
