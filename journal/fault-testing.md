@@ -159,3 +159,35 @@ audit now gives `gc()` a limit.
 An old disk was made with hard links, which is right only while no file changes: with append-only logs it would not have
 been old. Damage went to the newest files, evenly, so a few large logs would have been diluted by their small neighbours, and
 flips could fall in holes. With the logs of `5c5f778`, a run of 21 faults had 281 copies restored, and no violation.
+
+## Scattered values, and a leader with no database file
+
+Twelve runs of 300 s on the source of `332ccac` (seeds 9100 to 9111; six of three nodes and six of five, two with
+`--loopback`) made 763 faults and 1,641,407 calls, at 33 cycles a second of 1,000 samples. They ran three at a time, at a
+load average of 25 to 50 on 32 cores. There was no wrong answer and no error at a client with the default timeout.
+**One run stalled.**
+
+| fault | timed | longest gap |
+| --- | --- | --- |
+| one node or process killed or stopped | 17 | 1.14 s |
+| one node or process paused | 12 | 1.54 s |
+| one node cut off, in any way | 16 | 2.10 s |
+| an empty, old or full disk | 9 | 0.85 s |
+| one node damaged | 63 | 1.16 s |
+| a node wakes while others are cut off, from the waking | 5 | 2.24 s |
+| etcd's leader damaged, and another node killed or full | 17 | 8.13 s |
+| several faults at once or in a row, some after a restart of all | 105 | 9.53 s |
+| the whole cluster killed and started | 2 | 2.71 s |
+| the same with bad disks | 4 | 10.57 s |
+
+**The stall** (seed 9108, three nodes). etcd's files were deleted under one running member, which served on from its open
+files, and `status` said whole. Another node then came back with an empty disk. It had not rejoined 5.5 minutes later, and
+logged nothing. Merges went on, with no failure to spare. bbolt opens its file again by name to copy it, so a leader whose
+`db` is unlinked can fill no new member. The run does not record who led. On five idle nodes, with one member's `db`
+unlinked, a killed node rejoined within 3 s under another leader. Under that one it waited four minutes, until 0.5 s after the
+lead was moved.
+
+**Bundles were hardly tested.** The cycles' attaches are contiguous, so only the contenders' few thousand values were
+bundled, and no large trunk was scanned after a run's first 20 s. The last nine runs had the orchard: 53,089 scattered
+attaches, and 2,823 full reads, of which 1,407 overlapped a fault. With every bundle page reversed in the fronts of a
+cluster, the checker caught 42 of 44 reads of the orchard, and 47 of 211 of the arenas.
