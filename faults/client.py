@@ -44,7 +44,8 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return store.create_branch(name, source=source or None, op_id=op_id)
         case "import":
             # `store.branch` would refuse the name of a deleted branch before the op id could be replayed.
-            rows = samples.rearranged(samples.rows(request.space, request.blocks))
+            rows = samples.rows(request.space, request.blocks)
+            rows = samples.rearranged(rows.sort_by("id") if request.mingled else rows)
             return hedgerow.Branch(store, name).import_rows(rows, op_id=op_id)
         case "attach":
             keys = samples.rearranged(
@@ -64,6 +65,9 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
         case "head":
             snapshot = store.snapshot(name)
             return Reply(id=snapshot.id, rows=snapshot.count())
+        case "listed head":
+            heads = [Reply(id=ref.head) for ref in store.refs() if ref.name == name]
+            return heads[0] if heads else hedgerow.NotFound(f"refs() lacks {name}")
         case "read" if enrichment.is_garden(request.space):
             return enrichment.harvest(store.snapshot(name))
         case "read":
@@ -103,7 +107,10 @@ def _describe(answer: Any) -> Reply:
         case Reply():
             return answer
         case hedgerow.Commit(id=id, parents=parents, op_id=op_id, added=added, unchanged=unchanged):
-            return Reply(id=id, parents=tuple(parents), op_id=op_id, added=added, unchanged=unchanged)
+            signed = f"{answer.time} {answer.author}"
+            return Reply(
+                id=id, parents=tuple(parents), op_id=op_id, signed=signed, added=added, unchanged=unchanged
+            )
         case hedgerow.Snapshot():
             return Reply(id=answer.id)
         case str():

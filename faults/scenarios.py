@@ -42,6 +42,10 @@ class Plan:
     def bulk_trunk(self) -> str:
         return f"{self.run}/bulk/main"
 
+    @property
+    def orchard(self) -> str:
+        return f"{self.run}/orchard/main"
+
 
 class Actor:
     """One thread's identity: its seed, and its supply of names and op ids."""
@@ -132,7 +136,7 @@ def research(actor: Actor) -> None:
         if trunks := [name for name in names if name.endswith(("/left", "/right"))]:
             trunk = rng.choice(trunks)
             ask("dry run", trunk, rng.choice(pins + trunks))
-            ask(rng.choice(("ancestry", "ensure", "study")), trunk)
+            ask(rng.choice(("ancestry", "ensure", "study", "listed head")), trunk)
         actor.rest(0.5)
 
 
