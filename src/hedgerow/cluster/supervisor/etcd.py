@@ -8,7 +8,7 @@ import sys
 import tempfile
 from asyncio.subprocess import PIPE, Process
 from collections.abc import Mapping, Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -136,6 +136,18 @@ class Etcd:
     async def exited(self) -> None:
         if self._process:
             await self._process.wait()
+
+    def lost_files(self) -> set[str]:
+        """The files that the process has open and that have been deleted, and its database if that was moved."""
+        lost = set() if self._folder.database.exists() else {str(self._folder.database)}
+        folder = f"{self._folder.etcd.resolve()}/"
+        with suppress(OSError):  # The process may exit, or close a file, at any moment.
+            for descriptor in Path(f"/proc/{self._process.pid}/fd").iterdir() if self._process else ():
+                with suppress(OSError):
+                    path = os.readlink(descriptor)
+                    if path.startswith(folder) and not descriptor.stat().st_nlink:
+                        lost.add(path.removesuffix(" (deleted)"))
+        return lost
 
     def _may_copy(self, port: ClientPort) -> bool:
         if port == "etcd":

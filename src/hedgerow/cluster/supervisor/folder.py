@@ -20,6 +20,7 @@ class Folder:
         self._root = Path(me.data)
         self.etcd = self._root / "etcd"
         self.snapshots = self.etcd / "member/snap"
+        self.database = self.snapshots / "db"
         self._copy_mark = self.etcd / "member/unchecked-copy"
         self._permit = secrets.founding_permit_path
         cluster_id = hashlib.sha256(secrets.ca_path.read_bytes()).hexdigest()[:12]

@@ -21,6 +21,7 @@ from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
 from hedgerow.cluster.supervisor.folder import Folder
+from hedgerow.cluster.supervisor.lost_files import LostFiles
 from hedgerow.cluster.supervisor.protocol import Checks, Disputed, Order, Report, State, Supervisors, Waiting
 from hedgerow.cluster.supervisor.pulse import Pulse
 from hedgerow.cluster.supervisor.rejoin import Rejoin
@@ -57,6 +58,7 @@ class Member:
         self._supervisors = supervisors
         self._pulse: Pulse | None = None
         self._check: SelfCheck | None = None
+        self._lost_files: LostFiles | None = None
         self._state: State = "stopped"
         self._nonce: str | None = None
         self._changing = asyncio.Lock()
@@ -68,7 +70,10 @@ class Member:
 
     @property
     def checks(self) -> Checks | None:
-        return self._check.checks if self._check else None
+        checks = self._check.checks if self._check else None
+        return (
+            Checks(checks.asked, None) if checks and self._lost_files and self._lost_files.found else checks
+        )
 
     @property
     def has_leader(self) -> bool:
@@ -201,12 +206,13 @@ class Member:
         log.info("the etcd member is voting")
         self._pulse = pulse = Pulse(self._etcds.to(self._me))
         self._check = SelfCheck(self._me, self._members, self._etcds, pulse)
-        jobs = pulse.run(), self._check.run(), self._watch(pulse), self._etcd.exited()
+        self._lost_files = LostFiles(self._me, self._members, self._etcd, self._etcds, self._supervisors)
+        jobs = pulse.run(), self._check.run(), self._lost_files.run(), self._watch(pulse), self._etcd.exited()
         tasks = [asyncio.create_task(job) for job in jobs]
         try:
             [done, *_], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
-            self._pulse = self._check = None
+            self._pulse = self._check = self._lost_files = None
             for task in tasks:
                 task.cancel()
         done.result()

@@ -41,7 +41,7 @@ class Checks(msgspec.Struct):
     asked: int = 0
     """The latest that the member has seen."""
     passed: int | None = 0
-    """The latest after which it equalled another member. None if it has differed from one since."""
+    """The latest after which it equalled another member. None if it has differed from one since, or lost files."""
 
 
 class Status(msgspec.Struct):
