@@ -191,3 +191,22 @@ lead was moved.
 bundled, and no large trunk was scanned after a run's first 20 s. The last nine runs had the orchard: 53,089 scattered
 attaches, and 2,823 full reads, of which 1,407 overlapped a fault. With every bundle page reversed in the fronts of a
 cluster, the checker caught 42 of 44 reads of the orchard, and 47 of 211 of the arenas.
+
+**The fix** (`bfaa2a2`). A supervisor looks twice a second for deleted files that its member holds open. Such a member shows
+as suspect, gives up the lead, and rejoins once the others have a quorum without it. On three and on five idle nodes, a member
+whose `db` was unlinked voted again 1.4 s after the loss was noticed, and a killed node then rejoined under it within 3.5 s.
+
+| seed | nodes | kinds | faults | longest gap, one node | longest gap, several |
+| --- | --- | --- | --- | --- | --- |
+| 9108 | 3 | all | 60 | 1.53 s | 6.75 s |
+| 9200 | 5 | all | 82 | 1.39 s | 2.64 s |
+| 9201 | 3 | `delete etcd`, `truncate etcd`, `empty disk`, `kill`, `pause` | 38 | 1.40 s | 0.80 s |
+
+These runs of 300 s made 415,585 calls, with no violation, no stall and no error at a client with the default timeout. They
+say little about the fix: seed 9108 drew no `delete etcd` this time, and the new check fired once, in 9201.
+
+Six more runs were not started, because review found that **the fix can cost a quorum**. `Path.exists()` raises on errors such
+as `EACCES`, and that ends the member without asking whether the others need it. With one node of three down, and another's
+`member/snap` unreadable for 1.5 s, writes stopped until the first returned. Before the fix they went on. No write was lost.
+
+If two or three members of three lose their files, they serve on and stay suspect, since none may leave.
