@@ -138,8 +138,8 @@ class Etcd:
             await self._process.wait()
 
     def lost_files(self) -> set[str]:
-        """The files that the process has open and that have been deleted, and its database if that was moved."""
-        lost = set() if self._folder.database.exists() else {str(self._folder.database)}
+        """The files that the process has open and that have been deleted, and its database if that is out of reach."""
+        lost = set() if os.path.exists(self._folder.database) else {str(self._folder.database)}
         folder = f"{self._folder.etcd.resolve()}/"
         with suppress(OSError):  # The process may exit, or close a file, at any moment.
             for descriptor in Path(f"/proc/{self._process.pid}/fd").iterdir() if self._process else ():

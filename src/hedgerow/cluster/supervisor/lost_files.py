@@ -35,22 +35,25 @@ class LostFiles:
     async def run(self) -> None:
         """Raises once files are lost and the others can do without this member. Until then it may not lead."""
         before: set[str] = set()
-        while not self.found:
+        while True:
             await asyncio.sleep(_POLL_S)
             # etcd deletes an old log a moment before it closes it, so one look proves nothing.
             now = await asyncio.to_thread(self._etcd.lost_files)
-            if lost := now & before:
+            lost, before = now & before, now
+            if lost and not self.found:
                 log.error("files of the running etcd member are gone: %s", ", ".join(sorted(lost)))
-            self.found, before = bool(lost), now
-        while True:
-            await asyncio.sleep(_POLL_S)
-            statuses = await self._supervisors.statuses(self._others)
-            sound = [node for node, status in zip(self._others, statuses, strict=True) if _is_sound(status)]
-            if sound:
-                with contextlib.suppress(Unavailable):
-                    await self._comparer.lead_from({random.choice(sound)}, {self._me})
-            if len(sound) >= self._quorum:
-                raise Unavailable("it has lost files")
+            was_found, self.found = self.found, bool(lost)
+            if was_found and self.found:  # Another that lost files at the same time has said so by now.
+                await self._make_way()
+
+    async def _make_way(self) -> None:
+        statuses = await self._supervisors.statuses(self._others)
+        sound = [node for node, status in zip(self._others, statuses, strict=True) if _is_sound(status)]
+        if sound:
+            with contextlib.suppress(Unavailable):
+                await self._comparer.lead_from({random.choice(sound)}, {self._me})
+        if len(sound) >= self._quorum:
+            raise Unavailable("it has lost files")
 
 
 def _is_sound(status: Status | None) -> bool:
