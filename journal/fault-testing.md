@@ -210,3 +210,49 @@ as `EACCES`, and that ends the member without asking whether the others need it.
 `member/snap` unreadable for 1.5 s, writes stopped until the first returned. Before the fix they went on. No write was lost.
 
 If two or three members of three lose their files, they serve on and stay suspect, since none may leave.
+
+## The mended fix, and a flood after a waking
+
+Ten runs of 300 s on `808cc91` made 604 faults and 1,431,867 calls, at 33 cycles a second of 1,000 samples, three at a time.
+There was no violation, no stall and no error at a client with the default timeout. **Seed 9306 broke the 3 s limit**, so five
+more runs that were planned were not started. "Some" kinds are `delete etcd`, `truncate etcd`, `empty disk`, `kill` and `pause`.
+
+| seed | nodes | kinds | faults | longest gap, one node | longest gap, others |
+| --- | --- | --- | --- | --- | --- |
+| 9300 | 3 | some | 45 | 1.32 s | 1.08 s |
+| 9301 | 5 | some | 47 | 1.59 s | 1.36 s |
+| 9302 | 5 | all | 53 | 1.37 s | 3.45 s |
+| 9303 | 3 | `--loopback` | 49 | 0.99 s | 6.00 s |
+| 9304 | 5 | all | 81 | 1.36 s | 2.51 s |
+| 9305 | 3 | all | 56 | 1.62 s | 18.08 s |
+| 9306 | 5 | all | 65 | 1.39 s | **6.05 s, from a waking** |
+| 9307 | 3 | all | 59 | 1.38 s | 7.10 s |
+| 9308 | 5 | all | 101 | 0.39 s | 2.28 s |
+| 9309 | 3 | all | 48 | 1.37 s | 7.57 s |
+
+In 9305 a node was cut off 2.3 s after a restart of all, while only it and one other voted. The refs waited for its return.
+The figures that these replace in the docs came from older source and 500 samples a cycle. They had 1.9 s for a pause, 2.4 s for
+a cut, 3.8 s for a restart of all, and 33 s for a damaged member that hung.
+
+**The waking.** etcd's leader was paused for 19 s, and woke just as two others of five were cut off. Heads could be read
+throughout, but writes stood still until 5.3 s. Three more runs, with added logging and only this episode, are not counted
+above. With pauses of 6 to 18 s and the new leader cut off, 1 of 8 wakings took over 3 s (5.28 s). With 19 s and the new
+leader spared, 3 of 7 did (up to 5.64 s). The sleeper was 4,000 to 5,000 entries behind, and its index stood still
+for seconds and then jumped. In the third run its etcd meanwhile read 1 GB a second, and 4.6 GB in one waking.
+That run had gaps of up to 5.16 s in four wakings.
+
+The likely reason is that it answers every heartbeat that queued up in its sockets, and the leader sends the same batch of
+entries for each answer. That was not traced inside etcd. The check for lost files had no part. This may also be the 5.6 s gap
+on separate machines, which was put down to a lost majority.
+
+**Review of `808cc91`.** The check fired 11 times in the ten runs, each after a `delete etcd` on that node.
+With one node of three down and another's `member/snap` unreadable for 1.5 s, writes now go on. All six
+cases of `tests/supervisor/test_lost_files.py` fail without the check for lost files. The newest also fails with either half of
+this commit taken out. No probe lost an acknowledged write. Two errors from the folder still stop a member that is needed:
+
+| error | what happens | a fix that worked in a copy |
+| --- | --- | --- |
+| `EACCES` from `etcd/` itself | `_log_waits` calls `_status()`, whose `Path.exists()` raises, and the supervisor exits. This is older than the check for lost files. | Read `waiting_for` without `_status()`. |
+| `etcd/` is a symlink loop | `Path.resolve()` in `lost_files()` raises `RuntimeError` on Python 3.11, which ends the member. | `os.path.realpath`. |
+
+Each costs one node, so writes stop only if another of three is down too.
