@@ -102,6 +102,11 @@ class Etcd:
     def running(self) -> bool:
         return self._process is not None and self._process.returncode is None
 
+    @property
+    def pid(self) -> int:
+        assert self._process, "it has been started"
+        return self._process.pid
+
     async def start(
         self, port: ClientPort, peers: Mapping[str, str] | None = None, flag: str | None = None
     ) -> None:
@@ -140,7 +145,7 @@ class Etcd:
     def lost_files(self) -> set[str]:
         """The files that the process has open and that have been deleted, and its database if that is out of reach."""
         lost = set() if os.path.exists(self._folder.database) else {str(self._folder.database)}
-        folder = f"{self._folder.etcd.resolve()}/"
+        folder = f"{os.path.realpath(self._folder.etcd)}/"
         with suppress(OSError):  # The process may exit, or close a file, at any moment.
             for descriptor in Path(f"/proc/{self._process.pid}/fd").iterdir() if self._process else ():
                 with suppress(OSError):

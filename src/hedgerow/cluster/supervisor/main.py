@@ -117,15 +117,20 @@ class _Supervisor:
             status.refs = self._member.state
             status.unchecked_copy = self._folder.is_copy()
             status.has_leader, status.checks = self._member.has_leader, self._member.checks
-            status.waiting_for = self._lookout.waiting_for or self._member.waiting_for
+            status.waiting_for = self._waiting_for()
         return status
+
+    def _waiting_for(self) -> str | None:
+        return (
+            self._lookout.waiting_for or self._member.waiting_for if self._member and self._lookout else None
+        )
 
     async def _log_waits(self) -> None:
         """Say what the node waits for once that has lasted a second, and again every minute."""
         previous, seconds = None, 0
         while True:
             await asyncio.sleep(1)
-            waiting_for = self._status().waiting_for
+            waiting_for = self._waiting_for()
             seconds = seconds + 1 if waiting_for == previous else 0
             if waiting_for and seconds % 60 == 1:
                 log.warning("waiting for %s", waiting_for)

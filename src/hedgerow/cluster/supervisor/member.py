@@ -20,6 +20,7 @@ from hedgerow.cluster.supervisor import wal
 from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd, peer_url
+from hedgerow.cluster.supervisor.flood import stem_floods
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.lost_files import LostFiles
 from hedgerow.cluster.supervisor.protocol import Checks, Disputed, Order, Report, State, Supervisors, Waiting
@@ -207,7 +208,15 @@ class Member:
         self._pulse = pulse = Pulse(self._etcds.to(self._me))
         self._check = SelfCheck(self._me, self._members, self._etcds, pulse)
         self._lost_files = LostFiles(self._me, self._members, self._etcd, self._etcds, self._supervisors)
-        jobs = pulse.run(), self._check.run(), self._lost_files.run(), self._watch(pulse), self._etcd.exited()
+        peer_ports = {node.ports["etcd_peer"] for node in self._others}
+        jobs = (
+            pulse.run(),
+            self._check.run(),
+            self._lost_files.run(),
+            stem_floods(self._etcd.pid, self._etcds.to(self._me), peer_ports),
+            self._watch(pulse),
+            self._etcd.exited(),
+        )
         tasks = [asyncio.create_task(job) for job in jobs]
         try:
             [done, *_], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

@@ -1,0 +1,75 @@
+"""Cuts short the flood that meets a member when it wakes from a pause.
+
+It answers the thousands of heartbeats that waited in its sockets, one for each read that the leader served. For each
+answer the leader queues the same megabyte of its log again, and nothing newer gets through until gigabytes have
+passed. The leader drops that queue with the connection, so we close the connection, and etcd makes a new one.
+"""
+
+import asyncio
+import ctypes
+import errno
+import logging
+import os
+import socket
+import struct
+from collections.abc import Collection
+from contextlib import ExitStack, suppress
+
+import psutil
+
+from hedgerow.storage.etcd import EtcdRefs
+
+_POLL_S = 0.1
+_FLOOD_BYTES = 3 << 20
+"""In one poll."""
+_PIDFD_GETFD = 438
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+"""After an orderly close, a leader that is blocked in a write stays so for 10 s."""
+
+log = logging.getLogger(__name__)
+
+
+async def stem_floods(pid: int, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
+    """Hang up on the other members whenever this one follows, reads a great deal, and commits nothing."""
+    try:
+        process = psutil.Process(pid)
+        read, stuck_at = process.io_counters().read_chars, None
+        while True:
+            await asyncio.sleep(_POLL_S)
+            read, before = process.io_counters().read_chars, read
+            status = await refs.gateway.status() if read - before > _FLOOD_BYTES else None
+            index = status.raft_index if status and status.leader != status.header.member_id else None
+            if index and index == stuck_at:
+                log.warning("the etcd member is sent the same entries over and over, and connects afresh")
+                await asyncio.to_thread(hang_up, process, peer_ports)
+                index = None
+            stuck_at = index
+    except psutil.NoSuchProcess:
+        pass
+    except (psutil.Error, OSError) as error:
+        log.warning(
+            "etcd's connections are out of reach, so it will be slow to catch up after a pause: %r", error
+        )
+    await asyncio.Event().wait()
+
+
+def hang_up(process: psutil.Process, ports: Collection[int]) -> None:
+    """Shut down the connections that a child made to these ports. A member receives on those that it made."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with ExitStack() as stack:
+        handle = os.pidfd_open(process.pid)
+        stack.callback(os.close, handle)
+        for found in process.net_connections("tcp"):
+            if not (found.raddr and found.raddr.port in ports):
+                continue
+            # Since it was listed, the number may have been closed, or given to another file.
+            if (descriptor := libc.syscall(_PIDFD_GETFD, handle, found.fd, 0)) >= 0:
+                stack.callback(os.close, descriptor)
+                with suppress(OSError):
+                    connection = socket.socket(fileno=descriptor)
+                    stack.callback(connection.detach)
+                    if connection.getpeername()[1] in ports:
+                        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                        connection.shutdown(socket.SHUT_RDWR)
+            elif (code := ctypes.get_errno()) != errno.EBADF:
+                raise OSError(code, os.strerror(code))
