@@ -256,3 +256,32 @@ this commit taken out. No probe lost an acknowledged write. Two errors from the 
 | `etcd/` is a symlink loop | `Path.resolve()` in `lost_files()` raises `RuntimeError` on Python 3.11, which ends the member. | `os.path.realpath`. |
 
 Each costs one node, so writes stop only if another of three is down too.
+
+## The reset of a flooded member
+
+Four runs of 300 s on `8367d98`, all at once, made 192 faults and 496,657 calls. There was no violation, no stall and no error at
+a client with the default timeout. **Two exited with 3**, and **review found that the fix can cost a quorum**, so eight more runs
+that were planned were not started. The review's probes shared the machine for about 90 s.
+
+| seed | nodes | kinds | faults | longest gap, one node | from a waking | others | exit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9306 | 5 | all | 74 | 1.42 s | 1.95 s | 2.92 s | 0 |
+| 9402 | 3 | wakings | 28 | | **3.97 s** | | 3 |
+| 9500 | 5 | wakings | 39 | | 2.39 s | | 0 |
+| 9501 | 3 | all | 51 | 1.44 s | **4.07 s** | 3.84 s | 3 |
+
+**Both long gaps came after the load had ended.** An episode may begin too late to finish within the run. In 9402 the last waking
+came 4 s after the cycles' time was up, and in 9501 1 s before. Other writes succeeded from 1.6 s and 1.4 s. Only the cycles still
+in flight were then left to merge, and some of their calls took 6 to 12 s, ending in two groups 4 s apart. They probably waited at
+the node that was cut from its peers, since a call to the refs has a deadline of 4 s. The other 27 wakings took 2.63 s at most.
+
+The reset fired three times, each within 0.3 s of that node's waking from a pause of 9 to 16 s. It did not fire in 9306.
+
+**The quorum.** conda-forge's Pythons 3.11 to 3.13 have no `os.pidfd_open`. `stem_floods` does not catch the `AttributeError`,
+which ends the member. With one node of three down, the woken member stopped, and nothing was written in 25 s, until the third
+returned. No acknowledged write was lost. A copy that makes the system call through `libc`, and catches every exception, met one
+flood on that Python, and writes resumed in 0.27 s.
+
+**The reset also fires with no fault,** on a follower that reads much for another reason. It did so 4 times in 11 writes of 8 MB,
+and 13 times while an idle follower sent its 150 MB database three times. Writes of 1 MiB, eight at once, never set it off.
+No write failed, and no member lost its vote.
