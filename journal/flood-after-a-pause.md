@@ -20,8 +20,12 @@ a follower gave no flood, and pausing the leader gave one two times in three.
 These are times to a first read, after a pause with 2,000 writes and 5,000 reads on three nodes. Left alone, those floods
 were 0.65 to 1.7 GB and took 0.7 to 1.6 s.
 
-A flood is a follower that reads over 3 MB in each of two tenths of a second, and commits nothing between them. The supervisor
-borrows the sockets with `pidfd_getfd`, which a parent may do. Raft tolerates lost messages, so a false alarm costs only time.
+A flood is a follower that takes in 64 MB more than it writes, and commits nothing meanwhile. The supervisor borrows the
+sockets with `pidfd_getfd`, which a parent may do. Raft tolerates lost messages, so a false alarm costs only time.
+
+Review found two faults in the first version, which the table measures. It fired at 3 MB in two polls, which one entry of 8 MB or
+the sending of a database also reached; on a slow link such an entry might never have arrived. And conda-forge's Python has no
+`os.pidfd_open`, so the cure ended the member. Any failure of the watch is now only a warning.
 
 **Wrong guess:** that any close would do. etcd's own log showed the member connected again within 3 ms, and the leader's writer
 never taking the new connection. It was blocked on the old one, whose window was closed, until two timeouts of 5 s had passed.

@@ -8,9 +8,11 @@ import subprocess
 import sys
 
 import psutil
+import pytest
 from refs_rig import with_rig
 
-from hedgerow.cluster.supervisor.flood import hang_up
+from hedgerow.cluster.supervisor.flood import hang_up, stem_floods
+from hedgerow.storage.etcd import MAX_REQUEST_BYTES
 
 FLOODED = "sent the same entries over and over"
 CHILD = """
@@ -21,7 +23,8 @@ links[1].sendall(b"open")
 """
 
 
-def test_only_connections_to_the_named_ports_are_closed():
+def test_only_connections_to_the_named_ports_are_closed(monkeypatch):
+    monkeypatch.delattr(os, "pidfd_open", raising=False)
     with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as other:
         ports = [server.getsockname()[1] for server in (peer, other)]
         with (
@@ -33,6 +36,13 @@ def test_only_connections_to_the_named_ports_are_closed():
             assert closed.recv(4) == b""
             child.stdin.close()
             assert kept.recv(4) == b"open"
+
+
+def test_a_system_that_cannot_be_watched_costs_only_a_warning(monkeypatch, caplog):
+    monkeypatch.delattr(psutil.Process, "io_counters")
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(stem_floods(os.getpid(), None, ()), 0.2))
+    assert "slow to catch up" in caplog.text
 
 
 async def fill(refs):
@@ -65,6 +75,8 @@ async def test_a_woken_member_hangs_up_on_a_flood_and_keeps_its_vote(rig):
 
     await rig.serve()
     await fill(rig.refs)
+    for _ in range(5):
+        assert await rig.refs.commit({}, {"large": os.urandom(MAX_REQUEST_BYTES // 2)})
     assert not count(FLOODED)
     for _ in range(12):
         if not count(FLOODED):

@@ -17,12 +17,15 @@ from contextlib import ExitStack, suppress
 
 import psutil
 
-from hedgerow.storage.etcd import EtcdRefs
+from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
 
 _POLL_S = 0.1
-_FLOOD_BYTES = 3 << 20
+_BUSY_BYTES = 1 << 20
 """In one poll."""
-_PIDFD_GETFD = 438
+_FLOOD_BYTES = 8 * MAX_REQUEST_BYTES
+"""Far more than one entry, which would otherwise never arrive over a slow link."""
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
+"""Some builds of Python lack `os.pidfd_open`."""
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 """After an orderly close, a leader that is blocked in a write stays so for 10 s."""
 
@@ -30,34 +33,41 @@ log = logging.getLogger(__name__)
 
 
 async def stem_floods(pid: int, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
-    """Hang up on the other members whenever this one follows, reads a great deal, and commits nothing."""
+    """Hang up on the other members whenever this one follows, takes in a great deal, and commits nothing."""
     try:
         process = psutil.Process(pid)
-        read, stuck_at = process.io_counters().read_chars, None
+        taken = stuck_since = _bytes_taken(process)
+        stuck_at = None
         while True:
             await asyncio.sleep(_POLL_S)
-            read, before = process.io_counters().read_chars, read
-            status = await refs.gateway.status() if read - before > _FLOOD_BYTES else None
+            taken, before = _bytes_taken(process), taken
+            status = await refs.gateway.status() if taken - before > _BUSY_BYTES else None
             index = status.raft_index if status and status.leader != status.header.member_id else None
-            if index and index == stuck_at:
+            if index is None or index != stuck_at:
+                stuck_at, stuck_since = index, taken
+            elif taken - stuck_since > _FLOOD_BYTES:
                 log.warning("the etcd member is sent the same entries over and over, and connects afresh")
                 await asyncio.to_thread(hang_up, process, peer_ports)
-                index = None
-            stuck_at = index
+                stuck_at = None
     except psutil.NoSuchProcess:
         pass
-    except (psutil.Error, OSError) as error:
-        log.warning(
-            "etcd's connections are out of reach, so it will be slow to catch up after a pause: %r", error
-        )
+    except Exception as error:  # This only saves time, so its failure must not end the member.
+        log.warning("etcd is out of reach, so it will be slow to catch up after a pause: %r", error)
     await asyncio.Event().wait()
+
+
+def _bytes_taken(process: psutil.Process) -> int:
+    """Those that it has read, and neither written to its log nor sent on."""
+    counters = process.io_counters()
+    return counters.read_chars - counters.write_chars
 
 
 def hang_up(process: psutil.Process, ports: Collection[int]) -> None:
     """Shut down the connections that a child made to these ports. A member receives on those that it made."""
     libc = ctypes.CDLL(None, use_errno=True)
     with ExitStack() as stack:
-        handle = os.pidfd_open(process.pid)
+        if (handle := libc.syscall(_PIDFD_OPEN, process.pid, 0)) < 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         stack.callback(os.close, handle)
         for found in process.net_connections("tcp"):
             if not (found.raddr and found.raddr.port in ports):
