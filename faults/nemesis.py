@@ -25,6 +25,7 @@ HOLD_S = (3.2, 4.5)  # longer than the gap that is allowed, so that healing cann
 SHORT_HOLD_S = (0.1, 1.5)
 LONG_HOLD_S = (5.0, 20.0)
 AWAKE_S = 8.0
+LONGEST_WAKE_S = LONG_HOLD_S[1] + HOLD_S[1] + AWAKE_S
 
 
 @dataclass
@@ -82,6 +83,8 @@ class Nemesis:
         if not self._deck:
             self._deck = rng.sample(self._kinds, len(self._kinds))
         kind = self._deck.pop()
+        if kind == WAKE and self._plan.elapsed + LONGEST_WAKE_S > self._plan.seconds:
+            kind = "pause"  # The load would end first, and a gap between merges means nothing without it.
         if kind == WAKE:
             return self._wake_while_cut(episode)
         if kind in PAIRS:
