@@ -4,10 +4,13 @@ import socket
 import struct
 import time
 from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from replica_rig import eventually, with_rig
 
+from hedgerow.cluster.calls import serving
 from hedgerow.cluster.calls.frames import Kind
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Link
 from hedgerow.cluster.calls.peers import Hedging, ranked
@@ -121,6 +124,27 @@ async def test_a_silent_peer_is_suspect_until_it_answers(rig):
         return not rig.peers.is_suspect(a, "blobs")
 
     await eventually(trusted)
+
+
+@with_rig
+async def test_a_home_that_falls_silent_between_calls_is_suspect_before_the_next(rig):
+    rig.describe("a")
+    await rig.start(keeper=False, work=echo)
+    node = rig.cluster.node("a")
+    secret = Secrets(rig.cluster.secrets).peer_secret
+    as_home = SimpleNamespace(name="a", host=node.host, ports={"home": node.ports["blobs"]})
+    home, blobs = Link(as_home, "home", secret, None), Link(node, "blobs", secret, None)
+    for link in home, blobs:
+        await link.call("work", b"")
+    await asyncio.sleep(QUIET_SECONDS + PING_SECONDS + 0.3)
+    assert not home.suspect
+    await home.call("work", b"")
+    with patch.object(serving._Caller, "send"):
+        await eventually(lambda: asyncio.sleep(0, home.suspect))
+        assert not blobs.suspect
+    await eventually(lambda: asyncio.sleep(0, not home.suspect))
+    for link in home, blobs:
+        await link.close()
 
 
 @with_rig

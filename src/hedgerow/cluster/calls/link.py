@@ -22,6 +22,9 @@ RECONNECT_SECONDS = 4
 """A connection outlives a shorter silence, since handshakes would only add to an overload."""
 CALL_SECONDS = 300
 """Ends a call whose handler hangs while the peer answers pings."""
+HOME_WATCH_SECONDS = 5
+"""A home is pinged for this long after a call. Otherwise a merge that a failure has already delayed would
+wait again, to learn that the home failed too. A process uses few homes, and many nodes in their other roles."""
 
 MAX_CALLS = 8192
 MAX_UNSENT_BYTES = 256 << 20
@@ -42,7 +45,8 @@ class Link:
         """The start and the reply of each call, oldest first."""
         self._unsent: dict[int, tuple[bytes, Bytes]] = {}
         """The calls that wait for a connection."""
-        self._heard = 0.0
+        self._heard = self._watch_until = 0.0
+        self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
         self._watchdog: asyncio.Task[None] | None = None
 
     def call(self, method: str, body: Bytes) -> asyncio.Future[bytes]:
@@ -53,7 +57,8 @@ class Link:
         loop = asyncio.get_running_loop()
         reply: asyncio.Future[bytes] = loop.create_future()
         number = next(self._numbers) % 2**32
-        self._calls[number] = monotonic(), reply
+        now = monotonic()
+        self._calls[number], self._watch_until = (now, reply), now + self._watch_seconds
         if self._connection:
             self._connection.send(Kind.CALL, number, method.encode(), body)
         else:
@@ -149,14 +154,15 @@ class Link:
     async def _watch(self) -> None:
         silence = unanswered = 0.0
         try:
-            while self._calls or self.suspect:
+            while self._calls or self.suspect or monotonic() < self._watch_until:
                 before = monotonic()
                 await asyncio.sleep(TICK_SECONDS)
                 now = monotonic()
                 for number, (start, _) in list(islice(self._calls.items(), 8)):
                     if now - start > CALL_SECONDS:
                         self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
-                oldest = next((start for start, _ in self._calls.values()), now)
+                # A home has been under watch all along, so a new call does not start the count afresh.
+                oldest = 0 if self._watch_seconds else next((start for start, _ in self._calls.values()), now)
                 if not self.suspect and max(oldest, self._heard) > before:
                     silence = unanswered = 0.0
                     continue
