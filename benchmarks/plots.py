@@ -26,8 +26,9 @@ def cost_against_size() -> None:
     figure, panels = pyplot.subplots(1, 2, figsize=(7, 3.2), layout="constrained")
     for axes, cost in zip(panels, ("server CPU ms", "MB written"), strict=True):
         for mix, runs in RESULTS["size"].items():
-            axes.plot([run["rows"] for run in runs], [run[cost] for run in runs], "o-", label=mix)
-        axes.set(xlabel="rows in the trunk", ylabel=f"{cost} a cycle", xscale="log", ylim=(0, None))
+            axes.plot([run["rows"] for run in runs], [run[cost] for run in runs], "o", label=mix)
+        axes.set(xlabel="rows in the trunk", ylabel=f"{cost} a cycle", xscale="log")
+        axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
     panels[0].legend()
     figure.savefig(FOLDER / "cost-against-size.png", dpi=110)
 

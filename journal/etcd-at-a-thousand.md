@@ -25,12 +25,17 @@ Three things kept them, or added to the load:
 - Every index shard read the log from etcd at each merge of its files, to learn what had been collected. etcd sent 6 GB in
   a run in which the op records explain 1. Shards now read only the blocks that have moved to objects.
 
-The last row changed four things at once, so their shares are not known. `etcd-failover.md` measures gRPC by itself.
+The last row is 300 s on 128 cores, with no final scan. It changed four things at once, so their shares are not known. `etcd-failover.md` measures gRPC by itself.
 
 **Wrong guesses.** We expected `GOMAXPROCS` and `GOGC` to matter in a microbenchmark, and neither did (3.2 to 3.8 ms for a small
 commit). Under the real load, with a large heap, collection was 17% of etcd's CPU, so `GOGC` is 300; its gain was not
 measured apart. We also thought that larger transactions were the answer to the queue. But etcd's limit of 128 counts
 guards across nested transactions, and raising it would fail during a rolling upgrade.
+
+**The next limit** is one trunk's queue. On 194 cores, 1,500 and 1,800 offered gave 1,379 and 1,316. The merge call's median rose to
+1.0 and 2.6 s, while a branch still took 70 to 90 ms. The home used half a core, the relays 47 to 65%, and etcd 0.7 to 1.1 of its four.
+So nothing is saturated: 62 merges a swap at about 45 ms a swap is the rate. Beyond it, a batch's op records would have to share one key,
+or swaps be chained without waiting.
 
 **Not built: refs as a journal.** Each relay would append its batch to etcd as one value and apply all relays' batches to a
 map in memory, so etcd's work would be by the batch and not by the key. Applying is only 7% of etcd's CPU, so we would expect

@@ -1,6 +1,6 @@
 # The layout: commits are sets of segments
 
-The baseline, the first commit on which `hedgerow bench` passed on a cluster, is `2b7351b` (tag `baseline`). To install it,
+The baseline, the first commit on which `hedgerow bench` passed on a cluster, is `2b7351b`. To install it,
 create an empty `README.md` and delete the `corpus._files` line from its `pyproject.toml`: both name files that came later.
 
 ## The problem

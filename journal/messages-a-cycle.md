@@ -55,6 +55,8 @@ index the same question up to three times. At 33 a second they now take 40 to 74
   worth fixing, but the next check timed out too. The busiest producer's bundler was 18,000 segments behind, so each window of a
   scan visited 17,000 segments. It ran on a one-core object machine, put its long merges before new segments, and threw a part
   away whenever it lost a swap. Bundlers now go to the index machines, bundle what is pending first, and retry the swap.
+  The next runs compared every cell: 3.8 billion rows in 8 minutes at 500 a second, and 6.0 billion in 8 at 1,000. That is only
+  0.2 million rows a second for each reader, whose scan goes through one front, and most fronts there have one core.
   The benchmark's backlog counts only cycles, so nothing but the scan showed this one.
 - **The index outgrew memory again.** With 32 GB for the index in each zone, 1,000 a second held for 135 s and then fell to
   between 500 and 700, at 38,000 page refaults a second. It slows down now, where it used to stop. Ten minutes at that rate add

@@ -36,6 +36,16 @@ Both met the goal, with no errors, but the retries by one point in one run. A se
 higher, and was cut off before its crowds gave figures. So the margin is well within the noise. Memory rose in every
 phase and had not fallen by the last.
 
+**Release against release,** three alternating runs on such a machine, with no errors:
+
+| | peak | three times the peak | all retry | memory of all nodes at the end, GB |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 517, 560, 524 | 86, 84, 91% | 73, 49, 81% | 3.6 to 3.7 |
+| `808cc91` | 630, 624, 605 | 91, 82, 102% | 76, 81, 83% | 4.4 to 4.5 |
+
+The retries still sit on the line. An import then takes 16 to 17 ms of CPU, against 13 at the peak, which is the whole loss.
+Nothing more was tried against it. The newer release holds 0.3 GB more on each node.
+
 **Memory of one front.**
 
 | case | result |

@@ -8,7 +8,7 @@ late count for a quarter.
 
 ## HTTP/1.1, which failed
 
-The first version used aiohttp (it is in the `baseline` commit, `2b7351b`).
+The first version used aiohttp (it is in the baseline commit, `2b7351b`).
 
 | CPU ms a call, caller + server (loopback, load average 26, single 1 s runs) | plain | TLS |
 | --- | --- | --- |

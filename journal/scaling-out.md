@@ -74,11 +74,11 @@ while the merge call's median stayed at 122 ms. We suspected the tunnels. `messa
 
 | miss | then | what we found |
 | --- | --- | --- |
-| Twice the machines | 1.62 and 1.55 times | Now 1.63 and 1.71; see below. |
+| Twice the machines | 1.62 and 1.55 times | Now 1.67 and 1.73; see below. |
 | One machine no faster than the baseline | 296 a second in memory, about 200 on disk | Two fsyncs for each object (`files-or-packs.md`). |
 | A scattered value | 47 bytes beyond its own | 31.5 with narrower entries (`index-layout.md`). |
 | A long log | over two minutes for 200,000 commits and a pin | Packs were fetched in turn. A log of 100,000 merges now takes 1.6 s. |
-| The hour at 33 a second | merge p99 141 ms, and 185 in the last fifth | Duplicates and conflicts probed up to three times (`messages-a-cycle.md`). |
+| The hour at 33 a second | merge p99 141 ms, and 185 in the last fifth | Duplicates and conflicts probed up to three times (`messages-a-cycle.md`). Now 78 ms, and level. |
 
 ## Twice the machines
 
@@ -96,3 +96,13 @@ one copy of each object is local. With six, the bytes between machines rise from
 about a third of all CPU. The busiest machines, which also run etcd, saturate while the others have time to spare. Sending claims ahead
 raised every row by a quarter to a half, and left the first ratio where it was. Giving etcd machines a smaller share of the
 objects was not tried.
+
+Single runs on different machines can give any ratio: three machines of four cores did 124 to 150 a second, and three others 227
+to 244. So we repeated it on one set of twelve, with every subset that it divides into, three times each. The means were 201,
+335 and 578, or 1.67 and 1.73 times. Against the slow three, the first ratio would have read 2.4.
+
+## Cost against size
+
+A scattered attach at 800 million rows wrote 5.7 MB in a run that began 20 s after the load, against 1.7 MB at a million rows.
+Two later runs wrote 3.3 and 2.2 MB, and one of 40 s wrote 2.3. The bytes stored were the same in the first and the last
+(1.6 and 1.5 MB), so the excess was rewriting. We take it for the index's merges of what had just been loaded, but did not count by file.

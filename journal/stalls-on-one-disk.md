@@ -17,6 +17,9 @@ hedgerow bench --nodes 3 --rows 10000000 --saturate 96 --processes 12 --seconds 
 | 0.1.0 | 182, 218, 246 | 444, 371, 383 | 6.2, 3.0, 1.2 | 5.2, 2.3, 0.33 |
 | `332ccac` | 332, 354, 244 | 157, 145, 535 | 0.50, 0.42, 1.6 | 0.16, 0.08, 0.41 |
 
+The baseline, `2b7351b`, stalls too. Against `808cc91` it did 203, 236 and 193 a second with gaps of 0.4, 2.0 and 0.7 s, where
+that commit did 255, 242 and 310 with 0.6, 0.5 and 0.1 s.
+
 ## It is the disk
 
 A separate process timed three things, 10 ms apart: a 4 KB overwrite with `fdatasync`, a 4 KB `O_DIRECT` read, and a sleep.
