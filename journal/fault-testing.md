@@ -285,3 +285,43 @@ flood on that Python, and writes resumed in 0.27 s.
 **The reset also fires with no fault,** on a follower that reads much for another reason. It did so 4 times in 11 writes of 8 MB,
 and 13 times while an idle follower sent its 150 MB database three times. Writes of 1 MiB, eight at once, never set it off.
 No write failed, and no member lost its vote.
+
+## The mended reset, and calls held by a node that is cut off
+
+Eight runs on `9a7daee`, four at a time, made 434 faults and 1,007,547 calls. There was no violation, no stall and no error at
+a client with the default timeout. **Seed 9402 exited with 3.** Each run took 8 to 10 minutes with its check, so four more that were
+planned (9605 to 9608) were not started, for lack of time. The review's probes shared the machine for about three minutes.
+
+| seed | nodes | kinds | faults | longest gap, one node | others | exit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9306 | 5 | all | 56 | 1.76 s | 3.15 s | 0 |
+| 9402 | 3 | wakings, 330 s | 31 | 1.11 s | **4.09 s, from a waking** | 3 |
+| 9501 | 3 | all | 56 | 1.86 s | 7.43 s | 0 |
+| 9600 | 3 | all | 67 | 1.53 s | 7.07 s | 0 |
+| 9601 | 5 | all | 79 | 1.41 s | 5.33 s | 0 |
+| 9602 | 3 | all | 46 | 1.48 s | 8.10 s | 0 |
+| 9603 | 3 | `--loopback` | 38 | 0.28 s | 4.13 s | 0 |
+| 9604 | 5 | all | 61 | 0.78 s | 2.08 s | 0 |
+
+The other 17 wakings took 2.02 s at most. The one of 9402 that had fallen after the load now fell within it, and took 1.54 s.
+Seed 9501 reached no waking this time, so it says nothing about its earlier gap.
+
+**The 4.09 s came under full load, 280 s into the run, and is a fault of the store.** It was no flood: other clients wrote from
+1.6 s. Node 1 had just been cut off and node 3 was paused, so the cycles' pooled connections probably all went to node 2, which was
+then cut from its peers. Such a node keeps sending `100 Continue` while its calls to the refs run to their deadline of 4 s. A call
+that waits behind a batch in `BatchingRefs` takes two deadlines. Two of the 32 threads got away after 4 s, and the rest after 8 s.
+
+It needs no waking. With three idle nodes, a lone client's `create_branch` took 8.02, 4.04 and 4.03 s when its node was cut from its
+peers. In a copy whose front stops its signs of life once the refs have not answered for 0.6 s, it took 2.05, 1.99 and 1.92 s. That
+copy was not tried under load, where slow refs could send clients from node to node. The source does not have this fix.
+
+**The harness change is sound, but its reason was only half of the story.** No limit moved, and each waking that begins has about 8 s
+of load after it. But the two gaps that led to it had the same groups of calls 4 s apart, so the end of the load had only exposed the
+fault above. The harness sees that fault only when all the cycles wait at one node: it times the gaps between anyone's merges, and
+no single call. A run of 35 s or less now makes no waking, even with `--only`, and does not say so.
+
+**Review of `e57e0e6`** found no way for the reset to cost a quorum or an acknowledged write. On conda-forge's Python 3.11, with one
+node of three down, five wakings met three floods. Writes resumed within 0.31 s, and none was lost. Writes of 1 MiB and 8 MB, and
+three sendings of a 77 MB database, set off no reset. In the eight runs it fired 10 times, each within 1 s of the end of that node's
+pause (9) or cut (1). From the code alone: a flood under 10 MB a second is never noticed, 64 MB take over 3 s below 180 Mbit/s, and
+after one unexpected error the watch stays off until the member next starts.
