@@ -95,7 +95,11 @@ class Remote:
     def _choose(self, wanted: Connection | None, newest: bool) -> tuple[Connection | None, Address]:
         """An idle connection to a node that has not failed lately, or else just such a node."""
         now = time.monotonic()
-        usable = [address for address, until in self._avoid_until.items() if until <= now] or self._addresses
+        usable = [address for address, until in self._avoid_until.items() if until <= now]
+        # If all have failed lately, the last to do so is the likeliest to fail again.
+        usable = (
+            usable or sorted(self._avoid_until, key=self._avoid_until.__getitem__)[:-1] or self._addresses
+        )
         while connection := self._take(wanted, newest):
             if connection.address in usable and connection.is_idle():
                 return connection, connection.address

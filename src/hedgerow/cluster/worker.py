@@ -45,10 +45,11 @@ logger = logging.getLogger(__name__)
 
 
 async def run_front(cluster: Cluster, me: Node, peers: Peers) -> None:
-    front = Front(cluster, me, peers)
+    refs = _relayed(cluster, me, peers)
+    front = Front(cluster, me, peers, refs.silence)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
-    front.engine = await open_engine(cluster, me, peers, int(cluster.memory_gb_per_core * 1e9 * share))
+    front.engine = await open_engine(cluster, me, peers, refs, int(cluster.memory_gb_per_core * 1e9 * share))
 
 
 async def run_blobs(cluster: Cluster, me: Node, peers: Peers) -> None:
@@ -81,7 +82,7 @@ async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
     async def collect() -> None:
-        engine = await open_engine(cluster, me, peers, _SMALL_CACHE_BYTES)
+        engine = await open_engine(cluster, me, peers, _relayed(cluster, me, peers), _SMALL_CACHE_BYTES)
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
         await asyncio.gather(Collector(engine).run(candidates(cluster, "\tcollector").index(me)), *bundling)
 
@@ -92,8 +93,10 @@ async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
     await asyncio.gather(keep(cluster, me, peers), collect())
 
 
-async def open_engine(cluster: Cluster, me: Node, peers: Peers, cache_bytes: int) -> Engine:
-    refs, objects = _relayed(cluster, me, peers), open_objects(cluster, me, peers)
+async def open_engine(
+    cluster: Cluster, me: Node, peers: Peers, refs: RelayedRefs, cache_bytes: int
+) -> Engine:
+    objects = open_objects(cluster, me, peers)
     index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, cluster, peers)
     coordinator = ClusterCoordinator(cluster, peers)
     return await _when_available(

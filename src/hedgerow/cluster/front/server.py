@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from http import HTTPStatus
 from time import monotonic
@@ -42,6 +43,7 @@ _OTHERS_AT_ONCE = 256
 _HEARTBEATS_AT_ONCE = 8192
 _STALLED_UPLOAD_SECONDS = 10
 _STALLED_ANSWER_SECONDS = 20
+_CUT_OFF_SECONDS = 0.6
 _LIFE_SECONDS = 0.25
 _CROWD = 256
 
@@ -49,7 +51,8 @@ logger = logging.getLogger(__name__)
 
 
 class Front:
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, refs_silence: Callable[[], float]) -> None:
+        self._refs_silence = refs_silence
         self._cluster = cluster
         self._me = me
         self._secrets = Secrets(cluster.secrets)
@@ -97,6 +100,8 @@ class Front:
         while True:
             is_crowded = len(self._working) > _CROWD
             await asyncio.sleep(_LIFE_SECONDS * (2 if is_crowded else 1))
+            if self._refs_silence() > _CUT_OFF_SECONDS:
+                continue  # We may be cut off from the other nodes, and silence sends our clients to them.
             now = monotonic()
             for key, (http, began, told) in self._working.items():
                 pause = min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3 if is_crowded else 0
