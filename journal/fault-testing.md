@@ -325,3 +325,35 @@ node of three down, five wakings met three floods. Writes resumed within 0.31 s,
 three sendings of a 77 MB database, set off no reset. In the eight runs it fired 10 times, each within 1 s of the end of that node's
 pause (9) or cut (1). From the code alone: a flood under 10 MB a second is never noticed, 64 MB take over 3 s below 180 Mbit/s, and
 after one unexpected error the watch stays off until the member next starts.
+
+## Clients leave a node that is cut off
+
+Four runs on `5838455`, all at once, made 251 faults and 456,254 calls. **All exited with 0:** there was no violation, no stall and no
+error at a client with the default timeout. None was repeated, and no limit moved. The test suite and the review's probe shared the
+machine for the first three minutes or so, when its load average reached 108 on 32 cores.
+
+| seed | nodes | kinds | faults | longest gap, one node | from a waking | others |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9402 | 3 | wakings, 330 s | 31 | 1.40 s | 2.60 s | |
+| 9700 | 3 | `cut from peers` | 109 | 2.10 s | | 3.67 s |
+| 9701 | 5 | all | 65 | 0.72 s | 1.54 s | 3.45 s |
+| 9702 | 3 | all | 46 | 1.68 s | | 4.61 s |
+
+**The fix holds for the gaps between merges.** Seed 9402 had given 4.09 s; its 14 wakings now took 2.60 s at most, and the 17 lone
+cuts from peers 2.10 s. A seed does not fix the timing, so 9402 alone would prove little.
+
+**Single calls can still take longer,** which the harness does not judge. In 9700, of 47,397 writes and head reads with the default
+timeout, 167 took over 3 s and 33 over 4 s. Two of those 33 met only one cut (4.3 and 4.6 s). The longest, 8.3 s, met two cuts of one
+node and then one of another. In 9402, calls that were waiting at a waking ended up to 6.0 s after it. These were not traced. A
+client's patience grows by 1.5 s with each node that times out, and it avoids a node for 10 s, so it may prefer the one cut next.
+
+**Review of `5838455` and `077a387`** found no way to a wrong answer. They change only when a call is given up and where it goes next,
+and a retry keeps its op id. Nor did it find a way to an error with the default timeout within a minority of failures.
+
+Slow refs silence every front at once, so clients resend. With all three members stopped for 1, 2.5 or 3.5 s at a time and running for
+0.1 s between, eight threads made 320 `create_branch` calls with no error, and none took over 3.6 s. At 2.5 and 3.5 s each call was sent
+about twice. Large uploads under real overload were not tried, so an error there is not ruled out. From the code alone:
+
+- The silence stops the signs for every request at that front, even one that needs no refs, and counts a stall of the front's own loop.
+- Only the front's own reads and commits count. A merge that waits at a cut-off node's home, with no other call there, still gets signs.
+- A call to a home can now fail at once, if the home had been silent for almost 1.2 s. It fails over, as it would have later.
