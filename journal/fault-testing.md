@@ -119,6 +119,24 @@ at a time, and did not repeat that case. All five machines lost power between ru
 On one machine, the last source (`a8c0e92`) with the tightened checker took 35 faults on three nodes and 49 on five, with
 no violation, no error and no gap over 3 s with one node down. The longest gap with several faults in a row was 8.6 s.
 
+Release 0.2.0 had these runs, on two-core machines. None had a violation, or an error with the default timeout.
+
+| code | nodes | faults | longest gap, apart from power cuts of all (6.4 to 8.2 s) |
+| --- | --- | --- | --- |
+| before `5c9528e` | 5 | 49 | 4.3 s, twice, with three of five out. A rejoin waited for the hash of a silent member. |
+| `5c9528e` | 5 | 49 | 1.80 s |
+| `ac4bc85` | 5 | 42 | 2.07 s |
+| `bfaa2a2` | 5, 5 | 68 | 1.70 s |
+| `808cc91` | 3, 5, 3 | 104 | **3.06 s**, then 2.17 s |
+| `077a387` | 3, 5 | 70 | 2.85 s, cause not found, then 1.71 s |
+| `5838455` | 3 | 22 | 1.74 s |
+
+The 3.06 s came when the trunk's home was cut from its peers. From the record, two delays added up. Most cycles were held at that
+node, and the four that were not waited out the election and then another 1.3 s, to learn that the home had gone too. `077a387`
+keeps pinging a home for 5 s after each call. We did not hedge merges to a second home, since under a backlog two homes would
+compete. The checker had also proposed letting the held calls go; we skipped that as the riskier half, and the next local check failed
+on exactly that (below).
+
 ## Aimed flips
 
 **Problem.** 52 random flips of etcd's files broke no promise, and yet review said that one bit could. A revision number
