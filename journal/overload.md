@@ -46,6 +46,11 @@ phase and had not fallen by the last.
 The retries still sit on the line. An import then takes 16 to 17 ms of CPU, against 13 at the peak, which is the whole loss.
 Nothing more was tried against it. The newer release holds 0.3 GB more on each node.
 
+Then `5838455` made fronts fall silent when the refs do, which could have fed an overload. Its first three runs were alarming: 54, 112
+and 37% at three times the peak, and 34, 100 and 32% for the retries. But the cores had waited 219, 82 and 278 s for the host, against
+4 s at most before. Alternating with its parent on a quiet host, in windows of 6 s, it did 91, 93 and 97% against 93, 89 and 94, and
+79, 83 and 83% against 74, 83 and 79. We did not run the parent on a starved host, so the change may still do harm there.
+
 **Memory of one front.**
 
 | case | result |

@@ -106,3 +106,8 @@ to 244. So we repeated it on one set of twelve, with every subset that it divide
 A scattered attach at 800 million rows wrote 5.7 MB in a run that began 20 s after the load, against 1.7 MB at a million rows.
 Two later runs wrote 3.3 and 2.2 MB, and one of 40 s wrote 2.3. The bytes stored were the same in the first and the last
 (1.6 and 1.5 MB), so the excess was rewriting. We take it for the index's merges of what had just been loaded, but did not count by file.
+
+## The ten-minute runs
+
+The table in the docs is of `077a387` and `808cc91` on 194 cores, and of a commit before `bfaa2a2` on 128. Two more runs, of `8367d98`,
+were stopped after six minutes at their rates, when the source changed. The run of `5838455` was stopped 20 s into its checks.
