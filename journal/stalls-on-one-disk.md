@@ -18,7 +18,7 @@ hedgerow bench --nodes 3 --rows 10000000 --saturate 96 --processes 12 --seconds 
 | `332ccac` | 332, 354, 244 | 157, 145, 535 | 0.50, 0.42, 1.6 | 0.16, 0.08, 0.41 |
 
 The baseline, `2b7351b`, stalls too. Against `808cc91` it did 203, 236 and 193 a second with gaps of 0.4, 2.0 and 0.7 s, where
-that commit did 255, 242 and 310 with 0.6, 0.5 and 0.1 s.
+that commit did 255, 242 and 310 with 0.6, 0.5 and 0.1 s. Against `077a387` it did 167, 194 and 258, and that commit 300, 315 and 247.
 
 ## It is the disk
 
