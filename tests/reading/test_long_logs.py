@@ -5,7 +5,7 @@ import pytest
 
 import hedgerow
 from hedgerow.client import logs
-from hedgerow.engine import queue
+from hedgerow.engine import batch
 from hedgerow.engine.reading import ancestry
 from hedgerow.format import tree
 from hedgerow.service import messages
@@ -17,8 +17,8 @@ def history(tmp_path, monkeypatch):
     for module, name, value in [
         (tree, "LEAF_BITS", 3),
         (tree, "LEAF_MASK", 7),
-        (queue, "SHARED_TAIL", 2),
-        (queue, "PRIVATE_TAIL", 2),
+        (batch, "SHARED_TAIL", 2),
+        (batch, "PRIVATE_TAIL", 2),
         (ancestry, "_WAYPOINTS", 4),
         (ancestry, "_SHORT_PAGE", 1),
         (logs, "_FIRST_PAGES", (1, 2)),

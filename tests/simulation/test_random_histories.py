@@ -15,11 +15,11 @@ from pathlib import Path
 
 import pytest
 from history import PATIENT, History, collect
-from world import EAGER_PARKING, simulate
+from world import EAGER_PARKING, MemoryRefs, simulate
 
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
-from hedgerow.engine import queue
+from hedgerow.engine import batch, queue
 from hedgerow.engine.log import Fence
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.outcomes import Commit
@@ -154,7 +154,7 @@ def test_promises_hold_while_refs_are_parked(seed, caplog):
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 2))
-def test_promises_hold_while_batches_are_staged_ahead(seed, caplog):
+def test_promises_hold_while_batches_are_chained(seed, caplog):
     run(seed, [(queue, "BACKLOG", 1)])
     assert_no_surprises(caplog)
 
@@ -162,11 +162,13 @@ def test_promises_hold_while_batches_are_staged_ahead(seed, caplog):
 @pytest.mark.parametrize("loss", [0, 0.02])
 @pytest.mark.parametrize("seed", range(4))
 def test_a_backlog_of_merges_lands_whole(seed, loss, monkeypatch):
-    ahead = []
+    chained = []
 
-    async def stage(self, name, ref, revision, proposals, stage=queue.Queues._stage):
-        ahead.append(not revision)
-        return await stage(self, name, ref, revision, proposals)
+    def commit(self, guards, changes, commit=MemoryRefs.commit):
+        revision = commit(self, guards, changes)
+        if isinstance(guards.get("ref/main"), bytes):
+            chained.append(revision)
+        return revision
 
     async def story(world):
         history = History(world, [await world.start(is_home=True) for _ in range(2)])
@@ -185,9 +187,9 @@ def test_a_backlog_of_merges_lands_whole(seed, loss, monkeypatch):
         world.loss = 0
         await history.verify()
 
-    monkeypatch.setattr(queue.Queues, "_stage", stage)
+    monkeypatch.setattr(MemoryRefs, "commit", commit)
     simulate(seed, story, [(queue, "BACKLOG", 2)])
-    assert any(ahead)
+    assert chained
 
 
 def assert_no_surprises(caplog):
@@ -220,7 +222,7 @@ async def _evict_at_once(self):
         pytest.param((full._Collection, "_mark_again", _nothing), id="one mark"),
         pytest.param((Fence, "guard", lambda _: {"store": 1}), id="no fence"),
         pytest.param((archive.Archiver, "evict", _evict_at_once), id="early eviction"),
-        pytest.param((queue, "_holds", _anything_holds), id="unchecked proposals"),
+        pytest.param((batch, "_holds", _anything_holds), id="unchecked proposals"),
     ],
 )
 def test_a_planted_bug_is_caught(planted, monkeypatch):

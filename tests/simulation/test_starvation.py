@@ -42,9 +42,10 @@ async def story(world):
     assert next(landed) > 10
 
 
+@pytest.mark.parametrize("backlog", [1, queue.BACKLOG])
 @pytest.mark.parametrize("seed", range(3))
-def test_a_large_merge_is_not_starved(seed):
-    simulate(seed, story)
+def test_a_large_merge_is_not_starved(seed, backlog):
+    simulate(seed, story, [(queue, "BACKLOG", backlog)])
 
 
 def test_it_would_be_without_a_reservation(monkeypatch):

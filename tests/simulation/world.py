@@ -16,7 +16,7 @@ from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.collect import archive, keys, ledger, logparts, parking
-from hedgerow.engine import log, queue, tables
+from hedgerow.engine import batch, log, tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.writing import naming
 from hedgerow.errors import Unavailable
@@ -24,7 +24,7 @@ from hedgerow.format.claims import SLOTS
 from hedgerow.index.shard import Shard
 from hedgerow.service.registry import serve
 from hedgerow.storage.objects import Absent, Damaged, epoch_of, matches
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, satisfies
 
 START = datetime(2020, 1, 1, tzinfo=UTC).timestamp()
 
@@ -38,8 +38,8 @@ SMALL_SIZES = [
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
     (ledger, "_INLINE_BYTES", 150),
-    (queue, "SHARED_TAIL", 6),
-    (queue, "PRIVATE_TAIL", 10),
+    (batch, "SHARED_TAIL", 6),
+    (batch, "PRIVATE_TAIL", 10),
 ]
 
 # Every ref is then parked as soon as it can be, in tables of several levels.
@@ -99,7 +99,7 @@ class MemoryRefs:
 
     def commit(self, guards, changes):
         assert max(len(guards), len(changes)) <= MAX_TRANSACTION_KEYS
-        if any(self.entries.get(name, Entry(b"", 0)).revision != at for name, at in guards.items()):
+        if not all(satisfies(self.entries.get(name), guard) for name, guard in guards.items()):
             return None
         self.revision += 1
         for name, value in changes.items():
@@ -248,7 +248,7 @@ def simulate(seed, story, settings=()):
             (random, "randrange", world.random.randrange),
             (time, "monotonic", loop.time),
             (time, "time", lambda: START + loop.now),
-            (queue, "datetime", clock),
+            (batch, "datetime", clock),
             (naming, "datetime", clock),
         ]:
             stack.enter_context(patch.object(target, name, value))

@@ -11,6 +11,7 @@ from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
 from hedgerow.storage.etcd_channel import messages
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, scan_prefix
+from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.tls import client_tls
 
 
@@ -31,6 +32,33 @@ async def test_guards_changes_and_scans(rig):
     assert [key for key, _ in await scan_prefix(refs, "é/", page=1)] == ["é/1", "é/2"]
     assert [key for key, _ in await refs.scan("", "\U0010ffff", 10)] == ["é/1", "é/2"]
     assert await refs.scan("é/", "é0", 0) == await refs.scan("z", "", 5) == []
+
+
+@with_rig("a")
+async def test_guards_by_value(rig):
+    await rig.serve()
+    await check_guards_by_value(rig.refs)
+
+
+def test_sqlite_guards_by_value_alike(tmp_path):
+    asyncio.run(check_guards_by_value(SqliteRefs(tmp_path / "refs.db")))
+
+
+async def check_guards_by_value(refs):
+    assert await refs.commit({}, {"x": b"1", "empty": b""})
+    for guards in (
+        {"x": b"2"},
+        {"x": b""},
+        {"x": b"11"},
+        {"none": b""},
+        {"none": b"1"},
+        {"x": b"1", "empty": 0},
+    ):
+        assert await refs.commit(guards, {"x": b"lost"}) is None
+    revision = await refs.commit({"x": b"1", "empty": b"", "none": 0}, {"x": b"2"})
+    assert await refs.get("x") == [Entry(b"2", revision)]
+    assert await refs.commit({}, {"x": None})
+    assert await refs.commit({"x": b"2"}, {"x": b"lost"}) is None
 
 
 @with_rig("a")

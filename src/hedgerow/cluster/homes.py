@@ -8,9 +8,9 @@ import msgspec
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.engine.batch import Proposal
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.log import Fence, Log
-from hedgerow.engine.queue import Proposal
 from hedgerow.errors import Unavailable
 from hedgerow.format.segment import Segment
 from hedgerow.outcomes import Commit

@@ -15,12 +15,12 @@ from hedgerow.cluster.config import Cluster, Node
 from hedgerow.engine.log import Log
 from hedgerow.format.segment import Segment
 from hedgerow.storage.batching import BatchingRefs
-from hedgerow.storage.refs import Entry, Refs
+from hedgerow.storage.refs import Entry, Guard, Refs
 
 _encode = msgspec.msgpack.encode
 _KEYS = msgspec.msgpack.Decoder(list[str])
 _ENTRIES = msgspec.msgpack.Decoder(list[Entry | None])
-_COMMIT = msgspec.msgpack.Decoder(tuple[dict[str, int], dict[str, bytes | None]])
+_COMMIT = msgspec.msgpack.Decoder(tuple[dict[str, Guard], dict[str, bytes | None]])
 _REVISION = msgspec.msgpack.Decoder(int | None)
 _RANGE = msgspec.msgpack.Decoder(tuple[int, int])
 _SEGMENTS = msgspec.msgpack.Decoder(list[Segment | None])
@@ -47,7 +47,7 @@ class RelayedRefs:
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         return await self._direct.scan(start, end, limit)
 
-    async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It goes to one relay only: a second would report a failed guard if the first had applied it."""
         relay = self._peers.healthy_first(self._relays, "home")[0]
         revision: int | None = _REVISION.decode(

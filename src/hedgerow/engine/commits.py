@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -34,6 +35,19 @@ class Change(msgspec.Struct, array_like=True):
     """How many more rows have a revision of each key."""
 
 
+class NewPack(NamedTuple):
+    name: str
+    data: bytes
+    content: Pack
+
+    def describe(self) -> list[Commit]:
+        return [_describe(pack.pointer(self.name, at), c) for at, c in enumerate(self.content.commits)]
+
+
+def _describe(commit_id: Pointer, c: StoredCommit) -> Commit:
+    return Commit(commit_id, c.parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message)
+
+
 class Commits:
     def __init__(self, objects: Objects, cache_bytes: int) -> None:
         self._objects = objects
@@ -50,13 +64,21 @@ class Commits:
 
         return self._packs.get(name) or await self._packs.load(name, fetch)
 
-    async def write(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> list[Pointer]:
-        """Store a pack durably, and return the ids of its commits."""
+    def prepare(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> NewPack:
+        """Make a pack, on which this process can build before it is stored."""
         data = pack.encode(commits, nodes)
         name = object_name(epoch, data)
-        await self._objects.put(name, data)
-        self._packs.put(name, pack.decode(name, data), len(data) * _DECODED_BYTES_PER_BYTE)
-        return [pack.pointer(name, position) for position in range(len(commits))]
+        content = pack.decode(name, data)
+        self._packs.put(name, content, len(data) * _DECODED_BYTES_PER_BYTE)
+        return NewPack(name, data, content)
+
+    async def store(self, new: NewPack) -> None:
+        await self._objects.put(new.name, new.data)
+
+    async def write(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> list[Pointer]:
+        """Store a pack durably, and return the ids of its commits."""
+        await self.store(new := self.prepare(epoch, commits, nodes))
+        return [commit.id for commit in new.describe()]
 
     async def get(self, commit_id: Pointer) -> StoredCommit:
         name, position = pack.split(commit_id)
@@ -66,8 +88,7 @@ class Commits:
         return commits[position]
 
     async def describe(self, commit_id: Pointer) -> Commit:
-        c = await self.get(commit_id)
-        return Commit(commit_id, c.parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message)
+        return _describe(commit_id, await self.get(commit_id))
 
     async def version(self, commit_id: Pointer) -> "Version":
         manifest = (await self.get(commit_id)).manifest

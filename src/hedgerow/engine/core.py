@@ -8,10 +8,11 @@ from typing import Protocol
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.engine.batch import Proposal
 from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.commits import Commits, Version
 from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
-from hedgerow.engine.queue import Proposal, Queues
+from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
 from hedgerow.engine.tables import Tables
 from hedgerow.enrich.protocol import Coordinator

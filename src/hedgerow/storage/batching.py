@@ -5,14 +5,14 @@ from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 from hedgerow.errors import InvalidInput
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Guard, Refs
 from hedgerow.tasks import Batcher, Waiting, map_limited
 
 _BATCH_BYTES = 256 << 10
 
 
 class _Commit(NamedTuple):
-    guards: Mapping[str, int]
+    guards: Mapping[str, Guard]
     changes: Mapping[str, bytes | None]
 
 
@@ -33,7 +33,7 @@ class BatchingRefs:
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         return await self._refs.scan(start, end, limit)
 
-    async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         return await self._commits.submit(_Commit(guards, changes))
 
     async def _get_all(self, waiting: list[Waiting[tuple[str, ...], list[Entry | None]]]) -> None:
@@ -86,7 +86,7 @@ class _Group:
 
     def __init__(self, first: Waiting[_Commit, int | None] | None = None) -> None:
         self.members: list[Waiting[_Commit, int | None]] = []
-        self.guards: dict[str, int] = {}
+        self.guards: dict[str, Guard] = {}
         self.changes: dict[str, bytes | None] = {}
         self._size_bytes = 0
         if first:

@@ -10,7 +10,7 @@ import xxhash
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.etcd_channel import Message, messages
 from hedgerow.storage.etcd_witnesses import Pair, Range, Witnesses
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Guard
 from hedgerow.tasks import spawn
 from hedgerow.tls import ClientTls
 
@@ -50,7 +50,7 @@ class EtcdRefs:
         keys = (pair.key[len(self._prefix) :].decode() for pair in pairs)
         return list(zip(keys, entries, strict=True))
 
-    async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         _check_count(max(len(guards), len(changes)))
         size = 0
         request = messages.TxnRequest()
@@ -65,8 +65,12 @@ class EtcdRefs:
             raise InvalidInput(
                 f"a change of {size} bytes to the refs is over the limit of {MAX_REQUEST_BYTES}"
             )
-        for name, revision in guards.items():
-            request.compare.add(key=self._key(name), target=messages.Compare.MOD, mod_revision=revision)
+        for name, guard in guards.items():
+            key = self._key(name)
+            if isinstance(guard, int):
+                request.compare.add(key=key, target=messages.Compare.MOD, mod_revision=guard)
+            else:
+                request.compare.add(key=key, target=messages.Compare.VALUE, value=_sealed(key, guard))
         return await self._witnesses.commit(request)
 
     async def close(self) -> None:
@@ -104,7 +108,11 @@ def is_intact(key: bytes, stored: bytes) -> bool:
 
 def _put(request: Message, key: bytes, value: bytes) -> None:
     put = request.success.add().request_put
-    put.key, put.value = key, value + _checksum(key, value)
+    put.key, put.value = key, _sealed(key, value)
+
+
+def _sealed(key: bytes, value: bytes) -> bytes:
+    return value + _checksum(key, value)
 
 
 def _checksum(key: bytes, value: bytes) -> bytes:

@@ -1,7 +1,7 @@
 """Refs: a small linearizable map with compare-and-swap over several keys."""
 
 from collections.abc import Mapping
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeAlias
 
 MAX_TRANSACTION_KEYS = 127
 """The most guards, and the most changes, in one transaction. With a verdict, that is etcd's default limit."""
@@ -13,6 +13,14 @@ class Entry(NamedTuple):
     """Positive, and different after every change of the key, deletions included."""
 
 
+Guard: TypeAlias = int | bytes
+"""The revision that a key must be at (0 is absent), or the value that it must hold."""
+
+
+def satisfies(entry: Entry | None, guard: Guard) -> bool:
+    return guard in entry if entry else guard == 0
+
+
 class Refs(Protocol):
     """Every call is linearizable, or raises `Unavailable` within a few seconds."""
 
@@ -22,8 +30,8 @@ class Refs(Protocol):
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         """Read the first `limit` keys of `start <= key < end`, in UTF-8 byte order, at one instant."""
 
-    async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
-        """Apply all `changes` (None deletes) if each guarded key is at its revision (0 is absent).
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        """Apply all `changes` (None deletes) if each guarded key satisfies its guard.
 
         Returns the new revision of the changed keys once they are durable, or None if a guard failed and
         nothing changed. After `Unavailable`, the changes may or may not be applied, now or later.

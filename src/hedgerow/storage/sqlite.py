@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import HedgerowError, Unavailable
-from hedgerow.storage.refs import Entry
+from hedgerow.storage.refs import Entry, Guard, satisfies
 
 T = TypeVar("T")
 
@@ -40,14 +40,13 @@ class SqliteRefs:
             lambda db: [(key, Entry(*rest)) for key, *rest in db.execute(query, (start, end, limit))]
         )
 
-    async def commit(self, guards: Mapping[str, int], changes: Mapping[str, bytes | None]) -> int | None:
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         def transact(db: sqlite3.Connection) -> int | None:
             with db:
                 db.execute("BEGIN IMMEDIATE")
-                for key, expected in guards.items():
-                    if (db.execute("SELECT revision FROM refs WHERE key = ?", (key,)).fetchone() or (0,))[
-                        0
-                    ] != expected:
+                for key, guard in guards.items():
+                    row = db.execute("SELECT value, revision FROM refs WHERE key = ?", (key,)).fetchone()
+                    if not satisfies(row and Entry(*row), guard):
                         return None
                 [(revision,)] = db.execute("UPDATE clock SET revision = revision + 1 RETURNING revision")
                 for key, value in changes.items():

@@ -14,9 +14,9 @@ import pyarrow as pa
 
 from hedgerow import revisions, values
 from hedgerow.engine import lookup
+from hedgerow.engine.batch import Proposal
 from hedgerow.engine.commits import Change, Version
 from hedgerow.engine.operation import Attempt, Stale
-from hedgerow.engine.queue import Proposal
 from hedgerow.engine.writing.conflicts import Clash, Conflicts
 from hedgerow.format import segment as segments
 from hedgerow.format import tree

@@ -1,0 +1,138 @@
+"""A batch of proposals, as one pack of commits and the transaction that publishes it."""
+
+import asyncio
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+
+from hedgerow.engine.commits import Change, Commits, NewPack, Version
+from hedgerow.engine.log import Fence
+from hedgerow.format import pack, records
+from hedgerow.format.pack import Node, Pointer, StoredCommit
+from hedgerow.format.records import OpRecord, Ref, decode, encode
+from hedgerow.outcomes import Commit
+from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.refs import Refs
+
+MAX_FORKS = 8
+SHARED_TAIL = 32
+PRIVATE_TAIL = 96
+"""A longer tail goes into the tree. A private branch inherits a tail from its trunk, and seldom pays for it."""
+_TICK = timedelta(microseconds=1)
+"""A commit is later than its parents whatever the clocks say, so that time orders a log."""
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    """A planned commit. It is right on any head at which the segments of `expected` have those states."""
+
+    name: str
+    ref: Ref
+    revision: int
+    """The branch as the planner read it."""
+    fence: Fence
+    op_id: str
+    request: bytes
+    author: str
+    message: str
+    change: Change
+    expected: dict[int, int]
+    added: int
+    unchanged: int
+    segments: list[int]
+    source: Pointer | None = None
+    source_time: datetime | None = None
+    merged: dict[str, int] = {}
+    """The lines, and the depths in them, that this merge takes in."""
+    reserve_seconds: float = 0
+    """If it proves stale, how long to hold back proposals that would make it stale again."""
+
+
+@dataclass(frozen=True)
+class Batch:
+    moved: Ref
+    """The branch after it."""
+    pack: NewPack
+    proposals: list[Proposal]
+    commits: list[Commit]
+    """One for each proposal."""
+
+    def landed(self) -> dict[int, Commit]:
+        """The commits, by the `id` of their proposals."""
+        return dict(zip(map(id, self.proposals), self.commits, strict=True))
+
+
+async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Proposal]) -> Batch | None:
+    """The batch of those proposals that are right on this head, if any are. Nothing is stored yet."""
+    accepted, chain, nodes = await _chain(commits, ref, proposals)
+    if not accepted:
+        return None
+    epoch = max(epoch_of(ref.head), *(proposal.fence.epoch for proposal in accepted))
+    new = commits.prepare(epoch, chain, nodes)
+    described = new.describe()
+    last = described[-1]
+    shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
+    moved = Ref("branch", last.id, ref.line, last.time, shared, merged=ref.merged, tabled=ref.tabled)
+    return Batch(moved, new, accepted, described)
+
+
+async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
+    """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
+    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), _marks(refs, batch.proposals))
+    for proposal, commit in zip(batch.proposals, batch.commits, strict=True):
+        guards[records.OP + proposal.op_id] = 0
+        changes[records.OP + proposal.op_id] = encode(OpRecord(proposal.request, commit, proposal.segments))
+    guards |= min(proposal.fence for proposal in batch.proposals).guard()
+    changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
+    return guards, changes
+
+
+async def _chain(
+    commits: Commits, ref: Ref, proposals: list[Proposal]
+) -> tuple[list[Proposal], list[StoredCommit], list[Node]]:
+    """Chain a commit for each proposal that is right on top of those before it."""
+    parent_id, parent = ref.head, await commits.get(ref.head)
+    version = await commits.version(ref.head)
+    forks = parent.forks
+    if parent.line != ref.line:
+        forks = dict([*forks.items(), (parent.line, parent.depth)][-MAX_FORKS:])
+    now = max(
+        datetime.now(UTC), parent.time + _TICK, *(p.source_time + _TICK for p in proposals if p.source_time)
+    )
+    accepted: dict[str, Proposal] = {}
+    chain: list[StoredCommit] = []
+    for p in proposals:
+        if p.ref.line != ref.line or p.op_id in accepted or not await _holds(p, version):
+            continue
+        accepted[p.op_id] = p
+        version = await version.apply(p.change)
+        parents = (parent_id, p.source) if p.source else (parent_id,)
+        parent = StoredCommit(
+            parents, p.op_id, p.author, p.message, now + len(chain) * _TICK, p.added, p.unchanged,
+            ref.line, parent.depth + 1, forks, p.segments, version.manifest,
+        )  # fmt: skip
+        parent_id = pack.pointer("", len(chain))
+        chain.append(parent)
+    nodes: list[Node] = []
+    if chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL):
+        chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
+    return list(accepted.values()), chain, nodes
+
+
+async def _holds(proposal: Proposal, version: Version) -> bool:
+    for number, state in proposal.expected.items():
+        if await version.state(number) != state:
+            return False
+    return not version.widened(proposal.change.types)[1]
+
+
+async def _marks(refs: Refs, proposals: list[Proposal]) -> tuple[dict[str, int], dict[str, bytes]]:
+    """The guards and changes that record how far each source is merged."""
+    depths = dict(
+        sorted((records.MERGED + line, depth) for p in proposals for line, depth in p.merged.items())
+    )
+    guards, changes = {}, {}
+    for key, mark in zip(depths, await refs.get(*depths) if depths else [], strict=True):
+        if mark is None or decode(mark.value, type=int) < depths[key]:
+            guards[key], changes[key] = mark.revision if mark else 0, encode(depths[key])
+    return guards, changes
