@@ -26,7 +26,7 @@ from hedgerow.bench.data import count_from
 from hedgerow.client.store import signed
 from hedgerow.cluster import config, local, setup
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.worker import open_engine
+from hedgerow.cluster.worker import open_engine, relayed_refs
 from hedgerow.engine.queue import Queues
 from hedgerow.errors import Unavailable
 from hedgerow.format import pack
@@ -74,7 +74,8 @@ class Homes:
 async def contend(folder: Path, process: int, contenders: int, rows: int, design: str, end: float):
     cluster, counts, merges = config.load(folder / setup.CLUSTER_FILE), Counter(), []
     me = cluster.nodes[process % len(cluster.nodes)]
-    engine = await open_engine(cluster, me, Peers(cluster, me), 1 << 30)
+    peers = Peers(cluster, me)
+    engine = await open_engine(cluster, me, peers, relayed_refs(cluster, me, peers), 1 << 30)
     engine = dataclasses.replace(engine, homes=Homes(engine, design, counts))
     cycles = (4 * (turn * PROCESSES + process) + kind for turn in itertools.count() for kind in range(4))
 

@@ -21,6 +21,13 @@ def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     return task
 
 
+def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel tasks whose outcomes no longer matter."""
+    for task in tasks:
+        if not task.cancel() and not task.cancelled():
+            task.exception()  # Otherwise asyncio logs its failure as unnoticed.
+
+
 async def offload(size_bytes: int, work: Callable[..., T], *args: Any) -> T:
     """Compute in a thread if the data is large enough to stall the loop."""
     return await asyncio.to_thread(work, *args) if size_bytes > _OFFLOAD_BYTES else work(*args)
@@ -73,9 +80,7 @@ async def map_eagerly(work: Callable[[T], Awaitable[U]], items: Sequence[T], at_
             await helper
     finally:
         call.cancel()
-        for helper in helpers:
-            if not helper.cancel() and not helper.cancelled():
-                helper.exception()  # Only one failure is raised.
+        abandon(helpers)
     return results
 
 

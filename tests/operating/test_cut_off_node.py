@@ -1,38 +1,75 @@
-"""A node that cannot reach the refs lets its clients go, and they do not come straight back."""
+"""A node that is cut off lets its clients go, and they do not come straight back. Slow refs send nobody away."""
 
 import asyncio
+from collections import Counter
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from hedgerow.client.remote import Remote
-from hedgerow.cluster.front.server import Front
-from hedgerow.cluster.relay import RelayedRefs
+from hedgerow.cluster.front import server
+from hedgerow.cluster.reach import Reach
+from hedgerow.errors import Unavailable
 
 
-def test_signs_of_life_stop_while_the_refs_are_silent():
-    async def main():
-        answer, signs = asyncio.Future(), []
-        me = SimpleNamespace(name="a", zone="a")
-        peers = SimpleNamespace(ranked=lambda _, nodes: nodes, first=lambda *_: answer)
-        refs = RelayedRefs(SimpleNamespace(members=lambda: [me]), me, peers, None)
-        http = SimpleNamespace(transport=SimpleNamespace(is_closing=lambda: False, write=signs.append))
-        front = SimpleNamespace(_working={1: (http, 0.0, 0.0)}, _refs_silence=refs.silence)
-        showing, reading = asyncio.create_task(Front._show_life(front)), asyncio.create_task(refs.get("k"))
-        while refs.silence() < 0.7:
-            await asyncio.sleep(0.01)
-        signs.clear()
-        await asyncio.sleep(0.6)
-        assert not signs
-        answer.set_result(msgspec.msgpack.encode([None]))
-        assert await reading == [None]
-        assert refs.silence() == 0
-        while not signs:
-            await asyncio.sleep(0.01)
+class Waiting:
+    """A front with a merge and a status request in progress, and no answer from the refs."""
+
+    def __init__(self, relays, unreachable, refuses):
+        self.unreachable, self.signs, self.asked = set(unreachable), Counter(), 0
+        self._refuses = refuses
+        self._reach = Reach(self, list(relays))
+        self._working = {name: (self._request(name), 0.0, 0.0) for name in ("Merge", "Status")}
+
+    def _request(self, name):
+        transport = SimpleNamespace(is_closing=lambda: False, write=lambda _: self.signs.update([name]))
+        return SimpleNamespace(raw_path=server.wire.PATH + name, transport=transport)
+
+    async def call(self, relay, *_):
+        self.asked += 1
+        while relay in self.unreachable:
+            if self._refuses:
+                raise Unavailable("it cannot be reached")
+            await asyncio.sleep(0.001)
+
+    async def merge_signs(self, ticks):
+        self.signs.clear()
+        showing = asyncio.create_task(server.Front._show_life(self))
+        while self.signs["Status"] < ticks:
+            await asyncio.sleep(0.001)
         showing.cancel()
+        return self.signs["Merge"]
+
+
+@pytest.fixture(autouse=True)
+def quick_signs(monkeypatch):
+    monkeypatch.setattr(server, "_LIFE_SECONDS", 0.02)
+
+
+@pytest.mark.parametrize("refuses", [False, True])
+@pytest.mark.parametrize("relays, unreachable", [("abc", "bc"), ("abc", "abc"), ("abcde", "cde")])
+def test_signs_of_life_stop_while_most_relays_are_out_of_reach(relays, unreachable, refuses):
+    async def main():
+        front = Waiting(relays, unreachable, refuses)
+        assert await front.merge_signs(10) == 1
+        front.unreachable.clear()
+        assert await front.merge_signs(10) >= 5
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("refuses", [False, True])
+@pytest.mark.parametrize("relays, unreachable", [("a", ""), ("abc", ""), ("abc", "a"), ("abcde", "ab")])
+def test_they_go_on_while_only_the_refs_are_slow(relays, unreachable, refuses):
+    assert asyncio.run(Waiting(relays, unreachable, refuses).merge_signs(20)) >= 15
+
+
+def test_a_front_that_hears_from_the_refs_asks_nobody(monkeypatch):
+    monkeypatch.setattr("hedgerow.cluster.reach._FRESH_SECONDS", 600)
+    front = Waiting("abc", "abc", False)
+    front._reach.prove()
+    assert asyncio.run(front.merge_signs(5)) == 5
+    assert not front.asked
 
 
 @pytest.mark.parametrize("ports, chosen", [([1, 2, 3], {1, 2}), ([1], {1})])

@@ -4,14 +4,14 @@ A call costs etcd about ten times what one more key in a call does. So fronts an
 relay, which batches them, and which serves the log's entries from memory. It holds nothing that must be kept.
 """
 
-from collections.abc import Awaitable, Mapping
-from time import monotonic
+from collections.abc import Mapping
 
 import msgspec
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.reach import Reach
 from hedgerow.engine.log import Log
 from hedgerow.format.segment import Segment
 from hedgerow.storage.batching import BatchingRefs
@@ -34,15 +34,12 @@ class RelayedRefs:
         self._direct = direct
         relays = cluster.members() or [machines[0] for machines in cluster.zones().values()]
         self._relays = sorted(peers.ranked(me.name, relays), key=lambda node: node.zone != me.zone)
-        self._waiting = 0
-        self._waiting_since = 0.0
-
-    def silence(self) -> float:
-        """The seconds for which reads and commits have waited with no answer to any of them."""
-        return monotonic() - self._waiting_since if self._waiting else 0.0
+        self.reach = Reach(peers, self._relays)
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        return _ENTRIES.decode(await self._timed(self._ask("get", keys)))
+        entries = _ENTRIES.decode(await self._ask("get", keys))
+        self.reach.prove()
+        return entries
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         return await self._direct.scan(start, end, limit)
@@ -51,23 +48,13 @@ class RelayedRefs:
         """It goes to one relay only: a second would report a failed guard if the first had applied it."""
         relay = self._peers.healthy_first(self._relays, "home")[0]
         revision: int | None = _REVISION.decode(
-            await self._timed(self._peers.call(relay, "home", "commit", _encode((guards, changes))))
+            await self._peers.call(relay, "home", "commit", _encode((guards, changes)))
         )
+        self.reach.prove()
         return revision
 
     async def entries(self, first: int, upto: int) -> list[Segment | None]:
         return _SEGMENTS.decode(await self._ask("entries", (first, upto)))
-
-    async def _timed(self, call: Awaitable[bytes]) -> bytes:
-        if not self._waiting:
-            self._waiting_since = monotonic()
-        self._waiting += 1
-        try:
-            answer = await call
-        finally:
-            self._waiting -= 1
-        self._waiting_since = monotonic()
-        return answer
 
     async def _ask(self, method: str, request: object) -> bytes:
         return await self._peers.first(self._relays, "home", method, _encode(request), _HEDGE_SECONDS)

@@ -45,8 +45,8 @@ logger = logging.getLogger(__name__)
 
 
 async def run_front(cluster: Cluster, me: Node, peers: Peers) -> None:
-    refs = _relayed(cluster, me, peers)
-    front = Front(cluster, me, peers, refs.silence)
+    refs = relayed_refs(cluster, me, peers)
+    front = Front(cluster, me, peers, refs.reach)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
     front.engine = await open_engine(cluster, me, peers, refs, int(cluster.memory_gb_per_core * 1e9 * share))
@@ -57,7 +57,7 @@ async def run_blobs(cluster: Cluster, me: Node, peers: Peers) -> None:
 
 
 async def run_index(cluster: Cluster, me: Node, peers: Peers) -> None:
-    refs = _relayed(cluster, me, peers)
+    refs = relayed_refs(cluster, me, peers)
     store = await _when_available(lambda: open_store(refs))
     objects = open_objects(cluster, me, peers)
     server = ShardServer(cluster, me, store, Log(refs, objects, 0, refs.entries), objects)
@@ -82,7 +82,7 @@ async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
     async def collect() -> None:
-        engine = await open_engine(cluster, me, peers, _relayed(cluster, me, peers), _SMALL_CACHE_BYTES)
+        engine = await open_engine(cluster, me, peers, relayed_refs(cluster, me, peers), _SMALL_CACHE_BYTES)
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
         await asyncio.gather(Collector(engine).run(candidates(cluster, "\tcollector").index(me)), *bundling)
 
@@ -104,7 +104,7 @@ async def open_engine(
     )
 
 
-def _relayed(cluster: Cluster, me: Node, peers: Peers) -> RelayedRefs:
+def relayed_refs(cluster: Cluster, me: Node, peers: Peers) -> RelayedRefs:
     return RelayedRefs(cluster, me, peers, connect_refs(cluster, me))
 
 

@@ -13,6 +13,7 @@ from hedgerow.cluster.config import Cluster, Node, Role
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Bytes
+from hedgerow.tasks import abandon
 
 T = TypeVar("T")
 
@@ -140,6 +141,4 @@ async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_aft
                 except Unavailable as error:
                     failure = error
     finally:
-        for task in running:
-            if not task.cancel() and not task.cancelled():
-                task.exception()  # Otherwise asyncio logs a loser's failure as unnoticed.
+        abandon(running)

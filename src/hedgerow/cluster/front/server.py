@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 from contextlib import AsyncExitStack
 from http import HTTPStatus
 from time import monotonic
@@ -19,6 +18,7 @@ from hedgerow.cluster.front.accepting import Acceptor
 from hedgerow.cluster.front.access import Tokens, require
 from hedgerow.cluster.front.admission import Gate
 from hedgerow.cluster.front.metrics import FrontMetrics
+from hedgerow.cluster.reach import Reach
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.cluster.status import Survey
 from hedgerow.engine.core import Engine
@@ -43,16 +43,16 @@ _OTHERS_AT_ONCE = 256
 _HEARTBEATS_AT_ONCE = 8192
 _STALLED_UPLOAD_SECONDS = 10
 _STALLED_ANSWER_SECONDS = 20
-_CUT_OFF_SECONDS = 0.6
 _LIFE_SECONDS = 0.25
 _CROWD = 256
+_STATUS_PATH = wire.PATH + messages.Status.__name__
 
 logger = logging.getLogger(__name__)
 
 
 class Front:
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers, refs_silence: Callable[[], float]) -> None:
-        self._refs_silence = refs_silence
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, reach: Reach) -> None:
+        self._reach = reach
         self._cluster = cluster
         self._me = me
         self._secrets = Secrets(cluster.secrets)
@@ -96,17 +96,19 @@ class Front:
         """Tell each waiting client that its request is still being worked on.
 
         In a crowd these signs would slow the work, so there they get rarer the longer a client has waited.
+        A node that is cut off gives none, which sends its clients to the others. It can still report its status.
         """
         while True:
             is_crowded = len(self._working) > _CROWD
             await asyncio.sleep(_LIFE_SECONDS * (2 if is_crowded else 1))
-            if self._refs_silence() > _CUT_OFF_SECONDS:
-                continue  # We may be cut off from the other nodes, and silence sends our clients to them.
             now = monotonic()
-            for key, (http, began, told) in self._working.items():
+            waiting = {key: it for key, it in self._working.items() if now - it[1] > _LIFE_SECONDS}
+            is_cut_off = bool(waiting) and self._reach.is_lost()
+            for key, (http, began, told) in waiting.items():
+                if is_cut_off and http.raw_path != _STATUS_PATH:
+                    continue
                 pause = min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3 if is_crowded else 0
-                is_due = now - began > _LIFE_SECONDS and now - told >= pause
-                if is_due and http.transport and not http.transport.is_closing():
+                if now - told >= pause and http.transport and not http.transport.is_closing():
                     self._working[key] = http, began, now
                     http.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
@@ -145,7 +147,7 @@ class Front:
         self, http: web.BaseRequest, name: str, until_sent: AsyncExitStack
     ) -> list[bytes | memoryview]:
         allowed = await self._tokens.allows(http.headers.get("Authorization", "").removeprefix("Bearer "))
-        if name == messages.Status.__name__:
+        if http.raw_path == _STATUS_PATH:
             return [wire.encode(await self._survey.status(), None)]
         kind = REQUESTS.get(name)
         size = http.content_length
