@@ -147,7 +147,7 @@ class Etcd:
         lost = set() if os.path.exists(self._folder.database) else {str(self._folder.database)}
         folder = f"{os.path.realpath(self._folder.etcd)}/"
         with suppress(OSError):  # The process may exit, or close a file, at any moment.
-            for descriptor in Path(f"/proc/{self._process.pid}/fd").iterdir() if self._process else ():
+            for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
                 with suppress(OSError):
                     path = os.readlink(descriptor)
                     if path.startswith(folder) and not descriptor.stat().st_nlink:

@@ -6,7 +6,6 @@ passed. The leader drops that queue with the connection, so we close the connect
 """
 
 import asyncio
-import ctypes
 import errno
 import logging
 import os
@@ -17,6 +16,7 @@ from contextlib import ExitStack, suppress
 
 import psutil
 
+from hedgerow.cluster.supervisor import libc
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
 
 _POLL_S = 0.1
@@ -64,22 +64,23 @@ def _bytes_taken(process: psutil.Process) -> int:
 
 def hang_up(process: psutil.Process, ports: Collection[int]) -> None:
     """Shut down the connections that a child made to these ports. A member receives on those that it made."""
-    libc = ctypes.CDLL(None, use_errno=True)
     with ExitStack() as stack:
-        if (handle := libc.syscall(_PIDFD_OPEN, process.pid, 0)) < 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        handle = libc.call("syscall", _PIDFD_OPEN, process.pid, 0)
         stack.callback(os.close, handle)
         for found in process.net_connections("tcp"):
             if not (found.raddr and found.raddr.port in ports):
                 continue
             # Since it was listed, the number may have been closed, or given to another file.
-            if (descriptor := libc.syscall(_PIDFD_GETFD, handle, found.fd, 0)) >= 0:
-                stack.callback(os.close, descriptor)
-                with suppress(OSError):
-                    connection = socket.socket(fileno=descriptor)
-                    stack.callback(connection.detach)
-                    if connection.getpeername()[1] in ports:
-                        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-                        connection.shutdown(socket.SHUT_RDWR)
-            elif (code := ctypes.get_errno()) != errno.EBADF:
-                raise OSError(code, os.strerror(code))
+            try:
+                descriptor = libc.call("syscall", _PIDFD_GETFD, handle, found.fd, 0)
+            except OSError as error:
+                if error.errno == errno.EBADF:
+                    continue
+                raise
+            stack.callback(os.close, descriptor)
+            with suppress(OSError):
+                connection = socket.socket(fileno=descriptor)
+                stack.callback(connection.detach)
+                if connection.getpeername()[1] in ports:
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                    connection.shutdown(socket.SHUT_RDWR)

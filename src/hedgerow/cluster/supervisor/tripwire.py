@@ -7,13 +7,14 @@ however slow the supervisor is, and inotify tells the supervisor which file it w
 
 import asyncio
 import contextlib
-import ctypes
 import fcntl
 import logging
 import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
+
+from hedgerow.cluster.supervisor import libc
 
 _IN_MOVED_TO = 0x80
 _RECEIVED = b".snap.db\0"
@@ -26,11 +27,10 @@ class Tripwire:
         """The process is killed unless `on_copy` returns true."""
         self._pid = pid
         self._on_copy = on_copy
-        libc = ctypes.CDLL(None, use_errno=True)
         with contextlib.ExitStack() as stack:
-            self._events = _checked(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
+            self._events = libc.call("inotify_init1", os.O_NONBLOCK | os.O_CLOEXEC)
             stack.callback(os.close, self._events)
-            _checked(libc.inotify_add_watch(self._events, bytes(snapshots), _IN_MOVED_TO))
+            libc.call("inotify_add_watch", self._events, bytes(snapshots), _IN_MOVED_TO)
             loop = asyncio.get_running_loop()
             loop.add_reader(self._events, self._tripped)
             stack.callback(loop.remove_reader, self._events)
@@ -51,9 +51,3 @@ class Tripwire:
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self._pid, signal.SIGCONT if harmless else signal.SIGKILL)
-
-
-def _checked(result: int) -> int:
-    if result < 0:
-        raise OSError(ctypes.get_errno(), f"inotify: {os.strerror(ctypes.get_errno())}")
-    return result
