@@ -1,16 +1,19 @@
 """A member that wakes from a pause is spared the leader's repeats, and nothing else loses a connection."""
 
 import asyncio
+import itertools
 import os
 import signal
 import socket
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import psutil
 import pytest
-from refs_rig import with_rig
+from refs_rig import eventually, with_rig
 
+from hedgerow.cluster.supervisor import flood
 from hedgerow.cluster.supervisor.flood import hang_up, stem_floods
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES
 
@@ -41,8 +44,31 @@ def test_only_connections_to_the_named_ports_are_closed(monkeypatch):
 def test_a_system_that_cannot_be_watched_costs_only_a_warning(monkeypatch, caplog):
     monkeypatch.delattr(psutil.Process, "io_counters")
     with pytest.raises(TimeoutError):
-        asyncio.run(asyncio.wait_for(stem_floods(os.getpid(), None, ()), 0.2))
-    assert "slow to catch up" in caplog.text
+        asyncio.run(asyncio.wait_for(stem_floods(os.getpid(), None, ()), 0.5))
+    assert caplog.text.count("slow to catch up") == 1
+
+
+def test_the_watch_goes_on_after_an_error(monkeypatch, caplog):
+    taken, attempts = itertools.count(0, 100 * MAX_REQUEST_BYTES), []
+
+    def fail_once(*_):
+        attempts.append(None)
+        if len(attempts) == 1:
+            raise OSError("too many open files")
+
+    async def stuck_follower():
+        return SimpleNamespace(raft_index=7, leader=1, header=SimpleNamespace(member_id=2))
+
+    async def watch():
+        refs = SimpleNamespace(gateway=SimpleNamespace(status=stuck_follower))
+        watching = asyncio.create_task(stem_floods(os.getpid(), refs, ()))
+        await eventually(lambda: asyncio.sleep(0, FLOODED in caplog.text))
+        watching.cancel()
+
+    monkeypatch.setattr(flood, "_bytes_taken", lambda _: next(taken))
+    monkeypatch.setattr(flood, "hang_up", fail_once)
+    asyncio.run(watch())
+    assert len(attempts) >= 2 and "too many open files" in caplog.text
 
 
 async def fill(refs):

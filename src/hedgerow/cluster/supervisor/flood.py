@@ -33,27 +33,36 @@ log = logging.getLogger(__name__)
 
 
 async def stem_floods(pid: int, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
-    """Hang up on the other members whenever this one follows, takes in a great deal, and commits nothing."""
-    try:
-        process = psutil.Process(pid)
-        taken = stuck_since = _bytes_taken(process)
-        stuck_at = None
-        while True:
-            await asyncio.sleep(_POLL_S)
-            taken, before = _bytes_taken(process), taken
-            status = await refs.gateway.status() if taken - before > _BUSY_BYTES else None
-            index = status.raft_index if status and status.leader != status.header.member_id else None
-            if index is None or index != stuck_at:
-                stuck_at, stuck_since = index, taken
-            elif taken - stuck_since > _FLOOD_BYTES:
-                log.warning("the etcd member is sent the same entries over and over, and connects afresh")
-                await asyncio.to_thread(hang_up, process, peer_ports)
-                stuck_at = None
-    except psutil.NoSuchProcess:
-        pass
-    except Exception as error:  # This only saves time, so its failure must not end the member.
-        log.warning("etcd is out of reach, so it will be slow to catch up after a pause: %r", error)
+    """Never returns or raises: this only saves time, so its failure must not end the member."""
+    reported: set[type[Exception]] = set()
+    while True:
+        try:
+            await _watch(psutil.Process(pid), refs, peer_ports)
+        except psutil.NoSuchProcess:
+            break
+        except Exception as error:
+            if type(error) not in reported:
+                log.warning("etcd is out of reach, so it may be slow to catch up after a pause: %r", error)
+            reported.add(type(error))
+        await asyncio.sleep(_POLL_S)
     await asyncio.Event().wait()
+
+
+async def _watch(process: psutil.Process, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
+    """Hang up on the other members whenever this one follows, takes in a great deal, and commits nothing."""
+    taken = stuck_since = _bytes_taken(process)
+    stuck_at = None
+    while True:
+        await asyncio.sleep(_POLL_S)
+        taken, before = _bytes_taken(process), taken
+        status = await refs.gateway.status() if taken - before > _BUSY_BYTES else None
+        index = status.raft_index if status and status.leader != status.header.member_id else None
+        if index is None or index != stuck_at:
+            stuck_at, stuck_since = index, taken
+        elif taken - stuck_since > _FLOOD_BYTES:
+            await asyncio.to_thread(hang_up, process, peer_ports)
+            log.warning("the etcd member is sent the same entries over and over, and connects afresh")
+            stuck_at = None
 
 
 def _bytes_taken(process: psutil.Process) -> int:
