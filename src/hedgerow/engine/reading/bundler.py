@@ -154,7 +154,7 @@ class Bundler:
         if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
             await self._publish(producer, _Change(group, await self._merge(producer, group)))
         elif (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
-            await self._swap(producer, revision, shelf, spare[: MAX_TRANSACTION_KEYS - 1])
+            await self._retire_spare(producer, revision, shelf, spare)
         return bool(group)
 
     async def _read(self, producer: str) -> tuple[Fence, Shelf, int]:
@@ -177,6 +177,12 @@ class Bundler:
             shelf = Shelf(shelf.objects, max(shelf.upto, change.advance.stop), (*kept, *change.made))
             if await self._swap(producer, revision, shelf, parts_of(change.replaced)):
                 return
+
+    async def _retire_spare(self, producer: str, revision: int, shelf: Shelf, names: list[str]) -> None:
+        """Retire those of the objects that are in no bundle, or as many as one transaction takes."""
+        spare = set(shelf.spare())
+        retired = [name for name in names if name in spare]
+        await self._swap(producer, revision, shelf, retired[: MAX_TRANSACTION_KEYS - 1])
 
     async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> int | None:
         key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
@@ -240,8 +246,7 @@ class Bundler:
         except Unavailable:
             if parts:  # Spare parts stay while a merge is due, so each failed attempt would add its own.
                 _, shelf, revision = await self._read(producer)
-                ours = [part.object for part in parts if part.object in shelf.spare()]
-                await self._swap(producer, revision, shelf, ours[: MAX_TRANSACTION_KEYS - 1])
+                await self._retire_spare(producer, revision, shelf, [part.object for part in parts])
             raise
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
 
