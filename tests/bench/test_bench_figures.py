@@ -1,11 +1,15 @@
 """Figures from made-up journals, whose right values are plain."""
 
+from itertools import count
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
+from hedgerow.bench.driver import _read_nodes
 from hedgerow.bench.figures import measure
 from hedgerow.bench.records import CYCLE, Journal, NodeUsage, Outcome, Usage
-from hedgerow.bench.report import headline
+from hedgerow.bench.report import Report, headline, render
 from hedgerow.bench.settings import Settings
 
 SETTINGS = Settings(run="r", base="b", rate=10, seconds=10, open_branches=0)
@@ -44,3 +48,16 @@ def test_costs_leave_out_the_generator_and_restarted_nodes():
     assert (costs.client_cpu_ms, costs.generator_cpu_ms, costs.sent_bytes) == pytest.approx((20, 10, 10))
     server = costs.server
     assert (server.nodes, server.cpu_ms, server.written_bytes, server.stored_bytes) == (1, 30, 80, 5)
+
+
+@pytest.mark.parametrize("nodes", [[], [[NodeUsage("a")]], [[], [NodeUsage("a")]]])
+def test_the_report_says_when_the_servers_were_not_measured(nodes):
+    figures = measure(SETTINGS, [journal(DUE + 0.05, nodes=nodes)])
+    assert "server/cycle not measured" in render(Report(SETTINGS, figures, [], 0, 0, []))
+
+
+@pytest.mark.parametrize(("retry_until", "expected"), [(5, [NodeUsage("a", 3.0)]), (1, [])])
+def test_a_status_without_usage_is_asked_for_again_while_that_is_timely(retry_until, expected):
+    statuses = ({"nodes": [{"name": "a", "cpu_seconds": seconds}]} for seconds in (None, None, 3.0))
+    session = SimpleNamespace(store=SimpleNamespace(status=statuses.__next__), now=count().__next__)
+    assert _read_nodes(session, retry_until) == expected

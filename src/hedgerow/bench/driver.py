@@ -22,6 +22,8 @@ from hedgerow.errors import NotFound, Unavailable
 
 CROSSING_INTERVAL_SECONDS = 0.5
 CLEAN_UP_SECONDS = 20.0
+LATE_READING_SHARE = 0.02
+"""Of the measured window. A reading of the nodes that is this late skews their costs by as much."""
 
 
 def drive(store: Store, settings: Settings, number: int, start: float) -> Journal:
@@ -154,11 +156,21 @@ def _watch_self(session: Session) -> None:
 
 
 def _watch_nodes(session: Session) -> None:
-    for edge in session.plan.settings.window:
+    settings = session.plan.settings
+    for edge in settings.window:
         session.sleep_until(edge)
         with session.checking("status"):
-            nodes = [node for node in session.store.status()["nodes"] if node.get("cpu_seconds") is not None]
-            session.journal.nodes.append(msgspec.convert(nodes, list[NodeUsage]))
+            session.journal.nodes.append(_read_nodes(session, edge + LATE_READING_SHARE * settings.seconds))
+
+
+def _read_nodes(session: Session, retry_until: float) -> list[NodeUsage]:
+    """Under load, a status may come back with the usage of no node."""
+    while True:
+        nodes = session.store.status()["nodes"]
+        measured = [node for node in nodes if node.get("cpu_seconds") is not None]
+        if measured or not nodes or session.now() >= retry_until:
+            return msgspec.convert(measured, list[NodeUsage])
+        time.sleep(0.1)
 
 
 def _pin(session: Session) -> None:

@@ -80,4 +80,6 @@ def _cost_lines(costs: Costs) -> list[str]:
             f"{server.stored_bytes / 1e3:,.0f} kB stored, over {server.nodes} nodes; "
             f"the largest ends with {server.largest_rss_bytes / 1e9:.2f} GB of memory"
         )
+    else:
+        lines.append("server/cycle not measured: no node gave its usage at both ends of the window")
     return lines
