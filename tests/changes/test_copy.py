@@ -44,6 +44,11 @@ def test_a_copy_is_the_same_and_a_rerun_adds_nothing(store, n, pin, laptop):
     assert next(ref.message for ref in laptop.refs() if ref.kind == "pin").startswith("for the paper\n")
 
 
+def test_the_head_of_a_copy_says_where_it_came_from(store, n, pin, laptop):
+    store.copy(n.run, laptop, "mine")
+    assert next(laptop.log("mine")).message == f"Copied from the pin {n.run}, step 0"
+
+
 def test_an_empty_pin(store, n, laptop):
     store.create_branch(n.main)
     pin = store.pin(n.main, n.run)
@@ -77,11 +82,16 @@ def test_stopped_anywhere_it_resumes(store, n, pin, laptop, monkeypatch):
     assert sum(commit.added for commit in laptop.log(n.run)) == 4 + 3 + 2
 
 
-def test_a_rerun_starts_at_the_step_that_was_under_way(store, n, pin, laptop, monkeypatch):
+@pytest.mark.parametrize("older_message", [None, "Copying from step 2"])
+def test_a_rerun_starts_at_the_step_that_was_under_way(store, n, pin, laptop, monkeypatch, older_message):
     monkeypatch.setattr(copying, "_STEP_BYTES", 1)
     monkeypatch.setattr(streams, "BATCH_ROWS", 1)
     with pytest.raises(ZeroDivisionError):
         store.copy(n.run, laptop, progress=lambda done: 1 / (3 - done))
+    if older_message:
+        [branch] = laptop.branches()
+        laptop.branch(branch).import_rows({"id": pa.array([], pa.string())}, message=older_message)
+        assert next(laptop.log(branch)).message == older_message
     reached = []
     assert_same(store.copy(n.run, laptop, progress=reached.append), pin)
     assert sorted(set(reached)) == [2, 3, 4]

@@ -23,7 +23,8 @@ from hedgerow.service import messages
 from hedgerow.threads import Pool
 
 _STEP_BYTES = 32 << 20
-_STEP = re.compile(r"Copying from step (\d+)")
+_STEP = re.compile(r"(?:Copied from the pin .+,|Copying from) step (\d+)")
+"""The second form is on branches that older clients began."""
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
 _KEPT_MESSAGE_CHARACTERS = 800
 
@@ -57,7 +58,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     start = int(reached[1]) if reached else base.source.count() if base else 0
     for step, producer, data in _writes(source, snapshot, base, start):
         progress(min(step, snapshot.count()))
-        message = f"Copying from step {step}"
+        message = f"Copied from the pin {pin}, step {step}"
         if producer is None:
             branch.import_rows(data, message=message)
         else:
