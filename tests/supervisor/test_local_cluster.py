@@ -62,6 +62,17 @@ def test_nodes_restart_whatever_their_folders_hold(folder):
     assert cluster["token"] not in (folder / "node1.log").read_text()
 
 
+def test_up_returns_once_the_nodes_are_whole_or_names_those_that_are_not(folder, monkeypatch):
+    assert "repairing" not in run("up", folder, "--nodes", 3, "--cores", 1)
+    cluster = described(folder)
+    nodes = hedgerow.connect(cluster["url"], cluster["token"]).status()["nodes"]
+    assert [node["whole"] for node in nodes] == [True] * 3
+
+    monkeypatch.setattr(local, "_WHOLE_S", 0.2)
+    os.killpg(cluster["nodes"][1]["pid"], signal.SIGSTOP)
+    assert local.await_whole(folder) == ["node2"]
+
+
 def test_workers_are_restarted_and_die_with_the_supervisor(folder):
     cluster = local.up(folder, 1, cores=1)
     [node] = cluster["nodes"]

@@ -29,10 +29,13 @@ def cluster() -> None:
 def up(folder: Path, nodes: int | None, cores: int | None) -> None:
     """Start or restart a cluster on this machine."""
     description = local.up(folder, nodes, cores)
+    repairing = local.await_whole(folder)
     started = config.load(folder / setup.CLUSTER_FILE)
     click.echo(f"Serving at {description['url']}")
     click.echo(f"The token is in {Secrets(started.secrets).admin_token_path}")
     click.echo(f"{started.survives()} All of its nodes are on this machine.")
+    if repairing:
+        click.echo(f"Still repairing, and counted as failed until that ends: {', '.join(repairing)}")
 
 
 @cluster.command()

@@ -9,21 +9,28 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 
 from hedgerow.cluster import config, ports, setup
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.replicas import storage_status
 from hedgerow.cluster.secrets import Secrets, write_private
 from hedgerow.cluster.supervisor.etcd import find_etcd
 from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.threads import Pool
 
+T = TypeVar("T")
+
 _START_S = 120.0
 _STOP_S = 10.0
+_WHOLE_S = 10.0
+"""Fetching what a lost disk held can take hours, and the cluster serves meanwhile."""
 _POLL_S = 0.05
 
 
@@ -48,6 +55,11 @@ def up(folder: Path | str, nodes: int | None = None, cores: int | None = None) -
     if waiting_for := local.start(members, patience_s=20):
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
     return local.describe(local.pids())
+
+
+def await_whole(folder: Path | str) -> list[str]:
+    """Give the nodes a moment to become whole. Returns the names of those that are not yet."""
+    return _run(_await_whole(_Local(Path(folder).resolve()).cluster))
 
 
 def start(folder: Path | str, name: str) -> str | None:
@@ -81,6 +93,25 @@ def _create(folder: Path, count: int, cores: int | None) -> None:
     setup.create(folder, {"cores": share if cores is None else cores}, nodes)
 
 
+def _run(work: Coroutine[None, None, T]) -> T:
+    with Pool(1) as thread:  # the caller's thread may have an event loop of its own
+        return thread.submit(asyncio.run, work).result()
+
+
+async def _await_whole(cluster: Cluster) -> list[str]:
+    peers = Peers(cluster, cluster.nodes[0])
+    deadline = time.monotonic() + _WHOLE_S
+    try:
+        while True:
+            statuses = await storage_status(cluster, peers)
+            late = [name for name, status in statuses.items() if not (status and status.whole)]
+            if not late or time.monotonic() > deadline:
+                return late
+            await asyncio.sleep(_POLL_S)
+    finally:
+        await peers.close()
+
+
 class _Local:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -94,8 +125,7 @@ class _Local:
 
     def start(self, nodes: list[Node], patience_s: float) -> str | None:
         self._spawn(nodes)
-        with Pool(1) as thread:  # the caller's thread may have an event loop of its own
-            return thread.submit(asyncio.run, self._await_serving(nodes, patience_s)).result()
+        return _run(self._await_serving(nodes, patience_s))
 
     def pids(self) -> dict[str, int]:
         if not self._description.exists():
