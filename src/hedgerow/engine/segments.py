@@ -70,12 +70,11 @@ class Segments:
         """These columns at each address, as these types. Address 0, and a column that a segment lacks, give null."""
         return await self.gather(Runs.of(addresses), len(addresses), types)
 
-    async def read(self, segment: Segment, positions: range, types: Types) -> dict[str, list[pa.Array]]:
-        """The pieces of each column at these positions."""
-        visit = Visit(segment, 0, [positions.start], [positions.stop], len(positions))
-        runs = Runs(*np.array([[0], [positions.start], [len(positions)]]))
-        arrays = await self._assemble([visit], runs, len(positions), types)
-        return {name: [array] for name, array in arrays.items()}
+    async def read(self, segment: Segment, types: Types) -> dict[str, pa.Array]:
+        """These columns of a whole segment."""
+        visit = Visit(segment, 0, [0], [segment.size], segment.size)
+        runs = Runs(*np.array([[0], [0], [segment.size]]))
+        return await self._assemble([visit], runs, segment.size, types)
 
     async def gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
         """`count` canonical values of each column, from runs that are in order and do not overlap, or else null."""
@@ -170,10 +169,6 @@ def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
     if gone := next((number for number in numbers if number not in found), None):
         raise Unavailable(f"segment {gone} was collected, because no branch or pin holds it")
     return found
-
-
-def join(pieces: list[pa.Array], type: pa.DataType) -> pa.Array:
-    return pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces) if pieces else pa.nulls(0, type)
 
 
 def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:

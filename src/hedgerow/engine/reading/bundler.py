@@ -15,7 +15,6 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.log import Fence
 from hedgerow.engine.memo import Memo
-from hedgerow.engine.segments import join
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
@@ -212,12 +211,12 @@ class Bundler:
         try:
             header, claims = await segments.header(segment), await segments.claims(segment)
             types = {key: decode_type(header.columns[key].type) for key in sorted(segment.keys)}
-            columns = await segments.read(segment, range(segment.size), types)
+            columns = await segments.read(segment, types)
         except Unavailable:
             if (await self._engine.log.read(number, 1))[0]:
                 raise
             return None  # It was collected after we read its entry.
-        batch = pa.record_batch({key: join(columns[key], type) for key, type in types.items()})
+        batch = pa.record_batch(columns)
         return Entries(claimed_addresses(segment.producer, claims), np.full(segment.size, number), batch)
 
     async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:

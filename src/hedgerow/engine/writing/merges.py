@@ -9,7 +9,6 @@ import pyarrow as pa
 from hedgerow.engine import lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.operation import Attempt
-from hedgerow.engine.segments import join
 from hedgerow.engine.writing.conflicts import type_conflict
 from hedgerow.engine.writing.draft import Candidate, Draft
 from hedgerow.format import tree
@@ -125,10 +124,7 @@ class _Merge:
             return
         types = self._draft.row_types()
         columns = (await self._engine.segments.header(segment)).columns
-        pieces = await self._engine.segments.read(
-            segment, range(segment.size), {name: types[name] for name in columns}
-        )
-        table = pa.table({name: join(parts, types[name]) for name, parts in pieces.items()})
+        table = pa.table(await self._engine.segments.read(segment, {name: types[name] for name in columns}))
         await self._draft.join_rows(table, claims, addresses_of(number, segment), matches)
         self._draft.absorb(number)
         self._displaced.append(number)
