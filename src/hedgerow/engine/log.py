@@ -48,6 +48,7 @@ class Log:
         self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
         self._upstream = upstream
         self._extensions: Cache[bool] = Cache(0)
+        """It keeps nothing, and only makes one read serve all who wait for a block."""
         self._own: Cache[Segment] = Cache(_OWN_ENTRIES)
 
     def remember(self, number: int, segment: Segment) -> None:
@@ -183,9 +184,7 @@ class Log:
             return True, 1
 
         while len(block := self._blocks.get(index) or start) <= number % BLOCK:
-            await self._extensions.load(
-                index, extend
-            )  # Nothing is kept there: it only makes one read serve all.
+            await self._extensions.load(index, extend)
         return block
 
 

@@ -93,6 +93,13 @@ class Runs(NamedTuple):
             return Runs.of(self.expanded(count))
         return ordered._fused()
 
+    def uncovered(self, count: int) -> I64:
+        """The indexes, below `count`, that no run covers."""
+        order = np.argsort(self.firsts)
+        starts = np.append(0, np.maximum.accumulate((self.firsts + self.lengths)[order]))
+        lengths = np.append(self.firsts[order], count) - starts
+        return ranges(starts[lengths > 0], lengths[lengths > 0])
+
     def packed(self) -> "Runs":
         """The same stored values, each once, in the order of their addresses and with no gaps between them."""
         if len(self.firsts) == 1:

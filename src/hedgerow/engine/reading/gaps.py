@@ -9,7 +9,6 @@ from hedgerow.engine import lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import selection
-from hedgerow.engine.reading.reads import uncovered
 from hedgerow.engine.rowset import RowSet
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
 
@@ -19,7 +18,7 @@ async def find_gaps(
 ) -> tuple[I64, int]:
     """The addresses of those of these rows that lack a key, and how many values they lack in all."""
     found = await lookup.find_runs(engine, version, producer, keys, rows)
-    lacking = [(len(group), uncovered(runs, len(rows))) for group, runs in found]
+    lacking = [(len(group), runs.uncovered(len(rows))) for group, runs in found]
     if not (gaps := sum(width * len(indexes) for width, indexes in lacking)):
         return np.empty(0, np.int64), 0
     return rows.addresses[distinct(np.concatenate([indexes for _, indexes in lacking]))], gaps

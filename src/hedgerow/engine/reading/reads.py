@@ -13,7 +13,7 @@ from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
 from hedgerow.engine.reading import selection
-from hedgerow.engine.reading.selection import select as select
+from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.views import addresses_at
 from hedgerow.engine.rowset import RowSet, Runs, ranges
 from hedgerow.errors import InvalidInput
@@ -140,7 +140,7 @@ async def lacking(engine: Engine, version: Version, producer: str, key: str, wan
     starts, stops = await _ranges(version, wanted)
     rows = RowSet.spanning(starts, stops)
     ((_, runs),) = await lookup.find_runs(engine, version, producer, [key], rows)
-    gaps = uncovered(runs, len(rows))
+    gaps = runs.uncovered(len(rows))
     ends = np.cumsum(stops - starts)
     addresses: I64 = gaps + np.repeat(stops - ends, np.diff(gaps.searchsorted(ends), prepend=0))
     return addresses
@@ -225,14 +225,6 @@ async def _answer(
 
 async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
     return await lookup.require_rows(engine, version, ids, claim_ids(engine.store.secret, ids))
-
-
-def uncovered(runs: Runs, count: int) -> I64:
-    """The indexes, below `count`, that no run covers."""
-    order = np.argsort(runs.firsts)
-    starts = np.append(0, np.maximum.accumulate((runs.firsts + runs.lengths)[order]))
-    lengths = np.append(runs.firsts[order], count) - starts
-    return ranges(starts[lengths > 0], lengths[lengths > 0])
 
 
 async def _ranges(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
