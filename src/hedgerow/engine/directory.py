@@ -8,9 +8,11 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from hedgerow import limits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.log import Fence
 from hedgerow.engine.tables import Tables
+from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, Table, decode, ref_in
 from hedgerow.storage.objects import Absent, epoch_of
@@ -44,7 +46,16 @@ async def read(
 
 
 async def get(engine: Engine, name: str) -> Ref | None:
+    limits.check_name("the name", name)
     return ref_in((await read(engine, [name])).entries[name])
+
+
+def require_branch(name: str, ref: Ref | None) -> Ref:
+    if ref is None:
+        raise NotFound(f"there is no branch {name!r}")
+    if ref.kind != "branch":
+        raise InvalidInput(f"{name!r} is a pin, which never changes")
+    return ref
 
 
 async def thaw(

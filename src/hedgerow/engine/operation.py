@@ -79,11 +79,7 @@ class Attempt:
 
     def branch(self, name: str) -> tuple[Ref, int]:
         ref, revision = self.ref(name)
-        if ref is None:
-            raise NotFound(f"there is no branch {name!r}")
-        if ref.kind != "branch":
-            raise InvalidInput(f"{name!r} is a pin, which never changes")
-        return ref, revision
+        return directory.require_branch(name, ref), revision
 
     async def resolve(self, name: str) -> Pointer:
         ref, _ = self.ref(name)
@@ -133,7 +129,6 @@ async def perform(
 
 async def resolve(engine: Engine, name: str) -> Pointer:
     """The commit at a branch, a pin or a commit id, as of now."""
-    limits.check_name("the name", name)
     ref = await directory.get(engine, name)
     return ref.head if ref else await resolve_commit(engine, name)
 

@@ -5,7 +5,6 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import limits
 from hedgerow.engine import directory
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
@@ -78,12 +77,7 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[int, pa.Tabl
 
 
 async def _branch(engine: Engine, name: str) -> records.Ref:
-    limits.check_name("the name", name)
-    if (ref := await directory.get(engine, name)) is None:
-        raise NotFound(f"there is no branch {name!r}")
-    if ref.kind != "branch":
-        raise InvalidInput(f"{name!r} is a pin, which never changes")
-    return ref
+    return directory.require_branch(name, await directory.get(engine, name))
 
 
 async def _columns(engine: Engine, version: Version, addresses: I64, names: list[str]) -> dict[str, Any]:

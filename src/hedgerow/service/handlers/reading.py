@@ -31,7 +31,6 @@ async def version_at(engine: Engine, commit_id: str) -> Version:
 
 @handler
 async def get_ref(engine: Engine, request: messages.GetRef) -> RefKind | None:
-    limits.check_name("the name", request.name)
     ref = await directory.get(engine, request.name)
     return ref.kind if ref else None
 
