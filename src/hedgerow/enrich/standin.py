@@ -19,6 +19,7 @@ if TYPE_CHECKING:
 
 _SILENCE_SECONDS = 3.0
 _REPEAT_SECONDS = 1.5
+_LENGTH_BYTES = 4
 
 
 class _Parent:
@@ -39,7 +40,8 @@ class _Parent:
                 start_new_session=True,
             )
             assert self.child.stdin
-            self.child.stdin.write(pickle.dumps((worker, heartbeat), protocol=4))
+            message = pickle.dumps((worker, heartbeat))
+            self.child.stdin.write(len(message).to_bytes(_LENGTH_BYTES) + message)
             self.child.stdin.flush()
 
 
@@ -69,14 +71,23 @@ def withdraw(worker: str) -> None:
 def _stand_in(parent: int) -> None:
     heartbeats: dict[str, bytes | None] = {}
     patience = _SILENCE_SECONDS
-    with open(0, "rb", buffering=0) as pipe:
-        while os.getppid() == parent:
-            if select.select([pipe], [], [], patience)[0]:
-                worker, heartbeats[worker] = pickle.load(pipe)
-                patience = _SILENCE_SECONDS
-            else:
-                _speak(parent, list(filter(None, heartbeats.values())))
-                patience = _REPEAT_SECONDS
+    while os.getppid() == parent:
+        if select.select([sys.stdin], [], [], patience)[0]:
+            worker, heartbeats[worker] = pickle.loads(_read(int.from_bytes(_read(_LENGTH_BYTES))))
+            patience = _SILENCE_SECONDS
+        else:
+            _speak(parent, list(filter(None, heartbeats.values())))
+            patience = _REPEAT_SECONDS
+
+
+def _read(size: int) -> bytes:
+    """A pipe gives a long message in pieces, and a buffer would hide the next one from `select`."""
+    data = b""
+    while len(data) < size:
+        if not (piece := os.read(sys.stdin.fileno(), size - len(data))):
+            raise EOFError
+        data += piece
+    return data
 
 
 def _speak(parent: int, heartbeats: list[bytes]) -> None:
@@ -93,5 +104,5 @@ def _speak(parent: int, heartbeats: list[bytes]) -> None:
 
 
 if __name__ == "__main__":
-    with suppress(EOFError, pickle.UnpicklingError):
+    with suppress(EOFError):
         _stand_in(int(sys.argv[1]))
