@@ -2,6 +2,7 @@
 
 import os
 from collections import Counter
+from collections.abc import Sized
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias, get_args
 
@@ -197,6 +198,10 @@ def parse(text: str, folder: Path) -> Cluster:
         etcd=etcd,
         s3=file.s3,
     )
+
+
+def majority(voters: Sized) -> int:
+    return len(voters) // 2 + 1
 
 
 def available_cores() -> int:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from hedgerow.cluster.calls.peers import ranked
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.config import Cluster, Node, majority
 
 SLOTS = 4096
 
@@ -28,7 +28,7 @@ class Placement:
                 self._takers.setdefault(node.zone, []).append(node)
         self.zones = {zone: [node for node in self.nodes if node.zone == zone] for zone in self._takers}
         """The machines of each zone that keeps a copy. A zone whose machines all retire does not."""
-        self.majority = len(self.zones) // 2 + 1
+        self.majority = majority(self.zones)
         self.layout = xxh3_64_hexdigest(repr(sorted((n.zone, n.name, n.retire) for n in self.nodes)).encode())
         """Equal on two nodes if their cluster files place objects alike."""
         self._owners: dict[int, list[Node]] = {}

@@ -16,7 +16,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from time import monotonic
 
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
@@ -54,7 +54,7 @@ class ColdStart:
         """Leaving nodes out is safe only if they and the bad folders are a minority together."""
         self._cluster = cluster
         self._members = {node.name: node for node in cluster.members() if node.name not in without}
-        self._quorum = len(cluster.members()) // 2 + 1
+        self._quorum = majority(cluster.members())
         self._supervisors = supervisors
         self._etcds = etcds
         self._reports: dict[str, Report] = {}

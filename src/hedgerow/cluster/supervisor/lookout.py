@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor.cold_start import ColdStart
 from hedgerow.cluster.supervisor.etcd import Connections
 from hedgerow.cluster.supervisor.member import Member
@@ -24,7 +24,7 @@ class Lookout:
     ) -> None:
         self.waiting_for: str | None = None
         self._members = cluster.members()
-        self._quorum = len(self._members) // 2 + 1
+        self._quorum = majority(self._members)
         self._me = me
         self._member = member
         self._supervisors = supervisors

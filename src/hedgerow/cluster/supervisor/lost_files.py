@@ -9,7 +9,7 @@ import contextlib
 import logging
 import random
 
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.config import Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer
 from hedgerow.cluster.supervisor.etcd import Connections, Etcd
 from hedgerow.cluster.supervisor.protocol import Status, Supervisors
@@ -27,7 +27,7 @@ class LostFiles:
         self.found = False
         self._me = me
         self._others = [node for node in members if node != me]
-        self._quorum = len(members) // 2 + 1
+        self._quorum = majority(members)
         self._etcd = etcd
         self._comparer = Comparer(etcds, me.zone)
         self._supervisors = supervisors

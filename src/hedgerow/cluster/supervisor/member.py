@@ -15,7 +15,7 @@ from collections.abc import Callable, Coroutine
 from secrets import token_hex
 from time import monotonic
 
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor import wal
 from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
@@ -230,7 +230,7 @@ class Member:
         # It keeps its vote, which the others may need for a quorum. Only its database is in doubt.
         self._state = "joining"
         self._folder.discard_received()
-        admission = Admission(self._me, self._others, len(self._members) // 2, self._etcds)
+        admission = Admission(self._me, self._others, majority(self._members) - 1, self._etcds)
         await admission.run(self._etcd, self._folder)
         self._state = "serving"
 
@@ -250,4 +250,4 @@ class Member:
         """Whether every node is present, and too few of the other members serve to do without this one."""
         statuses = await self._supervisors.statuses(self._others)
         states = [status.refs for status in statuses if status]
-        return len(states) == len(statuses) and states.count("serving") <= len(self._members) // 2
+        return len(states) == len(statuses) and states.count("serving") < majority(self._members)

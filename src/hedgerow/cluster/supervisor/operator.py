@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from hedgerow.cluster.config import Cluster
+from hedgerow.cluster.config import Cluster, majority
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.cluster.supervisor.cold_start import ColdStart
 from hedgerow.cluster.supervisor.etcd import Connections
@@ -20,7 +20,7 @@ async def recover(cluster: Cluster, without: Collection[str], salvage: bool = Fa
     members = cluster.members()
     absent = {cluster.node(name).name for name in without}
     present = [node for node in members if node.name not in absent]
-    quorum = len(members) // 2 + 1
+    quorum = majority(members)
     if len(present) < quorum:
         raise InvalidInput(f"at least {quorum} of the {len(members)} members of the refs must be present")
     context = Secrets(cluster.secrets).client_context()

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.config import Node, majority
 from hedgerow.cluster.supervisor import wal
 from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
@@ -131,7 +131,7 @@ class Rejoin:
     def _admission(self, voters: list[_Member]) -> Admission:
         zones = {member.name for member in voters}
         others = [node for node in self._nodes if node != self._me and node.zone in zones]
-        return Admission(self._me, others, len(voters) // 2 + 1, self._etcds)
+        return Admission(self._me, others, majority(voters), self._etcds)
 
     async def _confirm_turn(self, witnesses: set[Node]) -> None:
         """A member that was damaged a moment ago could grant a turn that the others refuse."""

@@ -9,7 +9,7 @@ import contextlib
 import random
 from time import monotonic
 
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.config import Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer
 from hedgerow.cluster.supervisor.etcd import Connections
 from hedgerow.cluster.supervisor.protocol import Checks
@@ -29,7 +29,7 @@ class SelfCheck:
         """None until the member has been asked for the latest request."""
         self._me = me
         self._others = [node for node in members if node != me]
-        self._quorum = len(members) // 2 + 1
+        self._quorum = majority(members)
         self._etcds = etcds
         self._pulse = pulse
         self._comparer = Comparer(etcds, me.zone)
