@@ -45,9 +45,8 @@ class SqliteRefs:
             with db:
                 db.execute("BEGIN IMMEDIATE")
                 for key, expected in guards.items():
-                    if (db.execute("SELECT revision FROM refs WHERE key = ?", (key,)).fetchone() or (0,))[
-                        0
-                    ] != expected:
+                    found = db.execute("SELECT revision FROM refs WHERE key = ?", (key,)).fetchone()
+                    if (found[0] if found else 0) != expected:
                         return None
                 [(revision,)] = db.execute("UPDATE clock SET revision = revision + 1 RETURNING revision")
                 for key, value in changes.items():
