@@ -9,7 +9,7 @@ import click
 from hedgerow import InvalidInput, Store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, echo_table, safe
-from hedgerow.client.session import SCHEME, Session
+from hedgerow.client.session import Session
 from hedgerow.service.messages import Access
 from hedgerow.service.tokens import CreateToken, ListTokens, RevokeToken, digest_of
 
@@ -61,6 +61,6 @@ def revoke(store: Store, name: str, as_json: bool) -> None:
 
 
 def _cluster(store: Store) -> Session:
-    if not store.session.target.startswith(SCHEME):
+    if not store.session.is_remote:
         raise InvalidInput("a store in a folder has no tokens: the folder's permissions guard it")
     return store.session

@@ -36,6 +36,10 @@ class Session:
     ca_file: str | None
     timeout: float
 
+    @property
+    def is_remote(self) -> bool:
+        return self.target.startswith(SCHEME)
+
     def call(self, request: Request[T], data: pa.Table | None = None) -> T:
         return self.exchange(request, data)[0]
 
@@ -71,7 +75,7 @@ class Session:
 
     def _open(self) -> Transport:
         # Imported here, so that a worker does not load the engine.
-        if self.target.startswith(SCHEME):
+        if self.is_remote:
             from hedgerow.client.remote import Remote
 
             return Remote(self.target.removeprefix(SCHEME), self.token, self.ca_file)

@@ -201,9 +201,7 @@ class Store:
 
     def status(self) -> dict[str, Any]:
         """The state of the nodes. An embedded store has none."""
-        return (
-            self.session.call(messages.Status()) if self.session.target.startswith(SCHEME) else {"nodes": []}
-        )
+        return self.session.call(messages.Status()) if self.session.is_remote else {"nodes": []}
 
     def gc(self) -> Collected:
         """Free all that no branch or pin holds, now. It waits to the end, however long that takes."""

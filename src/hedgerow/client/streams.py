@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.client.session import SCHEME, Session
+from hedgerow.client.session import Session
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
@@ -46,15 +46,15 @@ class Source:
     def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows from `start` to `stop`."""
         windows = _windows(self._pieces(start, stop, columns), BATCH_ROWS, BATCH_BYTES)
-        requests = (messages.Read(self.commit, window, columns, self._is_remote) for window in windows)
+        requests = (messages.Read(self.commit, window, columns, self.session.is_remote) for window in windows)
         for answer in prefetch(
-            self.session.exchange, requests, most=_MOST_PREFETCH if self._is_remote else 0
+            self.session.exchange, requests, most=_MOST_PREFETCH if self.session.is_remote else 0
         ):
             yield from _restored(*answer).to_batches()
 
     def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows at each group of positions. A group makes one batch, or more if it turns out large."""
-        request = messages.Take(self.commit, columns, self._is_remote)
+        request = messages.Take(self.commit, columns, self.session.is_remote)
         asked = (pa.table({"position": positions}) for positions in groups)
         for wanted, answer in prefetch(lambda each: (each, self.session.exchange(request, each)), asked):
             first = _restored(*answer)
@@ -65,7 +65,7 @@ class Source:
 
     def look_up(self, request: messages.Get | messages.Take, wanted: pa.Table) -> pa.Table:
         """The rows of `wanted`, in its order."""
-        if len(wanted) in _SHARED_ROWS and self._is_remote:
+        if len(wanted) in _SHARED_ROWS and self.session.is_remote:
             step = max(-(-len(wanted) // _PREFETCH), _SHARE_ROWS)
             shares = (wanted.slice(start, step) for start in range(0, len(wanted), step))
             with suppress(InvalidInput, NotFound):  # A refusal must count and number all the rows asked for.
@@ -92,10 +92,6 @@ class Source:
             yield from (batch for batch in table.to_batches() if len(batch))
             if not (count := count - len(table)):
                 return
-
-    @property
-    def _is_remote(self) -> bool:
-        return self.session.target.startswith(SCHEME)
 
     def _holders(self, producer: str, key: str, count: int) -> Iterable[Piece]:
         """Pieces that hold all the rows that lack a key. A guess at where they are is proved by their count."""
