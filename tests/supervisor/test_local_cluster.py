@@ -83,3 +83,8 @@ def test_workers_are_restarted_and_die_with_the_supervisor(folder):
     assert branches(cluster, node) == ["main"]
     os.kill(node["pid"], signal.SIGKILL)
     asyncio.run(eventually(lambda: asyncio.sleep(0, not group_members(node["pid"]))))
+
+
+def test_a_supervisor_loads_neither_numpy_nor_arrow():
+    script = "import sys, hedgerow.cli.cluster; print({'numpy', 'pyarrow'} & set(sys.modules))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "set()\n"

@@ -16,9 +16,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from hedgerow.cluster import config, ports, setup
-from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.replicas import storage_status
 from hedgerow.cluster.secrets import Secrets, write_private
 from hedgerow.cluster.supervisor.etcd import find_etcd
 from hedgerow.cluster.supervisor.protocol import Supervisors
@@ -99,6 +97,10 @@ def _run(work: Coroutine[None, None, T]) -> T:
 
 
 async def _await_whole(cluster: Cluster) -> list[str]:
+    # Imported late: `hedgerow node` loads this module, and a supervisor does without NumPy and Arrow.
+    from hedgerow.cluster.calls.peers import Peers
+    from hedgerow.cluster.replicas import storage_status
+
     peers = Peers(cluster, cluster.nodes[0])
     deadline = time.monotonic() + _WHOLE_S
     try:
