@@ -6,7 +6,6 @@ passed. The leader drops that queue with the connection, so we close the connect
 """
 
 import asyncio
-import ctypes
 import errno
 import logging
 import os
@@ -17,6 +16,7 @@ from contextlib import ExitStack, suppress
 
 import psutil
 
+from hedgerow.cluster.supervisor import libc
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, EtcdRefs
 
 _POLL_S = 0.1
@@ -33,27 +33,36 @@ log = logging.getLogger(__name__)
 
 
 async def stem_floods(pid: int, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
-    """Hang up on the other members whenever this one follows, takes in a great deal, and commits nothing."""
-    try:
-        process = psutil.Process(pid)
-        taken = stuck_since = _bytes_taken(process)
-        stuck_at = None
-        while True:
-            await asyncio.sleep(_POLL_S)
-            taken, before = _bytes_taken(process), taken
-            status = await refs.gateway.status() if taken - before > _BUSY_BYTES else None
-            index = status.raft_index if status and status.leader != status.header.member_id else None
-            if index is None or index != stuck_at:
-                stuck_at, stuck_since = index, taken
-            elif taken - stuck_since > _FLOOD_BYTES:
-                log.warning("the etcd member is sent the same entries over and over, and connects afresh")
-                await asyncio.to_thread(hang_up, process, peer_ports)
-                stuck_at = None
-    except psutil.NoSuchProcess:
-        pass
-    except Exception as error:  # This only saves time, so its failure must not end the member.
-        log.warning("etcd is out of reach, so it will be slow to catch up after a pause: %r", error)
+    """Never returns or raises: this only saves time, so its failure must not end the member."""
+    reported: set[type[Exception]] = set()
+    while True:
+        try:
+            await _watch(psutil.Process(pid), refs, peer_ports)
+        except psutil.NoSuchProcess:
+            break
+        except Exception as error:
+            if type(error) not in reported:
+                log.warning("etcd is out of reach, so it may be slow to catch up after a pause: %r", error)
+            reported.add(type(error))
+        await asyncio.sleep(_POLL_S)
     await asyncio.Event().wait()
+
+
+async def _watch(process: psutil.Process, refs: EtcdRefs, peer_ports: Collection[int]) -> None:
+    """Hang up on the other members whenever this one follows, takes in a great deal, and commits nothing."""
+    taken = stuck_since = _bytes_taken(process)
+    stuck_at = None
+    while True:
+        await asyncio.sleep(_POLL_S)
+        taken, before = _bytes_taken(process), taken
+        status = await refs.gateway.status() if taken - before > _BUSY_BYTES else None
+        index = status.raft_index if status and status.leader != status.header.member_id else None
+        if index is None or index != stuck_at:
+            stuck_at, stuck_since = index, taken
+        elif taken - stuck_since > _FLOOD_BYTES:
+            await asyncio.to_thread(hang_up, process, peer_ports)
+            log.warning("the etcd member is sent the same entries over and over, and connects afresh")
+            stuck_at = None
 
 
 def _bytes_taken(process: psutil.Process) -> int:
@@ -64,22 +73,23 @@ def _bytes_taken(process: psutil.Process) -> int:
 
 def hang_up(process: psutil.Process, ports: Collection[int]) -> None:
     """Shut down the connections that a child made to these ports. A member receives on those that it made."""
-    libc = ctypes.CDLL(None, use_errno=True)
     with ExitStack() as stack:
-        if (handle := libc.syscall(_PIDFD_OPEN, process.pid, 0)) < 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        handle = libc.call("syscall", _PIDFD_OPEN, process.pid, 0)
         stack.callback(os.close, handle)
         for found in process.net_connections("tcp"):
             if not (found.raddr and found.raddr.port in ports):
                 continue
             # Since it was listed, the number may have been closed, or given to another file.
-            if (descriptor := libc.syscall(_PIDFD_GETFD, handle, found.fd, 0)) >= 0:
-                stack.callback(os.close, descriptor)
-                with suppress(OSError):
-                    connection = socket.socket(fileno=descriptor)
-                    stack.callback(connection.detach)
-                    if connection.getpeername()[1] in ports:
-                        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-                        connection.shutdown(socket.SHUT_RDWR)
-            elif (code := ctypes.get_errno()) != errno.EBADF:
-                raise OSError(code, os.strerror(code))
+            try:
+                descriptor = libc.call("syscall", _PIDFD_GETFD, handle, found.fd, 0)
+            except OSError as error:
+                if error.errno == errno.EBADF:
+                    continue
+                raise
+            stack.callback(os.close, descriptor)
+            with suppress(OSError):
+                connection = socket.socket(fileno=descriptor)
+                stack.callback(connection.detach)
+                if connection.getpeername()[1] in ports:
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                    connection.shutdown(socket.SHUT_RDWR)

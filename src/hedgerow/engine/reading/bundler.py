@@ -15,7 +15,6 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.log import Fence
 from hedgerow.engine.memo import Memo
-from hedgerow.engine.segments import join
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
@@ -154,7 +153,7 @@ class Bundler:
         if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
             await self._publish(producer, _Change(group, await self._merge(producer, group)))
         elif (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
-            await self._swap(producer, revision, shelf, spare[: MAX_TRANSACTION_KEYS - 1])
+            await self._retire_spare(producer, revision, shelf, spare)
         return bool(group)
 
     async def _read(self, producer: str) -> tuple[Fence, Shelf, int]:
@@ -177,6 +176,12 @@ class Bundler:
             shelf = Shelf(shelf.objects, max(shelf.upto, change.advance.stop), (*kept, *change.made))
             if await self._swap(producer, revision, shelf, parts_of(change.replaced)):
                 return
+
+    async def _retire_spare(self, producer: str, revision: int, shelf: Shelf, names: list[str]) -> None:
+        """Retire those of the objects that are in no bundle, or as many as one transaction takes."""
+        spare = set(shelf.spare())
+        retired = [name for name in names if name in spare]
+        await self._swap(producer, revision, shelf, retired[: MAX_TRANSACTION_KEYS - 1])
 
     async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> int | None:
         key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
@@ -206,12 +211,12 @@ class Bundler:
         try:
             header, claims = await segments.header(segment), await segments.claims(segment)
             types = {key: decode_type(header.columns[key].type) for key in sorted(segment.keys)}
-            columns = await segments.read(segment, range(segment.size), types)
+            columns = await segments.read(segment, types)
         except Unavailable:
             if (await self._engine.log.read(number, 1))[0]:
                 raise
             return None  # It was collected after we read its entry.
-        batch = pa.record_batch({key: join(columns[key], type) for key, type in types.items()})
+        batch = pa.record_batch(columns)
         return Entries(claimed_addresses(segment.producer, claims), np.full(segment.size, number), batch)
 
     async def _merge(self, producer: str, group: list[Bundle]) -> list[Bundle]:
@@ -240,8 +245,7 @@ class Bundler:
         except Unavailable:
             if parts:  # Spare parts stay while a merge is due, so each failed attempt would add its own.
                 _, shelf, revision = await self._read(producer)
-                ours = [part.object for part in parts if part.object in shelf.spare()]
-                await self._swap(producer, revision, shelf, ours[: MAX_TRANSACTION_KEYS - 1])
+                await self._retire_spare(producer, revision, shelf, [part.object for part in parts])
             raise
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
 
