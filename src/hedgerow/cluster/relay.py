@@ -15,7 +15,7 @@ from hedgerow.cluster.reach import Reach
 from hedgerow.engine.log import Log
 from hedgerow.format.segment import Segment
 from hedgerow.storage.batching import BatchingRefs
-from hedgerow.storage.refs import Entry, Guard, Refs
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Guard, Refs
 
 _encode = msgspec.msgpack.encode
 _KEYS = msgspec.msgpack.Decoder(list[str])
@@ -46,6 +46,8 @@ class RelayedRefs:
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It goes to one relay only: a second would report a failed guard if the first had applied it."""
+        if len(changes) >= MAX_TRANSACTION_KEYS:  # It can share no batch, and would hold up the next.
+            return await self._direct.commit(guards, changes)
         relay = self._peers.healthy_first(self._relays, "home")[0]
         revision: int | None = _REVISION.decode(
             await self._peers.call(relay, "home", "commit", _encode((guards, changes)))

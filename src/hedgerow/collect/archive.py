@@ -16,8 +16,9 @@ LEAST_BYTES = 1 << 20
 """Fewer keys and bytes than these wait for a later round, so that a quiet store makes few segments."""
 _SEGMENT_BYTES = 16 << 20
 _MAX_STEPS = 64
-_LANES = 4
-"""One deletes about 4,000 keys a second, and a cycle makes four."""
+_KEYS_A_LANE = 8000
+_LEAST_LANES, _MOST_LANES = 4, 12
+"""One deletes about 4,000 keys a second. Each slows the other writers, so only a backlog gets many."""
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):
@@ -73,8 +74,10 @@ class Archiver:
         """Delete the keys that no open operation, and no later sweep, can look for in the ref store."""
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
-        leaving = (key for key, at in self._resident if at <= upto)  # The lanes take turns at it.
-        await map_limited(lambda _: keys.delete_paced(self._engine.refs, leaving), range(_LANES))
+        leaving = [key for key, at in self._resident if at <= upto]
+        lanes = min(max(len(leaving) // _KEYS_A_LANE, _LEAST_LANES), _MOST_LANES)
+        shared = iter(leaving)
+        await map_limited(lambda _: keys.delete_paced(self._engine.refs, shared), range(lanes))
 
     async def _store(self) -> None:
         engine = self._engine

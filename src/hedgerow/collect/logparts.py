@@ -14,8 +14,10 @@ from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
+from hedgerow.tasks import map_limited
 
 _PARTS_AT_ONCE = 256
+_BLOCKS_AT_ONCE = 8
 _EDIT_BYTES = 2 << 20
 
 
@@ -67,9 +69,9 @@ async def move_out(engine: Engine, before: int) -> None:
     with suppress(keys.Overtaken):
         while True:
             index, revision = await keys.load(engine.refs, keys.LOG_MOVED, 0)
-            if (index + 1) * BLOCK > before:
+            if not (blocks := range(index, before // BLOCK)[:_BLOCKS_AT_ONCE]):
                 return
-            await _move_block(engine, index, revision)
+            await _move_blocks(engine, blocks, revision)
 
 
 async def _erased(
@@ -89,22 +91,33 @@ async def _erased(
     return guards, changes | {key: encode(LogPart(part.first, name)), records.RETIRED + held: b""}
 
 
-async def _move_block(engine: Engine, index: int, revision: int) -> None:
-    first, last = max(1, index * BLOCK), (index + 1) * BLOCK - 1
-    parts = dict(await engine.refs.scan(log_key(first), log_key(last + 1), BLOCK))
-    final = parts.pop(log_key(last), None)
-    if final is None or not isinstance(decode(final.value, type=LogPart).entries, str):
-        listed: list[Segment | None] = []
-        while first + len(listed) <= last:
-            listed += await engine.log.read(first + len(listed), len(parts) + 1)
-        name, guards, changes = await epochs.store_object(engine, encode(listed[: last + 1 - first]))
-        changes |= {log_key(last): encode(LogPart(first, name)), keys.LOG_MOVED: encode(index)}
+async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
+    guards: dict[str, int] = {}
+    changes: dict[str, bytes | None] = {}
+    small: list[str] = []
+
+    async def store(index: int) -> None:
+        first, last = max(1, index * BLOCK), (index + 1) * BLOCK - 1
+        parts = dict(await engine.refs.scan(log_key(first), log_key(last + 1), BLOCK))
+        final = parts.pop(log_key(last), None)
+        small.extend(parts)
+        if final is None or not isinstance(decode(final.value, type=LogPart).entries, str):
+            listed: list[Segment | None] = []
+            while first + len(listed) <= last:
+                listed += await engine.log.read(first + len(listed), len(parts) + 1)
+            name, fence, published = await epochs.store_object(engine, encode(listed[: last + 1 - first]))
+            guards.update(fence)
+            changes.update(published | {log_key(last): encode(LogPart(first, name))})
+
+    await map_limited(store, blocks)
+    if changes:
+        changes[keys.LOG_MOVED] = encode(blocks.start)
         revision = await keys.swap(engine.refs, guards | {keys.LOG_MOVED: revision}, changes)
     # From the last, so that a reader never meets a gap before a part. An `erase` under way must read them again.
-    small = sorted(parts)
+    small.sort()
     while True:
         batch, small = small[1 - MAX_TRANSACTION_KEYS :], small[: 1 - MAX_TRANSACTION_KEYS]
-        changes = {**dict.fromkeys(batch), keys.LOG_MOVED: encode(index if small else index + 1)}
+        changes = {**dict.fromkeys(batch), keys.LOG_MOVED: encode(blocks.start if small else blocks.stop)}
         revision = await keys.swap(engine.refs, {keys.LOG_MOVED: revision}, changes)
         if not small:
             return

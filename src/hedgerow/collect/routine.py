@@ -27,6 +27,7 @@ from hedgerow.tasks import spawn
 ROUND_SECONDS = 30.0
 ROUND_KEYS = 30_000
 """Rounds come sooner if more keys than this settle between them. etcd stalls in proportion to the keys it holds."""
+_KEYS_A_WRITE = 4
 _MOST_HURRY = 6
 TAKEOVER_ROUNDS = 3
 _RECHECK_AGES = (2, 16)
@@ -78,7 +79,21 @@ class Collector:
                 if leading and (self._full is None or self._full.done()):
                     self._full = spawn(self._collect_fully_if_due())
             interval = self._interval if leading else self._round_seconds
-            await asyncio.sleep(max(interval / _MOST_HURRY, began + interval - clock()))
+            await self._rest(max(interval / _MOST_HURRY, began + interval - clock()), leading)
+
+    async def _rest(self, seconds: float, is_watchful: bool) -> None:
+        """A sudden load cuts a watchful rest short, since one long round makes the next ones longer."""
+        step = self._round_seconds / _MOST_HURRY
+        first = None
+        while is_watchful and seconds > step:
+            with suppress(Unavailable):
+                end, _ = await keys.load(self._engine.refs, records.LOG_END, 0)
+                first = end if first is None else first
+                if (end - first) * _KEYS_A_WRITE > ROUND_KEYS:
+                    return
+            await asyncio.sleep(step)
+            seconds -= step
+        await asyncio.sleep(seconds)
 
     async def round(self, turn_revision: int | None = None) -> None:
         """Close all but the newest epoch, sweep, archive, and open another."""
@@ -100,9 +115,13 @@ class Collector:
         wanted = self._interval * ROUND_KEYS / max(archiver.taken, 1)
         self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
-        await asyncio.gather(archiver.evict(), logparts.move_out(engine, swept.log))
-        freed += await self._delete_strays(swept.epoch)
-        await self._forget_merges()
+        strays, *_ = await asyncio.gather(
+            self._delete_strays(swept.epoch),
+            archiver.evict(),
+            logparts.move_out(engine, swept.log),
+            self._forget_merges(),
+        )
+        freed += strays
         seconds = time.monotonic() - began
         level = logging.INFO if freed or seconds > self._interval else logging.DEBUG
         logger.log(level, "swept to epoch %d in %.1f s: %d freed", swept.epoch, seconds, freed)

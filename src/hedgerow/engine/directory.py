@@ -78,7 +78,7 @@ class Listing:
     engine: Engine
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
-        """As `Refs.scan`, up to the end of the refs. The revisions mean nothing."""
+        """As `Refs.scan`. The revisions mean nothing."""
         stack: tuple[Table, ...] = ()
         asked = limit
         while True:
@@ -90,8 +90,8 @@ class Listing:
                 found: list[tuple[str, Entry]] = []
                 try:
                     async for run in self.engine.tables.merged(stack, start, [(k, e.value) for k, e in page]):
-                        found += [(key, Entry(value, 0)) for key, value in run if value]
-                        if len(found) >= limit:
+                        found += [(key, Entry(value, 0)) for key, value in run if value and key < end]
+                        if len(found) >= limit or run[-1][0] >= end:
                             break
                     return found[:limit]
                 except Absent:
