@@ -39,11 +39,12 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
 
 async def delete(attempt: Attempt, name: str, force: bool) -> Outcome:
     ref, revision = attempt.branch(name)
-    key = records.REF + name
-    changes: dict[str, bytes | None] = {
-        key: records.TOMBSTONE if ref.tabled else None,
-        records.MERGED + ref.line: None,
-    }
+    key, mark_key = records.REF + name, records.MERGED + ref.line
+    guards = {key: revision}
+    changes: dict[str, bytes | None] = {key: records.TOMBSTONE if ref.tabled else None, mark_key: None}
+    if force:  # A merge that landed meanwhile would lose its mark, and its commits would count as dropped.
+        (mark,) = await attempt.engine.refs.get(mark_key)
+        guards[mark_key] = mark.revision if mark else 0
     if (merged_depth := await _unmerged_beyond(attempt.engine, ref)) is not None:
         if force:
             changes[records.DROPPED + ref.line] = encode(merged_depth)
@@ -54,7 +55,7 @@ async def delete(attempt: Attempt, name: str, force: bool) -> Outcome:
             raise NotMerged(
                 f"the branch {name!r} holds commits that were never merged; merge it, or force the delete"
             )
-    return await attempt.settle(RefOutcome("delete", name, ref.head), {key: revision}, changes)
+    return await attempt.settle(RefOutcome("delete", name, ref.head), guards, changes)
 
 
 async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInfo]:
