@@ -1,5 +1,6 @@
 import json
 import time
+from contextlib import suppress
 
 import pyarrow as pa
 import pytest
@@ -8,7 +9,9 @@ from click.testing import CliRunner
 import hedgerow
 from hedgerow import Unauthorized
 from hedgerow.cli import main
+from hedgerow.client.session import Session
 from hedgerow.cluster.front.access import FRESH_SECONDS
+from hedgerow.service.tokens import ListTokens
 
 ROW = pa.table({"id": ["a"]})
 
@@ -71,3 +74,21 @@ def test_a_large_upload_is_refused_as_unauthorized(shared_cluster, token, n, val
             hedgerow.Branch(store, n.main).import_rows(rows)
     if valid:
         assert n.among(store.branches()) == []
+
+
+def test_late_copies_of_changes_to_a_token_do_nothing(shared_cluster, token, n, monkeypatch):
+    sent, call = [], Session.call
+    monkeypatch.setattr(Session, "call", lambda self, request: sent.append(request) or call(self, request))
+    admin = hedgerow.connect(shared_cluster["url"], shared_cluster["token"]).session
+
+    def valid():
+        return [it.digest for it in call(admin, ListTokens()) if it.name == n.lab]
+
+    for command in ["revoke", "create", "create", "revoke", "revoke", "create", "revoke", "create"]:
+        token(command, n.lab)
+        before = valid()
+        assert len(before) == (command == "create")
+        for request in sent:
+            with suppress(hedgerow.AlreadyExists, hedgerow.NotFound):
+                call(admin, request)
+            assert valid() == before, request

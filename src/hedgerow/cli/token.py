@@ -11,7 +11,7 @@ from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, echo_table, safe
 from hedgerow.client.session import Session
 from hedgerow.service.messages import Access
-from hedgerow.service.tokens import CreateToken, ListTokens, RevokeToken, digest_of
+from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, digest_of
 
 
 @click.group()
@@ -26,8 +26,8 @@ def token() -> None:
 @json_option
 def create(store: Store, name: str, access: Access, as_json: bool) -> None:
     """Make a token called NAME, and print it. It cannot be shown again."""
-    secret = secrets.token_hex(32)
-    _cluster(store).call(CreateToken(name, digest_of(secret), access))
+    cluster, secret = _cluster(store), secrets.token_hex(32)
+    cluster.call(CreateToken(name, cluster.call(GetTokenRevision(name)), digest_of(secret), access))
     if as_json:
         echo_json({"name": name, "access": access, "token": secret})
     else:
@@ -53,7 +53,8 @@ def list_(store: Store, as_json: bool) -> None:
 @json_option
 def revoke(store: Store, name: str, as_json: bool) -> None:
     """Revoke the token called NAME. Every node refuses it within 2 seconds."""
-    _cluster(store).call(RevokeToken(name))
+    cluster = _cluster(store)
+    cluster.call(RevokeToken(name, cluster.call(GetTokenRevision(name))))
     if as_json:
         echo_json({"revoked": name})
     else:

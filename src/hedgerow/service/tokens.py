@@ -2,10 +2,13 @@
 
 from datetime import datetime
 from hashlib import sha256
+from typing import TypeVar
 
 import msgspec
 
 from hedgerow.service.messages import Access, Request
+
+T = TypeVar("T")
 
 PREFIX = "token/"
 """In the refs, a `Token` for each name."""
@@ -23,27 +26,30 @@ def digest_of(token: str) -> bytes:
     return sha256(token.encode(errors="replace")).digest()
 
 
-class CreateToken(Request[None], frozen=True):
+class _ForAdmins(Request[T], frozen=True):
+    @property
+    def access(self) -> Access:
+        return "admin"
+
+
+class GetTokenRevision(_ForAdmins[int], frozen=True):
+    """Where a name stands. A change applies only there, so a copy of it that comes late does nothing."""
+
+    answer = int
     name: str
+
+
+class CreateToken(_ForAdmins[None], frozen=True):
+    name: str
+    revision: int
     digest: bytes
     allows: Access
 
-    @property
-    def access(self) -> Access:
-        return "admin"
 
-
-class RevokeToken(Request[None], frozen=True):
+class RevokeToken(_ForAdmins[None], frozen=True):
     name: str
-
-    @property
-    def access(self) -> Access:
-        return "admin"
+    revision: int
 
 
-class ListTokens(Request[list[Token]], frozen=True):
+class ListTokens(_ForAdmins[list[Token]], frozen=True):
     answer = list[Token]
-
-    @property
-    def access(self) -> Access:
-        return "admin"

@@ -1,4 +1,4 @@
-"""Requests that manage tokens. Each is safe to repeat."""
+"""Requests that manage tokens. Each is safe to repeat, however late."""
 
 from datetime import UTC, datetime
 
@@ -9,8 +9,13 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import AlreadyExists, NotFound
 from hedgerow.format.records import decode, encode
 from hedgerow.service.registry import handler
-from hedgerow.service.tokens import PREFIX, CreateToken, ListTokens, RevokeToken, Token
+from hedgerow.service.tokens import PREFIX, CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token
 from hedgerow.storage.refs import Refs, scan_prefix
+
+
+@handler
+async def get_token_revision(engine: Engine, request: GetTokenRevision) -> int:
+    return (await _read(engine.refs, request.name))[1]
 
 
 @handler
@@ -20,7 +25,7 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         existing, revision = await _read(engine.refs, request.name)
         if existing and existing.digest == token.digest:
             return
-        if existing and not existing.revoked:
+        if revision != request.revision or (existing and not existing.revoked):
             raise AlreadyExists(f"there is already a token {request.name!r}")
         if await _write(engine.refs, token, revision):
             return
@@ -28,13 +33,12 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
 
 @handler
 async def revoke_token(engine: Engine, request: RevokeToken) -> None:
-    """The record stays, so that a late repeat of its creation cannot bring the token back."""
-    while True:
-        token, revision = await _read(engine.refs, request.name)
-        if token is None:
-            raise NotFound(f"there is no token {request.name!r}")
-        if await _write(engine.refs, structs.replace(token, revoked=True), revision):
-            return
+    """The record stays, so that the name never returns to a revision. A valid token leaves one only by this."""
+    token, revision = await _read(engine.refs, request.name)
+    if token is None or not request.revision:
+        raise NotFound(f"there is no token {request.name!r}")
+    if revision == request.revision and not token.revoked:
+        await _write(engine.refs, structs.replace(token, revoked=True), revision)
 
 
 @handler
