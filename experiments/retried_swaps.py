@@ -23,7 +23,7 @@ from traffic import CORPUS, write
 
 import hedgerow
 from hedgerow.bench.data import count_from
-from hedgerow.client.store import signed
+from hedgerow.client.signing import signed
 from hedgerow.cluster import config, local, setup
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.worker import open_engine, relayed_refs

@@ -21,14 +21,14 @@ from hedgerow.errors import (
 if TYPE_CHECKING:
     from hedgerow.client.snapshot import Snapshot
     from hedgerow.client.store import Branch, Store, connect
+    from hedgerow.differences import Origin
     from hedgerow.outcomes import Commit, EnrichmentReport, RefInfo
-    from hedgerow.service.changes import Origin
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
         **dict.fromkeys(("Branch", "Store", "connect"), "client.store"),
         **dict.fromkeys(("Commit", "EnrichmentReport", "RefInfo"), "outcomes"),
-        "Origin": "service.changes",
+        "Origin": "differences",
     }
 
     def __getattr__(name: str) -> object:

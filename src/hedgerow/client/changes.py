@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from hedgerow.client.session import Session
 from hedgerow.client.streams import prefetch
-from hedgerow.service.changes import DIFF_SCHEMA, MAX_CELLS, Compare, GetHistory, ListParts, Origin, Part
+from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Origin, Part
+from hedgerow.service.changes import Compare, GetHistory, ListParts
 
 _PARTS_A_REQUEST = 32
 

@@ -1,12 +1,9 @@
 """`Store` and `Branch`: the calls that change a store, and those that find things in it."""
 
-import getpass
 import os
 import re
-import socket
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from functools import cache
 from numbers import Real
 from typing import Any, Literal, TypeVar
 
@@ -15,7 +12,9 @@ import pyarrow as pa
 from hedgerow import limits
 from hedgerow.client import changes, logs
 from hedgerow.client.session import SCHEME, Session
+from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
+from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
 from hedgerow.outcomes import (
@@ -29,7 +28,6 @@ from hedgerow.outcomes import (
     RefOutcome,
 )
 from hedgerow.service import messages
-from hedgerow.service.changes import Origin
 
 T = TypeVar("T")
 
@@ -259,21 +257,3 @@ class Branch:
             raise InvalidInput(f"a write may have {limits.MAX_WRITE_BYTES:,} bytes, not {table.nbytes:,}")
         commit: Commit = self.store.session.operate(request, table)
         return commit
-
-
-def signed(op_id: str | None, message: str | None = None) -> dict[str, Any]:
-    """The fields that every operation has. A call without an op id gets one, so that its retries are safe."""
-    return {
-        "op_id": os.urandom(16).hex() if op_id is None else op_id,
-        "author": _author(),
-        "message": message or "",
-    }
-
-
-@cache
-def _author() -> str:
-    try:
-        user = getpass.getuser()
-    except (KeyError, OSError):  # A container may run under a user id that has no name.
-        user = str(os.getuid())
-    return os.environ.get("HEDGEROW_AUTHOR") or f"{user}@{socket.gethostname()}"

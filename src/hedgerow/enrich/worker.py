@@ -15,8 +15,8 @@ from blake3 import blake3
 
 from hedgerow.client.filters import Filter
 from hedgerow.client.session import Session
+from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import signed
 from hedgerow.enrich import protocol
 from hedgerow.enrich.compute import Computed, Computer
 from hedgerow.enrich.link import Link

@@ -12,13 +12,13 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.engine import lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claim_ids, claimed_addresses, run_starts
 from hedgerow.format.segment import Segment, addresses_of
-from hedgerow.service.changes import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.tasks import map_limited, offload
 
 _KEYS_A_PART = 4

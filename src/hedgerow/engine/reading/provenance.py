@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.differences import Origin, State
 from hedgerow.engine import lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
@@ -15,7 +16,6 @@ from hedgerow.engine.operation import writers
 from hedgerow.format import records, tree
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_addresses, claim_ids
 from hedgerow.outcomes import Commit
-from hedgerow.service.changes import Origin, State
 
 
 class _Write(NamedTuple):

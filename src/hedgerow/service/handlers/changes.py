@@ -2,9 +2,10 @@
 
 import pyarrow as pa
 
+from hedgerow.differences import Origin, Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import difference, provenance
-from hedgerow.service.changes import Compare, GetHistory, ListParts, Origin, Part
+from hedgerow.service.changes import Compare, GetHistory, ListParts
 from hedgerow.service.handlers.reading import version_at
 from hedgerow.service.registry import handler
 
