@@ -318,17 +318,19 @@ def test_a_store_that_misses_the_wrong_ids_is_caught(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("spoiled", [False, True], ids=["honest", "spoiled"])
 def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, monkeypatch, spoiled):
-    decode, decoded = bundles.decode_pages, threading.Event()
+    pages_near, decoded = bundles.Bundles._pages_near, threading.Event()
 
     def backwards(page):
         values = page.values.take(pa.array(range(len(page.values))[::-1]))
         return type(page)(page.rows, page.numbers, values)
 
-    def watched(*args, **options):
-        decoded.set()
-        return [backwards(page) if spoiled else page for page in decode(*args, **options)]
+    async def watched(*args):
+        """Only reads come this way. The bundler's own merges decode pages too."""
+        if pages := await pages_near(*args):
+            decoded.set()
+        return [backwards(page) if spoiled else page for page in pages]
 
-    monkeypatch.setattr(bundles, "decode_pages", watched)
+    monkeypatch.setattr(bundles.Bundles, "_pages_near", watched)
     client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "orchard.calls"))
     plan = Plan("run", time.monotonic(), seconds=120, seed=0, rate=0, rows=0, processes=0)
     actor = Actor(plan, client, 0)

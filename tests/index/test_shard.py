@@ -183,6 +183,8 @@ def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, monk
     runs[1].path.write_bytes(bytes(runs[1].path.stat().st_size))
 
     async def read(first, upto):
+        if first > len(log.segments):  # The files may be adopted just before this read begins.
+            return []
         asked.append(first)
         await asyncio.gather(*set(index._jobs.values()) - {asyncio.current_task()})
         return [log.segments[first - 1].tobytes()]
