@@ -28,6 +28,14 @@ def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
             task.exception()  # Otherwise asyncio logs its failure as unnoticed.
 
 
+async def finish(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    """Wait for all the tasks. The first failure stops the rest."""
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        abandon(tasks)
+
+
 async def offload(size_bytes: int, work: Callable[..., T], *args: Any) -> T:
     """Compute in a thread if the data is large enough to stall the loop."""
     return await asyncio.to_thread(work, *args) if size_bytes > _OFFLOAD_BYTES else work(*args)
@@ -45,12 +53,7 @@ async def map_limited(work: Callable[[T], Awaitable[U]], items: Iterable[T], at_
         for position in positions:
             results[position] = await work(queue[position])
 
-    workers = [asyncio.create_task(drain()) for _ in range(min(at_once, len(queue)))]
-    try:
-        await asyncio.gather(*workers)
-    finally:
-        for worker in workers:
-            worker.cancel()
+    await finish([asyncio.create_task(drain()) for _ in range(min(at_once, len(queue)))])
     return results
 
 

@@ -22,7 +22,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import encode, name_of, ref_in
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, prefix_end
-from hedgerow.tasks import spawn
+from hedgerow.tasks import finish, spawn
 
 ROUND_SECONDS = 30.0
 ROUND_KEYS = 30_000
@@ -86,7 +86,7 @@ class Collector:
         step = self._round_seconds / _MOST_HURRY
         first = None
         while is_watchful and seconds > step:
-            with suppress(Unavailable):
+            with _logging_failure():
                 end, _ = await keys.load(self._engine.refs, records.LOG_END, 0)
                 first = end if first is None else first
                 if (end - first) * _KEYS_A_WRITE > ROUND_KEYS:
@@ -115,13 +115,10 @@ class Collector:
         wanted = self._interval * ROUND_KEYS / max(archiver.taken, 1)
         self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
-        strays, *_ = await asyncio.gather(
-            self._delete_strays(swept.epoch),
-            archiver.evict(),
-            logparts.move_out(engine, swept.log),
-            self._forget_merges(),
-        )
-        freed += strays
+        strays = spawn(self._delete_strays(swept.epoch))
+        others = archiver.evict(), logparts.move_out(engine, swept.log), self._forget_merges()
+        await finish([strays, *map(spawn, others)])
+        freed += strays.result()
         seconds = time.monotonic() - began
         level = logging.INFO if freed or seconds > self._interval else logging.DEBUG
         logger.log(level, "swept to epoch %d in %.1f s: %d freed", swept.epoch, seconds, freed)

@@ -7,6 +7,7 @@ need not wait for the other's answer, and it lands only if the other has.
 import asyncio
 import time
 from collections import deque
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -155,6 +156,8 @@ class Queues:
             landed = batch.landed() if batch else {}
             for waiting in flight.batch:
                 waiting.answer.set_result(landed.get(id(waiting.proposal)))
+            if id(queue.reserved_for) in landed:  # It was stale only on a head that never came to be.
+                queue.reserved_for = None
             _reserve_for_stale(queue, flight, batch)
         _settle(flight.head, None)
         _settle(flight.sent, False)
@@ -166,8 +169,10 @@ class Queues:
 
     async def _land_chained(self, name: str, queue: _Queue, flight: _Flight, ahead: _Flight) -> Batch | None:
         """Try once. If that lands nothing, wait for the batch ahead to end."""
-        parent = ahead.head.result()
-        if parent and (batch := await build(self._commits, parent, 0, flight.proposals())):
+        parent, batch = ahead.head.result(), None
+        with suppress(Unavailable):  # The pack ahead may have left the cache before it was stored.
+            batch = await build(self._commits, parent, 0, flight.proposals()) if parent else None
+        if parent and batch:
             _announce(queue, flight, batch)
             guards, changes = await stage(self._commits, self._refs, batch)
             if await ahead.sent and await self._swap(name, flight, batch, encode(parent), guards, changes):
