@@ -4,12 +4,17 @@ import asyncio
 from itertools import count
 from types import SimpleNamespace
 
+import pyarrow as pa
 import pytest
 from history import History
+from msgspec.structs import replace
 from world import simulate
 
 from hedgerow.engine import queue
+from hedgerow.engine.reservation import Reservation
+from hedgerow.errors import Unavailable
 from hedgerow.outcomes import Commit
+from hedgerow.service import messages
 
 ROWS = [f"r{number}" for number in range(2000)]
 
@@ -49,14 +54,57 @@ def test_a_large_merge_is_not_starved(seed, backlog):
 
 
 def test_it_would_be_without_a_reservation(monkeypatch):
-    monkeypatch.setattr(queue._Queue, "is_reserved", lambda _: False)
+    monkeypatch.setattr(Reservation, "owner", None)
     with pytest.raises(TimeoutError):
         simulate(0, story)
 
 
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
-    branch = queue._Queue()
-    quick, slow, as_slow = (SimpleNamespace(reserve_seconds=seconds) for seconds in (100, 1000, 1100))
-    for stale in quick, slow, quick, as_slow:
-        branch.reserve(stale)
-    assert branch.reserved_for is slow
+    async def main():
+        reservation = Reservation(None)
+        quick, slow, as_slow = (SimpleNamespace(reserve_seconds=seconds) for seconds in (100, 1000, 1100))
+        for stale in quick, slow, quick, as_slow:
+            reservation.claim(stale)
+        assert reservation.owner is slow
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("fate", ["a twin lands", "its process dies", "it gives up", "it works on"])
+def test_a_reservation_lasts_only_while_its_operation_does(fate):
+    async def story(world):
+        await world.start(is_home=True)
+        quick, slow = await world.start(), await world.start()
+        history = History(world, [quick])
+        await history.branch("main")
+        await history.add("main", {"r": 0, "s": 0})
+        for name, rows in ("large", "rs"), ("first", "r"), ("second", "s"):
+            await history.branch(name, "main")
+            await history.attach(name, dict.fromkeys(rows, 1))
+        land, was_stale = slow.engine.homes.land, asyncio.Event()
+        merge = messages.Merge("large", "main", "merge", op_id="large", author="", message="")
+
+        async def overtaken(proposal):
+            await history.merge("first", "main")
+            assert await land(replace(proposal, reserve_seconds=100)) is None
+            was_stale.set()
+            await asyncio.sleep(0 if fate == "it gives up" else 20)
+            raise Unavailable("it gave up")
+
+        slow.engine.homes.land = overtaken
+        merging = asyncio.create_task(slow.request(merge))
+        await was_stale.wait()
+        slow.alive = fate != "its process dies"
+        if fate == "a twin lands":  # Through another home.
+            homes, world.homes = world.homes, []
+            await quick.request(merge)
+            world.homes = homes
+        began = world.loop.now
+        await history.do(messages.Attach, "main", "p", "replace", data=pa.table({"id": ["s"], "k": [2]}))
+        seconds = world.loop.now - began
+        with pytest.raises(Unavailable):
+            await merging
+        return seconds
+
+    least, most = {"a twin lands": (0, 1), "it works on": (19, 24)}.get(fate, (0, 3))
+    assert least < simulate(0, story) < most

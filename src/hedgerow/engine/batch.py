@@ -46,6 +46,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """The lines, and the depths in them, that this merge takes in."""
     reserve_seconds: float = 0
     """If it proves stale, how long to hold back proposals that would make it stale again."""
+    lease: str = ""
+    """The key that its operation renews for as long as it runs."""
 
 
 @dataclass(frozen=True)

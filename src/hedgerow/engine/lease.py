@@ -24,7 +24,7 @@ class Lease:
     ) -> None:
         """A `key` that passes from one holder to the next needs `guards` that fail once it has."""
         self._refs = refs
-        self._key = key
+        self.key = key or records.LEASE + os.urandom(8).hex()
         self._guards = guards
         self._epoch: int | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -61,9 +61,8 @@ class Lease:
             self._writing = spawn(self._write(records.encode(self._epoch)))
 
     async def _write(self, value: bytes | None) -> None:
-        self._key = self._key or records.LEASE + os.urandom(8).hex()
         with suppress(Unavailable):
-            await self._refs.commit(self._guards(), {self._key: value})
+            await self._refs.commit(self._guards(), {self.key: value})
 
 
 async def has_lapsed(refs: Refs, key: str, revision: int) -> bool:

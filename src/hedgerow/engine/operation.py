@@ -32,7 +32,6 @@ from hedgerow.storage.refs import Entry
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
 _MAX_ATTEMPTS = 50
 _LEAST_RESERVE_SECONDS = 0.1
-"""It is short, since a reservation runs its full time if the next try ends in a refusal."""
 _MAX_MARGIN = 16
 
 
@@ -60,6 +59,8 @@ class Attempt:
     entries: dict[str, Entry | None]
     earlier: int
     """How many tries came before it."""
+    lease: str = ""
+    """The key of the operation's lease."""
     started: float = field(default_factory=lambda: time.monotonic())
 
     @property
@@ -118,7 +119,7 @@ async def perform(
             lease.cover(fence.epoch)
             if (entries := await directory.thaw(engine, fence, found)) is None:
                 continue
-            attempt = Attempt(engine, intent, fence, entries, earlier)
+            attempt = Attempt(engine, intent, fence, entries, earlier, lease.key)
             with suppress(Stale):
                 try:
                     return await work(attempt)

@@ -5,7 +5,6 @@ need not wait for the other's answer, and it lands only if the other has.
 """
 
 import asyncio
-import time
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -13,6 +12,7 @@ from typing import TypeVar
 
 from hedgerow.engine.batch import Batch, Proposal, build, stage
 from hedgerow.engine.commits import Commits
+from hedgerow.engine.reservation import Reservation
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Ref, encode, ref_in
@@ -56,11 +56,10 @@ class _Flight:
 
 @dataclass
 class _Queue:
+    reservation: Reservation
     waiting: deque[_Waiting] = field(default_factory=deque)
     flights: list[_Flight] = field(default_factory=list)
     changed: asyncio.Event = field(default_factory=asyncio.Event)
-    reserved_for: Proposal | None = None
-    reserved_until: float = 0
 
     def may_start(self) -> bool:
         return not self.flights or (
@@ -69,15 +68,6 @@ class _Queue:
             and not any(flight.has_missed for flight in self.flights)
         )
 
-    def is_reserved(self) -> bool:
-        return self.reserved_for is not None and time.monotonic() < self.reserved_until
-
-    def reserve(self, stale: Proposal) -> None:
-        """A far slower operation takes over, since quick ones could otherwise hold it in turn for ever."""
-        held_seconds = self.reserved_for.reserve_seconds if self.reserved_for and self.is_reserved() else 0
-        if stale is self.reserved_for or stale.reserve_seconds > 2 * held_seconds:
-            self.reserved_for, self.reserved_until = stale, time.monotonic() + stale.reserve_seconds
-
     def take_batch(self) -> list[_Waiting]:
         """The first proposals that fit one transaction, leaving those that a reservation holds back."""
         batch: list[_Waiting] = []
@@ -85,7 +75,8 @@ class _Queue:
         keys, tail = 2, 0
         while self.waiting and tail < _MAX_BATCH_TAIL:
             proposal = self.waiting[0].proposal
-            if self._holds_back(proposal):
+            self.reservation.release(proposal)
+            if self.reservation.holds_back(proposal):
                 held.append(self.waiting.popleft())
                 continue
             keys += 1 + len(proposal.merged)
@@ -96,15 +87,6 @@ class _Queue:
             batch.append(self.waiting.popleft())
         self.waiting.extendleft(reversed(held))
         return batch
-
-    def _holds_back(self, proposal: Proposal) -> bool:
-        if self.reserved_for is None or not self.is_reserved():
-            return False
-        if proposal.op_id == self.reserved_for.op_id:
-            self.reserved_for = None
-            return False
-        watched = self.reserved_for.expected.keys()
-        return not (watched.isdisjoint(proposal.change.flags) and watched.isdisjoint(proposal.change.shadows))
 
 
 class Queues:
@@ -120,7 +102,7 @@ class Queues:
     async def land(self, proposal: Proposal) -> Commit | None:
         """The durable commit, or None if the proposal is stale and nothing was done."""
         if (queue := self._queues.get(proposal.name)) is None:
-            queue = self._queues[proposal.name] = _Queue()
+            queue = self._queues[proposal.name] = _Queue(Reservation(self._refs))
             spawn(self._run(proposal.name, queue))
         if len(queue.waiting) >= MAX_WAITING:
             raise Unavailable(f"the queue of {proposal.name!r} is full")
@@ -131,7 +113,7 @@ class Queues:
         return await asyncio.shield(waiting.answer)
 
     async def _run(self, name: str, queue: _Queue) -> None:
-        while queue.flights or queue.waiting or queue.is_reserved():
+        while queue.flights or queue.waiting or queue.reservation.owner:
             if queue.may_start() and (batch := queue.take_batch()):
                 flight = _Flight(batch)
                 spawn(self._answer(name, queue, flight, queue.flights[-1] if queue.flights else None))
@@ -156,8 +138,8 @@ class Queues:
             landed = batch.landed() if batch else {}
             for waiting in flight.batch:
                 waiting.answer.set_result(landed.get(id(waiting.proposal)))
-            if id(queue.reserved_for) in landed:  # It was stale only on a head that never came to be.
-                queue.reserved_for = None
+            for proposal in batch.proposals if batch else ():  # It may have been stale on an earlier build.
+                queue.reservation.release(proposal)
             _reserve_for_stale(queue, flight, batch)
         _settle(flight.head, None)
         _settle(flight.sent, False)
@@ -234,7 +216,7 @@ def _reserve_for_stale(queue: _Queue, flight: _Flight, batch: Batch | None) -> N
     landed = batch.landed() if batch else {}
     for proposal in flight.proposals():
         if id(proposal) not in landed:
-            queue.reserve(proposal)
+            queue.reservation.claim(proposal)
 
 
 def _miss(flight: _Flight) -> None:

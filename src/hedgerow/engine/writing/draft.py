@@ -189,7 +189,7 @@ class Draft:
             self.branch, *attempt.branch(self.branch), attempt.fence,
             intent.op_id, intent.request, intent.author, intent.message,
             self.change, expected, self.added, self.unchanged, self._written,
-            source, source_time, dict(merged), attempt.reserve_seconds,
+            source, source_time, dict(merged), attempt.reserve_seconds, attempt.lease,
         )  # fmt: skip
         if (commit := await self.engine.homes.land(proposal)) is None:
             raise Stale
