@@ -51,6 +51,12 @@ and 37% at three times the peak, and 34, 100 and 32% for the retries. But the co
 4 s at most before. Alternating with its parent on a quiet host, in windows of 6 s, it did 91, 93 and 97% against 93, 89 and 94, and
 79, 83 and 83% against 74, 83 and 79. We did not run the parent on a starved host, so the change may still do harm there.
 
+**It did cause resends.** With all three members stopped for 2.5 and 3.5 s, 24 imports of 20 MB were sent 47 and 56 times. Silent refs were the
+wrong test for being cut off, since slow refs are silent everywhere. A front now asks whether it can reach most of the relays, and only
+when the refs have not just answered it, so a busy cluster sends no such call. The same imports were then sent 24 times. It also covers a
+lone merge that waits at a cut-off home. Refusing at the relay when it has no quorum was the other option; it would miss that merge.
+The starved host was not tried again.
+
 **Memory of one front.**
 
 | case | result |

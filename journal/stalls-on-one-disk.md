@@ -61,7 +61,17 @@ Without it the bursts return: 392 to 442 MB during the longest fsync. It shorten
 
 etcd's warnings of slow fsyncs were no help: the nodes run it with `--log-level=error`.
 
-## Not explained
+## The slow spells are the disk's
+
+Seven alternating runs each of 0.2.0 and 0.3.0 showed one shape whenever the host had CPU to spare: about 280, 365, 220 and 160 cycles a
+second in successive periods of 5 s, at the same CPU a cycle. That looked like a limit by bytes, so we ran 16 direct `dd` writers with no store at all.
+In five of six runs the disk took 1,900 to 3,600 MB/s for 10 to 12 GiB, and then fell to about 530. 160 cycles a second write 460 MB/s.
+The sixth run slowed only in its 22nd GiB, which fits the store's occasional runs at 335 throughout.
+
+So a run of 20 s on this machine measures how much of the disk's burst is left. The first three alternating runs made 0.3.0 look a quarter slower
+(255, 275, 238 against 257, 349, 338). The next seven gave medians of 241 and 245.
+
+## Not explained at the time
 
 - **Slow spells.** Each paced run of 40 s fell to 150 cycles a second or fewer for 5 s or more. One did 397 at its best, and
   then 20 and 53 in two periods of 5 s, with a cycle p99 of 4.2 s, although no probe took over 98 ms. These runs write about 660 MB
