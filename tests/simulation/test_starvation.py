@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from world import simulate
 
 from hedgerow.engine import queue
+from hedgerow.engine.lease import LAPSE_SECONDS
 from hedgerow.engine.reservation import Reservation
 from hedgerow.errors import Unavailable
 from hedgerow.outcomes import Commit
@@ -70,8 +71,17 @@ def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
     asyncio.run(main())
 
 
-@pytest.mark.parametrize("fate", ["a twin lands", "its process dies", "it gives up", "it works on"])
-def test_a_reservation_lasts_only_while_its_operation_does(fate):
+@pytest.mark.parametrize(
+    "fate, least, most",
+    [
+        ("a twin lands", 0, 1),
+        ("it gives up", 3, 4),
+        ("its process dies", 0, LAPSE_SECONDS + 1),
+        ("it works on", 19, 21),
+        ("it renews late", 19, 29),
+    ],
+)
+def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
     async def story(world):
         await world.start(is_home=True)
         quick, slow = await world.start(), await world.start()
@@ -88,13 +98,15 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate):
             await history.merge("first", "main")
             assert await land(replace(proposal, reserve_seconds=100)) is None
             was_stale.set()
-            await asyncio.sleep(0 if fate == "it gives up" else 20)
+            await asyncio.sleep(3 if fate == "it gives up" else 20)
             raise Unavailable("it gave up")
 
         slow.engine.homes.land = overtaken
         merging = asyncio.create_task(slow.request(merge))
         await was_stale.wait()
         slow.alive = fate != "its process dies"
+        if fate == "it renews late":
+            slow.before_call = lambda *_: asyncio.sleep(world.random.uniform(0, 4))
         if fate == "a twin lands":  # Through another home.
             homes, world.homes = world.homes, []
             await quick.request(merge)
@@ -106,5 +118,4 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate):
             await merging
         return seconds
 
-    least, most = {"a twin lands": (0, 1), "it works on": (19, 24)}.get(fate, (0, 3))
     assert least < simulate(0, story) < most

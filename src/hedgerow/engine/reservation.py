@@ -5,14 +5,13 @@ import time
 from contextlib import suppress
 
 from hedgerow.engine.batch import Proposal
-from hedgerow.engine.lease import SLOW_SECONDS
+from hedgerow.engine.lease import LAPSE_SECONDS
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import spawn
 
 _WATCH_SECONDS = 0.25
-_SILENT_SECONDS = SLOW_SECONDS + 2 * _WATCH_SECONDS
 
 
 class Reservation:
@@ -45,15 +44,16 @@ class Reservation:
         return not (watched.isdisjoint(proposal.change.flags) and watched.isdisjoint(proposal.change.shadows))
 
     async def _watch(self, owner: Proposal) -> None:
-        """End it once the operation has an answer, or stops renewing its lease: then no retry will come."""
+        """End it once the operation has an answer, or its lease is given up or lapses: no retry will come."""
         seen, heard = None, time.monotonic()
         await asyncio.sleep(_WATCH_SECONDS)
         while self.owner is owner:
-            answer = None
+            has_ended = False
             with suppress(Unavailable):
                 answer, lease = await self._refs.get(records.OP + owner.op_id, owner.lease)
-                if lease and lease != seen:
+                has_ended = bool(answer or (seen and not lease))
+                if lease != seen:
                     seen, heard = lease, time.monotonic()
-            if self.owner is owner and (answer or time.monotonic() - heard > _SILENT_SECONDS):
+            if self.owner is owner and (has_ended or time.monotonic() - heard > LAPSE_SECONDS):
                 self.release(owner)
             await asyncio.sleep(_WATCH_SECONDS)
