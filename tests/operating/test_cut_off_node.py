@@ -7,6 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from hedgerow.client.remote import Remote
+from hedgerow.cluster import secrets
+from hedgerow.cluster.calls import link
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.front import server
 from hedgerow.cluster.reach import Reach
 from hedgerow.errors import Unavailable
@@ -77,3 +80,27 @@ def test_when_all_nodes_have_failed_lately_the_last_is_not_tried_next(ports, cho
     remote = Remote(",".join(f"127.0.0.1:{port}" for port in ports), "token", None)
     remote._avoid_until.update({("127.0.0.1", port): 1e12 + port for port in ports})
     assert {remote._choose(None, False)[1][1] for _ in range(200)} == chosen
+
+
+@pytest.mark.parametrize("role, away, waits", [("home", 60, 3), ("home", 0.5, 0.5), ("blobs", 60, 0)])
+def test_a_home_that_was_away_comes_after_the_healthy_for_a_while(role, away, waits, tmp_path, monkeypatch):
+    now = 1000.0
+    monkeypatch.setattr(link, "monotonic", lambda: now)
+    secrets.create(tmp_path / "secrets", ["127.0.0.1"])
+    back, gone, well = nodes = [SimpleNamespace(name=name, host="", ports={role: 0}) for name in "abc"]
+    peers = Peers(SimpleNamespace(secrets=tmp_path / "secrets", tls=False), well)
+
+    async def main():
+        nonlocal now
+        for node in back, gone:
+            peers._link(node, role, b"")._give_up("does not answer")
+        now += away
+        peers._link(back, role, b"").hear()
+        if waits:
+            now += waits - 0.01
+            assert peers.healthy_first(nodes, role) == [well, back, gone]
+        now += 0.02
+        assert peers.healthy_first(nodes, role) == [back, well, gone]
+        await peers.close()
+
+    asyncio.run(main())

@@ -25,6 +25,9 @@ CALL_SECONDS = 300
 HOME_WATCH_SECONDS = 5
 """A home is pinged for this long after a call. Otherwise a merge that a failure has already delayed would
 wait again, to learn that the home failed too. A process uses few homes, and many nodes in their other roles."""
+HOME_RECOVERY_SECONDS = 3
+"""A home answers pings before its own connections have recovered. So after it was suspect, other homes come
+first for as long again, up to this."""
 
 MAX_CALLS = 8192
 MAX_UNSENT_BYTES = 256 << 20
@@ -47,7 +50,13 @@ class Link:
         """The calls that wait for a connection."""
         self._heard = self._watch_until = 0.0
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
+        self._suspect_since = self._recovered_at = 0.0
+        self._recovery_seconds = HOME_RECOVERY_SECONDS if role == "home" else 0
         self._watchdog: asyncio.Task[None] | None = None
+
+    @property
+    def is_recovering(self) -> bool:
+        return monotonic() < self._recovered_at
 
     def call(self, method: str, body: Bytes) -> asyncio.Future[bytes]:
         if len(self._calls) >= MAX_CALLS or (
@@ -90,7 +99,9 @@ class Link:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     def hear(self) -> None:
-        self._heard = monotonic()
+        self._heard = now = monotonic()
+        if self.suspect:
+            self._recovered_at = now + min(now - self._suspect_since, self._recovery_seconds)
         self.suspect = False
 
     def settle(self, kind: int, number: int, body: bytes) -> None:
@@ -141,7 +152,8 @@ class Link:
             connection.abort()
 
     def _give_up(self, reason: str) -> None:
-        self.suspect = True
+        if not self.suspect:
+            self.suspect, self._suspect_since = True, monotonic()
         self._fail_all(reason)
         if self._watchdog is None:
             self._watchdog = asyncio.create_task(self._watch())

@@ -63,7 +63,11 @@ class Peers:
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
-        return sorted(nodes, key=lambda node: self.is_suspect(node, role))
+        def doubts(node: Node) -> tuple[bool, bool]:
+            link = self._links.get((node.name, role, False))
+            return self.is_suspect(node, role), link is not None and link.is_recovering
+
+        return sorted(nodes, key=doubts)
 
     async def first(
         self,
