@@ -58,3 +58,21 @@ left the cache, and an error that could end the collector. All are fixed. Left: 
 value, which costs a retry on a private branch with 42 waiting writes.
 
 **The next limits,** from the last run: the home used 0.7 to 0.9 of its one core, and the keeper that collects nearly all of its own.
+
+## What the chain gains by itself
+
+On three machines with 80 ms round trips, 420 threads that only merge did 232 a second against 162 and 168 for 0.2.0, and on three others 227 against 155.
+The median fell from 2.3 s to 1.4 or 1.5. Whole cycles showed nothing there, since their writes took 12 s and no queue formed.
+
+On one machine there is no gain. With writes of 100 rows, three alternating runs gave 840, 897 and 821 against 869, 935 and 889, so 3 to 8% less. The
+collector's first round should now fall inside those 20 s, where before it came after them, but we did not separate the two.
+
+## The run at 1,500 failed
+
+We sized a cluster of 274 cores for 1,500 cycles a second of 10,000 samples, and it did about 900, with the median machine at 82% CPU. A fixed loop took 0.36 to 1.10 s
+on its machines, with up to 14% stolen, and loading took 92 s where 194 cores had taken 70. `scaling-out.md` has the runs that followed.
+
+**Wrong guess:** that machines of one size are as fast as last time. We tested them only after 100 core-hours were spent. Time the load, or a loop, before choosing the rate.
+Eleven index shards a zone in place of eight also cost each cycle 12 more messages, which we did not measure apart.
+
+So the chain and the collector are shown at 2,000 a second with small writes only. **At full size they have not raised the headline.**

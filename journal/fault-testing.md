@@ -375,3 +375,56 @@ about twice. Large uploads under real overload were not tried, so an error there
 - The silence stops the signs for every request at that front, even one that needs no refs, and counts a stall of the front's own loop.
 - Only the front's own reads and commits count. A merge that waits at a cut-off node's home, with no other call there, still gets signs.
 - A call to a home can now fail at once, if the home had been silent for almost 1.2 s. It fails over, as it would have later.
+
+## A second checker, with other blind spots
+
+Some 3,000 faults had given no wrong answer, so for 0.3.0 a model that read neither the source nor `faults/` wrote new clients and a new
+checker from the documents. It was told to favour what the first one does not reach. In 131 faults it found no lost row or changed pin, and:
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| **A revocation applied twice,** which revoked the next token of that name | Tokens had no op ids. A cut-off node ran its copy after the heal. A late `create` could likewise revive a revoked token. | Each change names the revision that it is for. Op records would have needed a new kind of outcome, which older nodes cannot sweep. |
+| A needless `NotMerged` | A forced delete erased the mark of a merge that landed meanwhile. | The delete is guarded by the mark. |
+| An `unchanged` attach turns a later conflict into an overwrite | The merge rule: equal values union their names. | The rule stands. Two sentences of the docs were false, and are mended. |
+| A branch merged only into one that was then deleted by force can be deleted freely | A mark holds a depth, not who holds it. | Documented. |
+
+A review then looked at every other request without an op id, and found none that a late copy can harm. That checker is not in the
+repository: its findings became tests.
+
+## Three rounds of last checks
+
+Each round was run by a model that had not written the code, with both checkers, and each of the first two changed the source.
+
+| source | local faults | on separate machines | wrong answers | found |
+| --- | --- | --- | --- | --- |
+| `0032530` | 355, and 58 with every batch chained | 73 | none | Merges into one branch stood still for 16 s. |
+| `26d716e` | 291 | 31, and 14 with every batch chained | none | A starved merge, in simulation. **Seed 88205 exited with 3.** |
+| `e255a96` | 256, and 53 with every batch chained | not run | none | **A stall that needed an operator.** Two more runs exited with 1. |
+
+**The 16 s** fit a reservation. Its length is a multiple of the last try's time, which includes any stall, and it ran its full time if a twin had
+landed the op id. A cap would have starved merges that are truly slow. It now ends when the op id has an answer, or when the operation's lease goes.
+We reproduced that in simulation, not from the record; the same seed then showed no such stall.
+**Our first version of this starved slow merges:** it took 2.5 s without a renewal for death, and renewals come every 2 s. With renewals up to 1.9 s
+late, a merge failed after 50 tries. It now waits the 10 s after which a lease lapses.
+
+**Seed 88205 had a gap of 3.21 s** across two cuts. The trunk's home was reconnected and answered pings at once, so every front sent its merges back.
+They waited there for 1.2 s, while other operations went on, and then another node was cut off. The home's own connections had presumably not recovered.
+Fronts now prefer other homes for as long as it was suspect, up to 3 s. A fixed 3 s would make every false suspicion under load split the trunk
+between two homes for that long.
+
+Two unit tests failed once each under load, and both were wrong. One's fake log raised on a read past its end. The other stopped at the first decoded bundle,
+probably the bundler's own. A checker planted defects in both, and found the new versions at least as strict.
+
+**The third round is not clean.** Seed 88205 now gave 1.93 s, and the slow merge landed at its third try. But:
+
+- **Seed 99303 stalled for good** (three nodes; both restarts, kill, pause, old and empty disk). After a restart of all, nodes 1 and 2 opened. Node 3 had its old
+  member removed and discarded its copy, to rejoin. 0.4 s later node 2 was killed and emptied. That left one voter's copy and a learner's, and a cold start wants two
+  voters. `recover --salvage` brought the refs back in 4 s, with all 6,692 acknowledged operations. The code is as in 0.2.0; no earlier seed had hit the window.
+  Only one disk failed, so we count this as a fault of the store. **It is not fixed.** With voters 1 and 2, each commit needs both, so an intact learner's log
+  beside one voter's may be enough to salvage unasked. That needs the old-disk cases argued afresh, and a salvage skips the comparison for damage. The better fix may be
+  to keep the old folder until the new member votes, or to start every current member in a cold start. We did not risk a hurried change to the code that guards against lost writes.
+- In the second checker's seed 77133, 18 calls by commit id got `Unavailable`. Their commits were held by no ref, and in doubt for 93 s through four restarts of all.
+  Each new collection waits out the dead one's lease, and then the dead operations' leases: 23 s in simulation, against 1 s without. Not fixed.
+- Its other failure was the checker's: a random payload looked like MP3, and the export named its column `audio`, as documented.
+
+Writes over 4 s under seed 88205 rose from 37 to 68, in one run each. A reconnected node takes all its peers for recovering, and so prefers itself as the home for 3 s, which may be why.

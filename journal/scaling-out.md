@@ -111,3 +111,21 @@ Two later runs wrote 3.3 and 2.2 MB, and one of 40 s wrote 2.3. The bytes stored
 
 The table in the docs is of `077a387` and `808cc91` on 194 cores, and of a commit before `bfaa2a2` on 128. Two more runs, of `8367d98`,
 were stopped after six minutes at their rates, when the source changed. The run of `5838455` was stopped 20 s into its checks.
+
+0.3.0 (`e255a96`) ran on three clusters within 45 minutes, all slower than those before. In order:
+
+| cores | load | offered, seconds | result | |
+| --- | --- | --- | --- | --- |
+| 274 | 92 s | 1,500, stopped at 80 | about 900 | |
+| | | 1,100, 20 | 1,089, merge p99 880 ms | |
+| | | 1,200, 20 | 1,137, 1,924 ms | With 43% of the clients on the index machines' idle cores. No better. |
+| | | 1,000, 600 | 999.5, 1,208 ms | A miss, so it was stopped before its final checks. The home took 73% of a core. |
+| 194 | 106 s | 1,000, 15 | 607, 8.5 s | Merges queued at the home: the call's median was 4.8 s. |
+| | | 800, 15 | 799.5, 489 ms | The queue's machine had been restarted with probes, and its workers were not seen running, so an etcd machine was probably the home. |
+| | | 800, 15 | 788, 638 ms | 0.2.0 on the queue's machine, at 70% of a core. |
+| 128 | 138 s | 500, 600 | 499.9, 423 ms | Half of the final rows scanned, which is what the budget allowed. Server CPU 83 ms a cycle against 50, and the client's 4.5 against 3.2. |
+
+The slow machines explain much, but **a regression at this size is not ruled out**: the only control is that short run, and the 607 was not traced. A saturated home would give it,
+and so would a chain that keeps missing. So on one machine we made each home share a core with two busy loops, under 1,500 workers. No chained swap missed in the periods logged.
+Alternating, 0.3.0 did 266, 297 and 299 a second with a merge p99 of 0.8 to 0.9 s, and 0.2.0 did 278, 279 and 246 with 2.0 to 2.8 s.
+The longest merges took 7 to 14 s in all the short runs, with either version as the home. We suspect a front that turns to a second home, whose swaps then seldom win.
