@@ -108,7 +108,7 @@ def test_a_proposal_that_lands_after_all_holds_nothing_back():
         history, swaps = History(world, [front]), count()
         await history.branch("main")
         await history.add("main", {"r": 0, "q": 0, "u": 0})
-        for name, rows in ("lost", "r"), ("slow", "rq"), ("other", "u"), ("later", "r"):
+        for name, rows in ("lost", "r"), ("slow", "rq"), ("other", "u"):
             await history.branch(name, "main")
             await history.attach(name, dict.fromkeys(rows, 1))
         lost, slow, other = await proposals_of(history, front, ["lost", "slow", "other"])

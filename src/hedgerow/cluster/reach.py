@@ -5,7 +5,7 @@ from contextlib import suppress
 from time import monotonic
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.config import Node, majority
 from hedgerow.errors import Unavailable
 from hedgerow.tasks import abandon, spawn
 
@@ -32,7 +32,7 @@ class Reach:
         return is_lost
 
     async def _ask_around(self) -> None:
-        lacking = len(self._relays) // 2 + 1
+        lacking = majority(self._relays)
         calls = [spawn(self._peers.call(relay, "home", "queues", b"")) for relay in self._relays]
         try:
             for call in asyncio.as_completed(calls):

@@ -56,12 +56,8 @@ class Batch:
     """The branch after it."""
     pack: NewPack
     proposals: list[Proposal]
-    commits: list[Commit]
-    """One for each proposal."""
-
-    def landed(self) -> dict[int, Commit]:
-        """The commits, by the `id` of their proposals."""
-        return dict(zip(map(id, self.proposals), self.commits, strict=True))
+    commits: dict[int, Commit]
+    """By the `id` of their proposals."""
 
 
 async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Proposal]) -> Batch | None:
@@ -75,13 +71,14 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
     last = described[-1]
     shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
     moved = Ref("branch", last.id, ref.line, last.time, shared, merged=ref.merged, tabled=ref.tabled)
-    return Batch(moved, new, accepted, described)
+    return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)))
 
 
 async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
     """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
     _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), _marks(refs, batch.proposals))
-    for proposal, commit in zip(batch.proposals, batch.commits, strict=True):
+    for proposal in batch.proposals:
+        commit = batch.commits[id(proposal)]
         guards[records.OP + proposal.op_id] = 0
         changes[records.OP + proposal.op_id] = encode(OpRecord(proposal.request, commit, proposal.segments))
     guards |= min(proposal.fence for proposal in batch.proposals).guard()

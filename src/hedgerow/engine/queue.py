@@ -6,6 +6,7 @@ need not wait for the other's answer, and it lands only if the other has.
 
 import asyncio
 from collections import deque
+from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -135,12 +136,12 @@ class Queues:
             for waiting in flight.batch:
                 waiting.answer.set_exception(error)
         else:
-            landed = batch.landed() if batch else {}
+            landed = batch.commits if batch else {}
             for waiting in flight.batch:
                 waiting.answer.set_result(landed.get(id(waiting.proposal)))
             for proposal in batch.proposals if batch else ():  # It may have been stale on an earlier build.
                 queue.reservation.release(proposal)
-            _reserve_for_stale(queue, flight, batch)
+            _reserve_for_stale(queue, flight, landed)
         _settle(flight.head, None)
         _settle(flight.sent, False)
         if ahead:
@@ -208,14 +209,13 @@ class Queues:
 
 def _announce(queue: _Queue, flight: _Flight, batch: Batch) -> None:
     """Let the next batch be chained to this one, without whatever would keep its stale proposals stale."""
-    _reserve_for_stale(queue, flight, batch)
+    _reserve_for_stale(queue, flight, batch.commits)
     _settle(flight.head, batch.moved)
 
 
-def _reserve_for_stale(queue: _Queue, flight: _Flight, batch: Batch | None) -> None:
-    landed = batch.landed() if batch else {}
+def _reserve_for_stale(queue: _Queue, flight: _Flight, accepted: Container[int]) -> None:
     for proposal in flight.proposals():
-        if id(proposal) not in landed:
+        if id(proposal) not in accepted:
             queue.reservation.claim(proposal)
 
 
