@@ -80,10 +80,11 @@ class Rig(contextlib.AsyncExitStack):
         self.file.write_text(self.file.read_text().replace(old, new))
         self.cluster = config.load(self.file)
 
-    def start(self, names, **options):
+    def start(self, names, prelude="", **options):
+        """`prelude` is Python that each supervisor runs first."""
         for name in names:
             with (self.folder / f"{name}.log").open("ab") as log:
-                command = [sys.executable, "-c", NODE, str(self.file), name]
+                command = [sys.executable, "-c", prelude + NODE, str(self.file), name]
                 self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0, **options)
 
     async def serve(self, names=None):

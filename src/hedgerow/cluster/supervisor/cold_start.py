@@ -1,9 +1,9 @@
 """Starts the ref store when it has no quorum, or for the first time.
 
-Every member is stopped and reports its log. If the old, empty and damaged folders are a minority, the best
-log holds every acknowledged write. Exactly a quorum is started, the best log among them, so no leader can be
-elected without that log's vote. They run on the trial port, out of the workers' reach, until they have
-committed a write and their contents have been compared. The rest then rejoin.
+Every member is stopped and reports its log, and the best holds every acknowledged write. Exactly a quorum is
+started, the best log among them, so no leader can be elected without that log's vote. That is why the others
+may be old, or even empty. They run on the trial port, out of the workers' reach, until they have committed a
+write and their contents have been compared. The rest then rejoin.
 
 Any process may coordinate, and several may try at once. An order is obeyed only under the nonce of the
 member's latest report, and all nonces are confirmed before anything starts, so at most one attempt is live.
@@ -13,14 +13,14 @@ import asyncio
 import contextlib
 import logging
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from time import monotonic
 
 from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
+from hedgerow.cluster.supervisor.line_up import line_up, voting_logs
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
-from hedgerow.cluster.supervisor.wal import Log
 from hedgerow.errors import Unavailable
 
 _TRIAL_S = 15.0
@@ -28,23 +28,6 @@ _POLL_S = 0.05
 _CRASHES_OF_A_DAMAGED_FOLDER = 3
 
 log = logging.getLogger(__name__)
-
-
-def rank(logs: Mapping[str, Log], quorum: int, failures: Counter[str]) -> list[str]:
-    """The members that can be started, in order. The first has the best log."""
-    best = max(logs.values(), key=lambda each: (each.position, len(each.voters)), default=None)
-    current = [name for name, each in logs.items() if best and each.member_id in best.voters]
-    current.sort(key=lambda name: logs[name].position, reverse=True)
-    current.sort(key=failures.__getitem__)
-    if best is None or len(current) < quorum:
-        raise Waiting(
-            f"{quorum} nodes with an intact and current copy of the refs, but "
-            f"{'only ' + ', '.join(current) if current else 'none'} can show one; put the original disks back"
-        )
-    for name in current:
-        if logs[name].position == best.position:
-            return [name, *(other for other in current if other != name)]
-    raise Waiting("a current member with the newest log of the refs; put the original disks back")
 
 
 class ColdStart:
@@ -60,6 +43,7 @@ class ColdStart:
         self._reports: dict[str, Report] = {}
         self._failures: Counter[str] = Counter()
         self._crashes: Counter[str] = Counter()
+        self._blanked: set[str] = set()
 
     async def attempt(self) -> None:
         """Raises `Waiting` if it cannot be safe, and `Unavailable` if another attempt may do better."""
@@ -69,7 +53,7 @@ class ColdStart:
             ranked = chosen = list(self._members)
             await self._order(chosen, "found")
         else:
-            ranked = self._rank()
+            ranked = await self._line_up()
             chosen = ranked[: self._quorum]
             log.info("cold start with %s, of which the first has the best log", ", ".join(chosen))
             await self._order(chosen, "try")
@@ -79,12 +63,12 @@ class ColdStart:
         await self._order(set(self._members) - agreed, "release")
         await self._order(agreed, "open")
         self._failures.clear()
-        self._crashes.clear()
+        self._forgive()
 
     async def salvage(self) -> None:
         """The last resort when too few folders are left for `attempt`: the best log alone is the cluster."""
         await self._hold()
-        logs = self._logs()
+        logs = voting_logs(self._reports, self._crashing())
         if not logs:
             raise Waiting("an intact copy of the refs")
         best = max(logs, key=lambda name: logs[name].position)
@@ -114,19 +98,30 @@ class ColdStart:
             status and status.joined for status in await self._supervisors.statuses(self._cluster.nodes)
         )
 
-    def _logs(self) -> dict[str, Log]:
-        return {
-            name: report.log
-            for name, report in self._reports.items()
-            if report.log and not report.log.learner and self._crashes[name] < _CRASHES_OF_A_DAMAGED_FOLDER
-        }
+    def _crashing(self) -> set[str]:
+        return {name for name, count in self._crashes.items() if count >= _CRASHES_OF_A_DAMAGED_FOLDER}
 
-    def _rank(self) -> list[str]:
+    def _forgive(self) -> None:
+        self._crashes.clear()
+        self._blanked.clear()
+
+    async def _line_up(self) -> list[str]:
+        members = self._cluster.members()
         try:
-            return rank(self._logs(), self._quorum, self._failures)
+            ranked, blank = line_up(members, self._reports, self._failures, self._crashing(), self._blanked)
         except Waiting:
-            self._crashes.clear()  # their cause may pass, as a full disk does
+            self._forgive()  # their cause may pass, as a full disk does
             raise
+        for name, identity in blank.items():
+            log.warning(
+                "%s has lost its copy of the refs and its vote is needed, so it takes a new copy", name
+            )
+            self._blanked.add(name)
+            await self._supervisors.order(
+                self._members[name], Order(self._reports[name].nonce, "blank", identity)
+            )
+            del self._crashes[name]
+        return ranked
 
     async def _await_write(self, chosen: list[str]) -> None:
         first = self._etcds.to(self._members[chosen[0]], "etcd_trial")

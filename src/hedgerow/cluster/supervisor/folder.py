@@ -61,6 +61,12 @@ class Folder:
         if self.etcd.exists():
             shutil.rmtree(self.etcd)
 
+    def blank_etcd(self, identity: wal.Identity) -> None:
+        """Replace the member's files with an empty log."""
+        self.discard_etcd()
+        self.create_etcd()
+        wal.create(self.etcd, identity)
+
     def has_applied_snapshot(self) -> bool:
         """Whether a new member has received another's database, and made it its own."""
         return any(self.snapshots.glob("*.snap")) and not any(self.snapshots.glob("*.snap.db"))

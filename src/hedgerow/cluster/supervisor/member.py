@@ -92,7 +92,9 @@ class Member:
                     log.error("the etcd folder is damaged: %s", error)
                     found = None
                 self._nonce = token_hex(16)
-                return Report(self._nonce, self._me.zone, self._folder.may_found(), found)
+                return Report(
+                    self._nonce, self._me.zone, self._folder.may_found(), found, self._folder.has_joined()
+                )
             finally:
                 self._task = asyncio.create_task(self._live())
 
@@ -105,6 +107,9 @@ class Member:
                 peers = {node.zone: peer_url(node) for node in self._members}
                 await self._etcd.start("etcd_trial", peers, "--initial-cluster-state=new")
                 self._state = "trial"
+            elif order.action == "blank" and order.identity:
+                self._folder.check_room(0)
+                self._folder.blank_etcd(order.identity)
             elif order.action == "try":
                 await self._etcd.start("etcd_trial")
                 self._state = "trial"

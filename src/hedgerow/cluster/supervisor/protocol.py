@@ -10,11 +10,11 @@ import aiohttp
 import msgspec
 
 from hedgerow.cluster.config import Node
-from hedgerow.cluster.supervisor.wal import Log
+from hedgerow.cluster.supervisor.wal import Identity, Log
 from hedgerow.errors import Unavailable
 
 State: TypeAlias = Literal["stopped", "joining", "trial", "serving"]
-Action: TypeAlias = Literal["confirm", "found", "try", "salvage", "open", "release"]
+Action: TypeAlias = Literal["confirm", "found", "blank", "try", "salvage", "open", "release"]
 T = TypeVar("T")
 
 _STATUS_S = 1.0
@@ -80,6 +80,7 @@ class Report(msgspec.Struct):
     zone: str
     may_found: bool
     log: Log | None
+    joined: bool = False
 
 
 class Order(msgspec.Struct):
@@ -87,6 +88,8 @@ class Order(msgspec.Struct):
 
     nonce: str
     action: Action
+    identity: Identity | None = None
+    """For `blank`: whose empty log replaces the member's folder."""
 
 
 class Supervisors(AbstractAsyncContextManager["Supervisors"]):

@@ -143,9 +143,7 @@ class Rejoin:
 
     async def _join(self, etcd: Etcd, cluster_id: int, members: list[_Member]) -> None:
         [mine] = [member for member in members if self._is_mine(member)]
-        self._folder.discard_etcd()
-        self._folder.create_etcd()
-        wal.create(self._folder.etcd, mine.id, cluster_id)
+        self._folder.blank_etcd(wal.Identity(mine.id, cluster_id))
         await self._admission([member for member in members if not member.learner]).run(etcd, self._folder)
         while not await self._promote(mine.id):
             if not etcd.running:

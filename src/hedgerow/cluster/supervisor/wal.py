@@ -1,5 +1,6 @@
 """A stopped etcd member's Raft log: how far it goes, and who votes at its end."""
 
+import json
 import os
 import struct
 from collections.abc import Iterator
@@ -25,6 +26,11 @@ class Damaged(Exception):
     pass
 
 
+class Identity(msgspec.Struct, frozen=True):
+    member_id: int
+    cluster_id: int
+
+
 class Log(msgspec.Struct, frozen=True):
     member_id: int
     position: tuple[int, int]
@@ -32,6 +38,10 @@ class Log(msgspec.Struct, frozen=True):
     voters: frozenset[int]
     """The members that vote both before and after the entries not yet known to be committed."""
     learner: bool
+    committed: int = 0
+    """The index of the last entry that is known to be committed."""
+    seats: dict[str, Identity] = {}
+    """The `voters`, by the URLs at which their peers call them."""
 
 
 @dataclass
@@ -40,6 +50,7 @@ class _Snapshot:
     index: int = 0
     voters: list[int] = field(default_factory=list)
     learners: list[int] = field(default_factory=list)
+    urls: dict[int, str] = field(default_factory=dict)
 
 
 def read_log(folder: Path) -> Log | None:
@@ -76,14 +87,14 @@ def commit_tail(folder: Path) -> None:
         os.fsync(output.fileno())
 
 
-def create(folder: Path, member_id: int, cluster_id: int) -> None:
-    """Write the empty log of a new member.
+def create(folder: Path, identity: Identity) -> None:
+    """Write the empty log of a member.
 
     Left to itself, etcd first asks every other member who it is, and waits 10 s or twice that for a paused one.
     """
     file = folder / f"member/wal/{0:016x}-{0:016x}.wal"
     file.parent.mkdir(mode=0o700)
-    metadata = encode(member_id, cluster_id)
+    metadata = encode(identity.member_id, identity.cluster_id)
     write_private(file, _framed(0, (_CRC, b""), (_METADATA, metadata), (_SNAPSHOT, encode(0, 0))))
     with file.open("r+b") as output:
         os.posix_fallocate(output.fileno(), 0, FILE_BYTES)
@@ -107,22 +118,33 @@ def _snapshots(folder: Path) -> Iterator[_Snapshot]:
         envelope = message(file.read_bytes())
         if google_crc32c.value(envelope[2]) != envelope[1]:
             raise Damaged(f"{file.name} fails its checksum")
-        metadata = message(message(envelope[2])[2])
+        snapshot = message(envelope[2])
+        metadata = message(snapshot[2])
         members = list(fields(metadata[1]))
         voters, learners = ([member for kind, member in members if kind == wanted] for wanted in (1, 2))
-        yield _Snapshot(metadata[3], metadata[2], voters, learners)
+        yield _Snapshot(metadata[3], metadata[2], voters, learners, _urls_in(snapshot[1]))
     yield _Snapshot()
+
+
+def _urls_in(store: bytes) -> dict[int, str]:
+    """A snapshot's data is a tree of keys in JSON, with a folder for each member."""
+    members = json.loads(store)["Root"]["Children"]["0"]["Children"]["members"]["Children"]
+    return {
+        int(name, 16): json.loads(member["Children"]["raftAttributes"]["Value"])["peerURLs"][0]
+        for name, member in members.items()
+        if "raftAttributes" in member["Children"]
+    }
 
 
 def _replay(files: list[Path], snapshot: _Snapshot) -> Log | None:
     """None if the log does not record `snapshot` as committed, in which case etcd would skip it too."""
-    member_id = committed = 0
+    member_id = cluster_id = committed = 0
     recorded = False
     entries: list[tuple[int, bytes | None]] = []
     for kind, data, _, _ in _records(files):
         record = message(data)
         if kind == _METADATA:
-            member_id = record[1]
+            member_id, cluster_id = record[1], record[2]
         elif kind == _STATE:
             committed = record[3]
         elif kind == _SNAPSHOT:
@@ -134,22 +156,30 @@ def _replay(files: list[Path], snapshot: _Snapshot) -> Log | None:
             entries[offset:] = [(record[2], record[4] if record[1] == _CONFIGURATION_CHANGE else None)]
     if not recorded or committed < snapshot.index:
         return None
-    voters, learners = _members(snapshot, entries)
+    voters, learners, urls = _members(snapshot, entries)
+    voters &= _members(snapshot, entries[: committed - snapshot.index])[0]
     return Log(
         member_id=member_id,
         position=(entries[-1][0] if entries else snapshot.term, snapshot.index + len(entries)),
-        voters=frozenset(voters & _members(snapshot, entries[: committed - snapshot.index])[0]),
+        voters=frozenset(voters),
         learner=member_id in learners,
+        committed=committed,
+        seats={url: Identity(member, cluster_id) for member, url in urls.items() if member in voters},
     )
 
 
-def _members(snapshot: _Snapshot, entries: list[tuple[int, bytes | None]]) -> tuple[set[int], set[int]]:
-    voters, learners = set(snapshot.voters), set(snapshot.learners)
+def _members(
+    snapshot: _Snapshot, entries: list[tuple[int, bytes | None]]
+) -> tuple[set[int], set[int], dict[int, str]]:
+    """The voters and learners after these entries, and the peer URL of each."""
+    voters, learners, urls = set(snapshot.voters), set(snapshot.learners), dict(snapshot.urls)
     for term, data in entries:
         if data is None:
             continue
         change = message(data)
         kind, member = change[2], change[3]
+        for url in json.loads(change.get(4) or "{}").get("peerURLs") or ():
+            urls[member] = url
         if kind == _ADD_LEARNER:
             learners.add(member)
         elif kind == _REMOVE:
@@ -158,7 +188,7 @@ def _members(snapshot: _Snapshot, entries: list[tuple[int, bytes | None]]) -> tu
         elif kind == _ADD_VOTER and (member in learners or term == _FOUNDING_TERM):
             voters.add(member)
             learners.discard(member)
-    return voters, learners
+    return voters, learners, urls
 
 
 def _records(files: list[Path]) -> Iterator[tuple[int, bytes, int, int]]:
