@@ -2,27 +2,29 @@
 
 import shutil
 import signal
+from contextlib import suppress
 
 import pytest
 from refs_rig import eventually, with_rig
 from test_damage_spread import outrun_the_log
 
 from hedgerow.cluster.supervisor import operator
-from hedgerow.cluster.supervisor.wal import read_log
+from hedgerow.cluster.supervisor.wal import commit, read_log
 from hedgerow.errors import Unavailable
+from hedgerow.storage.etcd_channel import messages
 
-NEVER_PROMOTED = """
+ASKS_NO_PROMOTION = """
 from hedgerow.cluster.supervisor.rejoin import Rejoin
-async def refused(*_):
-    return False
-Rejoin._promote = refused
+async def watch(self, member_id):
+    return any(each.id == member_id and not each.learner for each in await self._members())
+Rejoin._promote = watch
 """
 
 
 async def hold_in_a_rejoin(rig, name):
     """Restart a node, which then stays a learner with a whole copy."""
     rig.kill(name)
-    rig.start(name, prelude=NEVER_PROMOTED)
+    rig.start(name, prelude=ASKS_NO_PROMOTION)
 
     async def is_learning():
         status = await rig.etcds.to(rig.cluster.node(name)).gateway.status()
@@ -141,3 +143,49 @@ async def test_a_learner_that_is_ahead_shows_that_the_last_voter_is_old_too(rig)
 async def has_applied(rig, name):
     ours, theirs = await rig.member(name), await rig.member("a")
     return ours.header.revision >= theirs.header.revision
+
+
+async def promote(rig, learner, voter):
+    request = messages.MemberPromoteRequest(ID=learner.header.member_id)
+
+    async def promoted():
+        with suppress(Unavailable):
+            await rig.alone(voter).gateway.call(request, repeatable=False)
+        listed = await rig.alone(voter).gateway.call(messages.MemberListRequest(), repeatable=True)
+        return not any(member.isLearner for member in listed.members)
+
+    await eventually(promoted)
+
+
+@with_rig("abc")
+async def test_the_new_member_has_not_heard_of_its_promotion(rig):
+    await rig.serve()
+    await hold_in_a_rejoin(rig, "c")
+    learner = await rig.member("c")
+    rig.kill("c")
+    await promote(rig, learner, "a")
+    await rig.write(20)
+    rig.kill("ab")
+    assert read_log(rig.folder / "c/etcd").learner
+    rig.wipe("a")
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("abc")
+async def test_only_the_new_member_has_the_last_writes_and_does_not_know_that_they_are_committed(rig):
+    await rig.serve()
+    await hold_in_a_rejoin(rig, "c")
+    await rig.write(5)
+    await rig.save_live_disk("b")
+    await promote(rig, await rig.member("c"), "a")
+    await rig.serve()
+    rig.kill("b")
+    await rig.write(20)
+    rig.kill("ac")
+    # As if the promotion and all after it had been on their way to b when the power failed.
+    rig.restore_disk("b")
+    commit(rig.folder / "c/etcd", read_log(rig.folder / "b/etcd").position[1])
+    rig.wipe("a")
+    await rig.serve()
+    await rig.check()

@@ -19,7 +19,7 @@ from time import monotonic
 from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
-from hedgerow.cluster.supervisor.line_up import line_up, voting_logs
+from hedgerow.cluster.supervisor.line_up import line_up, usable_logs
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
 from hedgerow.errors import Unavailable
 
@@ -68,7 +68,11 @@ class ColdStart:
     async def salvage(self) -> None:
         """The last resort when too few folders are left for `attempt`: the best log alone is the cluster."""
         await self._hold()
-        logs = voting_logs(self._reports, self._crashing())
+        logs = {
+            name: each
+            for name, each in usable_logs(self._reports, self._crashing()).items()
+            if not each.learner
+        }
         if not logs:
             raise Waiting("an intact copy of the refs")
         best = max(logs, key=lambda name: logs[name].position)

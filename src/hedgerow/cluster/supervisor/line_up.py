@@ -22,12 +22,8 @@ class LineUp(NamedTuple):
     """Those of them that first need an empty log, under the id of the voter that they lost."""
 
 
-def voting_logs(reports: Mapping[str, Report], crashing: Collection[str]) -> dict[str, Log]:
-    return {
-        name: report.log
-        for name, report in reports.items()
-        if report.log and not report.log.learner and name not in crashing
-    }
+def usable_logs(reports: Mapping[str, Report], crashing: Collection[str]) -> dict[str, Log]:
+    return {name: report.log for name, report in reports.items() if report.log and name not in crashing}
 
 
 def line_up(
@@ -38,8 +34,10 @@ def line_up(
     blanked: Collection[str] = (),
 ) -> LineUp:
     """Members with fewer `failures` come first. Those that are `blanked` already get no second empty log."""
-    quorum, logs = majority(members), voting_logs(reports, crashing)
-    best = max(logs.values(), key=lambda each: (each.position, len(each.voters)), default=None)
+    quorum, logs = majority(members), usable_logs(reports, crashing)
+    # A learner has nothing committed that the voters lack. It can vote, if its promotion is in the best log.
+    voting = (each for each in logs.values() if not each.learner)
+    best = max(voting, key=lambda each: (each.position, len(each.voters)), default=None)
     current = [name for name, each in logs.items() if best and each.member_id in best.voters]
     current.sort(key=lambda name: (failures[name], [-part for part in logs[name].position]))
     blank: dict[str, Identity] = {}

@@ -62,6 +62,7 @@ class Member:
         self._lost_files: LostFiles | None = None
         self._state: State = "stopped"
         self._nonce: str | None = None
+        self._held: wal.Log | None = None
         self._changing = asyncio.Lock()
         self._task = asyncio.create_task(self._live())
 
@@ -91,7 +92,7 @@ class Member:
                 except wal.Damaged as error:
                     log.error("the etcd folder is damaged: %s", error)
                     found = None
-                self._nonce = token_hex(16)
+                self._nonce, self._held = token_hex(16), found
                 return Report(
                     self._nonce, self._me.zone, self._folder.may_found(), found, self._folder.has_joined()
                 )
@@ -109,12 +110,16 @@ class Member:
                 self._state = "trial"
             elif order.action == "blank" and order.identity:
                 self._folder.check_room(0)
+                self._held = None
                 self._folder.blank_etcd(order.identity)
             elif order.action == "try":
+                if self._held and self._held.promotion:
+                    await asyncio.to_thread(wal.commit, self._folder.etcd, self._held.promotion)
                 await self._etcd.start("etcd_trial")
                 self._state = "trial"
-            elif order.action == "salvage":
-                await asyncio.to_thread(wal.commit_tail, self._folder.etcd)
+            elif order.action == "salvage" and self._held:
+                # etcd drops what is not committed when it is forced to form a cluster alone.
+                await asyncio.to_thread(wal.commit, self._folder.etcd, self._held.position[1])
                 await self._etcd.start("etcd_trial", flag="--force-new-cluster")
                 self._state = "trial"
             elif order.action == "release":

@@ -3,6 +3,7 @@
 import json
 import os
 import struct
+from bisect import bisect_left
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -42,6 +43,12 @@ class Log(msgspec.Struct, frozen=True):
     """The index of the last entry that is known to be committed."""
     seats: dict[str, Identity] = {}
     """The `voters`, by the URLs at which their peers call them."""
+    promotion: int | None = None
+    """The entry that makes this member a voter, if it lies beyond `committed`.
+
+    The member may be the only one left with the writes that follow, and then it has to lead. So the entry counts in
+    `voters`, and must be marked as committed before the member starts.
+    """
 
 
 @dataclass
@@ -68,16 +75,13 @@ def read_log(folder: Path) -> Log | None:
     raise Damaged("the log matches no snapshot")
 
 
-def commit_tail(folder: Path) -> None:
-    """Mark the whole log as committed. etcd drops the rest when it is forced to form a cluster alone."""
-    log = read_log(folder)
-    if log is None:
-        raise Damaged("there is no log")
+def commit(folder: Path, index: int) -> None:
+    """Mark the log as committed up to this entry."""
     file = max((folder / "member/wal").glob("*.wal"))
     records = list(_records([file]))
     state = next(message(data) for kind, data, _, _ in reversed(records) if kind == _STATE)
     _, _, crc, end = records[-1]
-    term, index = log.position
+    term = next((message(data)[2] for kind, data, _, _ in reversed(records) if kind == _ENTRY), 0)
     data = encode(max(state[1], term), state[2], index)
     with file.open("r+b") as output:
         output.truncate(end)
@@ -157,7 +161,14 @@ def _replay(files: list[Path], snapshot: _Snapshot) -> Log | None:
     if not recorded or committed < snapshot.index:
         return None
     voters, learners, urls = _members(snapshot, entries)
-    voters &= _members(snapshot, entries[: committed - snapshot.index])[0]
+    settled = _members(snapshot, entries[: committed - snapshot.index])[0]
+    promotion = None
+    if member_id in voters - settled:
+        promotion = snapshot.index + bisect_left(
+            range(len(entries)), True, key=lambda count: member_id in _members(snapshot, entries[:count])[0]
+        )
+        settled = _members(snapshot, entries[: promotion - snapshot.index])[0]
+    voters &= settled
     return Log(
         member_id=member_id,
         position=(entries[-1][0] if entries else snapshot.term, snapshot.index + len(entries)),
@@ -165,6 +176,7 @@ def _replay(files: list[Path], snapshot: _Snapshot) -> Log | None:
         learner=member_id in learners,
         committed=committed,
         seats={url: Identity(member, cluster_id) for member, url in urls.items() if member in voters},
+        promotion=promotion,
     )
 
 
