@@ -87,7 +87,7 @@ def test_storm(cluster, tmp_path, killed_node):
 
 
 if __name__ == "__main__":
-    import hedgerow.enrich.worker
+    import hedgerow.client.enriching.worker
 
     store, count = hedgerow.connect(os.environ["HEDGEROW_STORE"]), WORKERS // PROCESSES
     start = threading.Event()

@@ -5,7 +5,7 @@ import time
 import numpy as np
 
 import hedgerow
-from hedgerow.enrich import standin
+from hedgerow.client.enriching import standin
 from hedgerow.enrich.protocol import MAX_BATCH_ROWS, Batch, GetScope, Job, Samples, Sync
 
 PIPE_BYTES = 1 << 16

@@ -188,8 +188,8 @@ class Store:
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start, or raises `EnrichmentFailed` with the samples on which `fn` kept failing.
         """
-        from hedgerow.enrich.order import Order
-        from hedgerow.enrich.worker import enrich
+        from hedgerow.client.enriching.order import Order
+        from hedgerow.client.enriching.worker import enrich
 
         return enrich(self.session, Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes))
 

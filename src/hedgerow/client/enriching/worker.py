@@ -13,14 +13,14 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
+from hedgerow.client.enriching.compute import Computed, Computer
+from hedgerow.client.enriching.link import Link
+from hedgerow.client.enriching.order import Order
 from hedgerow.client.filters import Filter
 from hedgerow.client.session import Session
 from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
-from hedgerow.enrich.compute import Computed, Computer
-from hedgerow.enrich.link import Link
-from hedgerow.enrich.order import Order
 from hedgerow.enrich.protocol import ADDRESS, SIZE, Batch, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import EnrichmentFailed, InvalidInput
 from hedgerow.format.claims import I64

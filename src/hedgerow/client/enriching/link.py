@@ -12,8 +12,8 @@ from typing import Literal
 
 from msgspec import structs
 
+from hedgerow.client.enriching import standin
 from hedgerow.client.session import Session
-from hedgerow.enrich import standin
 from hedgerow.enrich.protocol import (
     HEARTBEAT_SECONDS,
     Batch,

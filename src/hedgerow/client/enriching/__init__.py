@@ -1,0 +1,1 @@
+"""The client's side of enrichment: a `worker` computes the batches that its `link` leases from the coordinator."""
