@@ -10,7 +10,7 @@ from hedgerow import InvalidInput, Store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, echo_table, safe
 from hedgerow.client.session import Session
-from hedgerow.service.messages import Access
+from hedgerow.request import Access
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, digest_of
 
 

@@ -19,7 +19,8 @@ from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format.claims import SLOTS
 from hedgerow.format.records import Store
 from hedgerow.index.shard import Shard
-from hedgerow.service.messages import Operation, Request
+from hedgerow.request import Request
+from hedgerow.service.messages import Operation
 from hedgerow.service.registry import serve
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.sqlite import SqliteRefs

@@ -17,8 +17,8 @@ from hedgerow.client.connection import Address, Connection
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.outcomes import Failure
+from hedgerow.request import Request
 from hedgerow.service import wire
-from hedgerow.service.messages import Request
 
 PATIENCE_SECONDS = 1.5
 """How long a node may be silent. It grows with each failure in a row, so that a crowd of clients backs off."""

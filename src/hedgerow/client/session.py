@@ -11,7 +11,8 @@ import pyarrow as pa
 
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.outcomes import Failure
-from hedgerow.service.messages import Operation, Request
+from hedgerow.request import Request
+from hedgerow.service.messages import Operation
 
 T = TypeVar("T")
 SCHEME = "hedgerow://"

@@ -27,6 +27,7 @@ from hedgerow.outcomes import (
     RefKind,
     RefOutcome,
 )
+from hedgerow.request import Request
 from hedgerow.service import messages
 
 T = TypeVar("T")
@@ -209,7 +210,7 @@ class Store:
         """Verify every copy of all that a branch or pin holds, and count the orphans."""
         return self._await(messages.Check(os.urandom(8).hex()))
 
-    def _await(self, request: messages.Request[T | Failure | None]) -> T:
+    def _await(self, request: Request[T | Failure | None]) -> T:
         while (answer := self.session.call(request)) is None:
             pass
         if isinstance(answer, Failure):

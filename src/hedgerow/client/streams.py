@@ -16,6 +16,7 @@ from hedgerow import values
 from hedgerow.client.session import Session
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64
+from hedgerow.request import Request
 from hedgerow.service import messages
 from hedgerow.service.messages import Piece
 from hedgerow.threads import Pool
@@ -73,7 +74,7 @@ class Source:
                 return pa.concat_tables(answered)
         return pa.concat_tables(self.answers(request, wanted))
 
-    def answers(self, request: messages.Request[Any], wanted: pa.Table) -> Iterator[pa.Table]:
+    def answers(self, request: Request[Any], wanted: pa.Table) -> Iterator[pa.Table]:
         """Ask until every row of `wanted` is answered."""
         step = BATCH_ROWS
         while True:

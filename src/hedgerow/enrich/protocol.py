@@ -10,7 +10,7 @@ from blake3 import blake3
 
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
-from hedgerow.service.messages import Access, Position, Request
+from hedgerow.request import Access, Position, Request
 
 HEARTBEAT_SECONDS = 2.0
 LEASE_SECONDS = 8.0

@@ -1,28 +1,16 @@
 """The requests of the client, each with the type of its answer. Arrow data travels beside them."""
 
-from typing import Annotated, Any, ClassVar, Generic, Literal, TypeAlias, TypeVar
+from typing import Any, Literal, TypeAlias
 
 import msgspec
 
 from hedgerow.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
+from hedgerow.request import Access, Position, Request
 
-T = TypeVar("T")
-Access: TypeAlias = Literal["read", "write", "admin"]
-Position: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Piece: TypeAlias = tuple[int, int, int, int]
 """A segment's number, a start and a stop among its rows, and their size in bytes."""
 Sparse: TypeAlias = tuple[bytes, bytes, bytes]
 """As in `values.sparse`."""
-
-
-class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=True):
-    answer: ClassVar[Any] = None
-    """`T`, for decoding."""
-
-    @property
-    def access(self) -> Access:
-        """What the token must allow."""
-        return "read"
 
 
 class Operation(Request[Outcome], frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from hedgerow.engine.core import Engine
 from hedgerow.errors import InvalidInput
-from hedgerow.service.messages import Request
+from hedgerow.request import Request
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)

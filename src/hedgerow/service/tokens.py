@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from hedgerow.service.messages import Access, Request
+from hedgerow.request import Access, Request
 
 T = TypeVar("T")
 

@@ -7,8 +7,8 @@ from time import monotonic
 from typing import get_args
 
 from hedgerow.errors import Unauthorized
+from hedgerow.request import Access
 from hedgerow.service.handlers.tokens import valid_tokens
-from hedgerow.service.messages import Access
 from hedgerow.service.tokens import digest_of
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import spawn

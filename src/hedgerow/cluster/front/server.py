@@ -26,6 +26,7 @@ from hedgerow.enrich import protocol
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.outcomes import Failure
+from hedgerow.request import Access, Request
 from hedgerow.service import changes, messages, wire
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.weighing import weigh
@@ -165,9 +166,9 @@ class Front:
     async def _run(
         self,
         http: web.BaseRequest,
-        kind: type[messages.Request[Any]],
+        kind: type[Request[Any]],
         size: int,
-        allowed: messages.Access,
+        allowed: Access,
         until_sent: AsyncExitStack,
     ) -> list[bytes | memoryview]:
         request, data = await offload(size, wire.decode_request, await _read(http, size), kind)
