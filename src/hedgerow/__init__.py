@@ -22,12 +22,14 @@ if TYPE_CHECKING:
     from hedgerow.client.snapshot import Snapshot
     from hedgerow.client.store import Branch, Store, connect
     from hedgerow.differences import Origin
-    from hedgerow.outcomes import Commit, EnrichmentReport, RefInfo
+    from hedgerow.outcomes import Commit, RefInfo
+    from hedgerow.report import EnrichmentReport
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
         **dict.fromkeys(("Branch", "Store", "connect"), "client.store"),
-        **dict.fromkeys(("Commit", "EnrichmentReport", "RefInfo"), "outcomes"),
+        **dict.fromkeys(("Commit", "RefInfo"), "outcomes"),
+        "EnrichmentReport": "report",
         "Origin": "differences",
     }
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     import pyarrow as pa
 
-    from hedgerow.outcomes import EnrichmentReport
+    from hedgerow.report import EnrichmentReport
 
 
 class HedgerowError(Exception):

@@ -58,13 +58,6 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
 Outcome: TypeAlias = Commit | RefOutcome | Failure
 
 
-class EnrichmentReport(msgspec.Struct, frozen=True):
-    """How many samples one worker computed, and for how many it put values on the trunk."""
-
-    computed: int
-    committed: int
-
-
 class RefInfo(msgspec.Struct, frozen=True):
     name: str
     kind: RefKind

@@ -17,16 +17,8 @@ from hedgerow.client.snapshot import Snapshot
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
-from hedgerow.outcomes import (
-    Checked,
-    Collected,
-    Commit,
-    EnrichmentReport,
-    Failure,
-    RefInfo,
-    RefKind,
-    RefOutcome,
-)
+from hedgerow.outcomes import Checked, Collected, Commit, Failure, RefInfo, RefKind, RefOutcome
+from hedgerow.report import EnrichmentReport
 from hedgerow.request import Request
 from hedgerow.service import messages
 

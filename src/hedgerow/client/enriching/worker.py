@@ -24,7 +24,7 @@ from hedgerow.enrich import protocol
 from hedgerow.enrich.protocol import ADDRESS, SIZE, Batch, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import EnrichmentFailed, InvalidInput
 from hedgerow.format.claims import I64
-from hedgerow.outcomes import EnrichmentReport
+from hedgerow.report import EnrichmentReport
 from hedgerow.service import messages, wire
 from hedgerow.threads import Pool
 
