@@ -83,7 +83,7 @@ async def contend(folder: Path, process: int, contenders: int, rows: int, design
         request = kind(*fields, **signed(None))
         while True:
             try:
-                outcome, _ = await serve(engine, request, data)
+                outcome, _ = await serve(engine, None, request, data)
                 assert not isinstance(outcome, Failure), outcome
                 return outcome
             except Unavailable:

@@ -153,7 +153,7 @@ class Process:
         """A coroutine function that is given the method and its arguments."""
 
     async def request(self, request, data=None):
-        answer, table = await serve(self.engine, request, data)
+        answer, table = await serve(self.engine, None, request, data)
         return answer if table is None else table
 
     async def call(self, target, method, *args):
@@ -231,7 +231,7 @@ class World:
         while True:
             with suppress(Unavailable):
                 links = _Link(process, self.refs), _Link(process, self.objects)
-                process.engine = await Engine.open(*links, 1 << 20, index, None, homes)
+                process.engine = await Engine.open(*links, 1 << 20, index, homes)
                 return process
 
 

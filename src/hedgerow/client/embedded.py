@@ -33,6 +33,7 @@ CACHE_BYTES = 2 << 30
 class Embedded:
     def __init__(self, folder: str) -> None:
         self._folder = Path(folder)
+        self._coordinator = FolderCoordinator(self._folder / "runs")
         self._engine: Engine | None = None
         self._collecting: Engine | None = None
         self._opening = asyncio.Lock()
@@ -51,7 +52,7 @@ class Embedded:
         if isinstance(request, Operation):
             self._start_collector(self._engine)
         try:
-            return await serve(self._engine, request, data)
+            return await serve(self._engine, self._coordinator, request, data)
         except Unavailable:
             self._start_collector(self._engine)
             raise
@@ -71,8 +72,7 @@ async def open_folder(folder: Path) -> Engine:
             raise InvalidInput(f"{folder} is a cluster's folder: connect to the cluster's hedgerow:// URL")
         folder.mkdir(parents=True, exist_ok=True)
         objects = FolderObjects(folder / "objects")
-        refs, coordinator = SqliteRefs(folder / "refs.sqlite"), FolderCoordinator(folder / "runs")
-        engine = await Engine.open(refs, objects, CACHE_BYTES, index, coordinator)
+        engine = await Engine.open(SqliteRefs(folder / "refs.sqlite"), objects, CACHE_BYTES, index)
         engine.bundles.on_miss = Bundler(engine, "embedded").nudge
         return engine
     except (FileExistsError, NotADirectoryError, PermissionError) as error:

@@ -15,7 +15,7 @@ from hedgerow.cluster import config
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.enriching import ClusterCoordinator, RunHome
+from hedgerow.cluster.enriching import RunHome
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.homes import ClusterHomes, candidates, home_handlers, relay_log
@@ -98,9 +98,8 @@ async def open_engine(
 ) -> Engine:
     objects = open_objects(cluster, me, peers)
     index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, cluster, peers)
-    coordinator = ClusterCoordinator(cluster, peers)
     return await _when_available(
-        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, coordinator, homes, refs.entries)
+        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, refs.entries)
     )
 
 

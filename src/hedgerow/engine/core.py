@@ -15,7 +15,6 @@ from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
 from hedgerow.engine.tables import Tables
-from hedgerow.enrich.protocol import Coordinator
 from hedgerow.format import VERSION, check_version, records
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, Store, decode, encode
@@ -61,7 +60,6 @@ class Engine:
     commits: Commits
     segments: Segments
     homes: Homes
-    coordinator: Coordinator
     bundles: Bundles
     views: Cache[Version]
     tables: Tables
@@ -75,7 +73,6 @@ class Engine:
         objects: Objects,
         cache_bytes: int,
         index: Callable[[Store, Log], Index],
-        coordinator: Coordinator,
         homes: Callable[[LocalHomes], Homes] = lambda local: local,
         upstream: Upstream | None = None,
     ) -> "Engine":
@@ -92,7 +89,6 @@ class Engine:
             commits,
             segments,
             homes(LocalHomes(refs, commits)),
-            coordinator,
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
             Tables(objects, cache_bytes // 16),

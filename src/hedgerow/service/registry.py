@@ -6,6 +6,7 @@ from typing import Any, TypeAlias, TypeVar, get_type_hints
 import pyarrow as pa
 
 from hedgerow.engine.core import Engine
+from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput
 from hedgerow.request import Request
 
@@ -13,25 +14,29 @@ Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)
 
 REQUESTS: dict[str, type[Request[Any]]] = {}
-_handlers: dict[type[Request[Any]], tuple[Handler, bool]] = {}
+_handlers: dict[type[Request[Any]], tuple[Handler, bool, bool]] = {}
 
 
 def handler(function: H) -> H:
     """Register `function(engine, request)`, which takes a third argument `data` if the request has Arrow data.
 
+    One that needs only the state of enrichment runs takes `coordinator` in place of `engine`.
     It returns the answer, a table, or a tuple of the two.
     """
     hints = get_type_hints(function)
     REQUESTS[hints["request"].__name__] = hints["request"]
-    _handlers[hints["request"]] = function, "data" in hints
+    _handlers[hints["request"]] = function, "coordinator" in hints, "data" in hints
     return function
 
 
-async def serve(engine: Engine, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
-    function, takes_data = _handlers[type(request)]
+async def serve(
+    engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
+) -> tuple[Any, pa.Table | None]:
+    function, takes_coordinator, takes_data = _handlers[type(request)]
     if takes_data and data is None:
         raise InvalidInput(f"{type(request).__name__} needs Arrow data")
-    result = await (function(engine, request, data) if takes_data else function(engine, request))
+    subject = coordinator if takes_coordinator else engine
+    result = await (function(subject, request, data) if takes_data else function(subject, request))
     if isinstance(result, pa.Table):
         return None, result
     return result if type(result) is tuple else (result, None)

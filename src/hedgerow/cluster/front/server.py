@@ -14,6 +14,7 @@ import hedgerow.service.handlers  # noqa: F401
 from hedgerow import limits
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.enriching import ClusterCoordinator
 from hedgerow.cluster.front.accepting import Acceptor
 from hedgerow.cluster.front.access import Tokens, require
 from hedgerow.cluster.front.admission import Gate
@@ -58,6 +59,7 @@ class Front:
         self._me = me
         self._secrets = Secrets(cluster.secrets)
         self._survey = Survey(cluster, peers)
+        self._coordinator = ClusterCoordinator(cluster, peers)
         self.engine: Engine | None = None
         """None until the refs can be reached."""
         self._working: dict[int, tuple[web.BaseRequest, float, float]] = {}
@@ -178,7 +180,7 @@ class Front:
         async with self._gates.get(kind, self._others).enter(1 + growth * _WRITES_AT_ONCE // _HELD_BYTES):
             if http.transport is None or http.transport.is_closing():
                 raise Unavailable("the client has stopped waiting")
-            answer, table = await serve(self._ready(), request, data)
+            answer, table = await serve(self._ready(), self._coordinator, request, data)
             size = table.get_total_buffer_size() if table else 0
             if size > _JOINED_BYTES:  # Inside the gate, so that no more answers are made while these wait.
                 await until_sent.enter_async_context(self._unsent.enter(size))

@@ -20,13 +20,13 @@ from hedgerow.service.registry import handler
 
 
 @handler
-async def sync(engine: Engine, request: protocol.Sync) -> protocol.Reply:
-    return await engine.coordinator.sync(request)
+async def sync(coordinator: protocol.Coordinator, request: protocol.Sync) -> protocol.Reply:
+    return await coordinator.sync(request)
 
 
 @handler
-async def list_runs(engine: Engine, request: protocol.ListRuns) -> list[protocol.RunInfo]:
-    return await engine.coordinator.runs()
+async def list_runs(coordinator: protocol.Coordinator, request: protocol.ListRuns) -> list[protocol.RunInfo]:
+    return await coordinator.runs()
 
 
 @handler
