@@ -2,6 +2,7 @@
 
 import os
 from datetime import UTC, datetime
+from typing import NamedTuple
 
 from hedgerow import limits
 from hedgerow.engine import directory
@@ -42,12 +43,11 @@ async def delete(attempt: Attempt, name: str, force: bool) -> Outcome:
     key, mark_key = records.REF + name, records.MERGED + ref.line
     guards = {key: revision}
     changes: dict[str, bytes | None] = {key: records.TOMBSTONE if ref.tabled else None, mark_key: None}
-    if force:  # A merge that landed meanwhile would lose its mark, and its commits would count as dropped.
-        (mark,) = await attempt.engine.refs.get(mark_key)
-        guards[mark_key] = mark.revision if mark else 0
-    if (merged_depth := await _unmerged_beyond(attempt.engine, ref)) is not None:
+    if unmerged := await _unmerged(attempt.engine, ref):
         if force:
-            changes[records.DROPPED + ref.line] = encode(merged_depth)
+            # A merge that landed meanwhile would lose its mark, and its commits would count as dropped.
+            guards[mark_key] = unmerged.mark_revision
+            changes[records.DROPPED + ref.line] = encode(unmerged.beyond)
             changes[records.UNHELD + ref.line] = encode(datetime.now(UTC))
         elif (await directory.read(attempt.engine, [name])).entries[name] != attempt.entries[name]:
             raise Stale  # Another delete took the record of its merges with it.
@@ -63,7 +63,7 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
 
     async def describe(item: tuple[str, Ref]) -> RefInfo:
         name, ref = item
-        merged = with_state and ref.kind == "branch" and await _unmerged_beyond(engine, ref) is None
+        merged = with_state and ref.kind == "branch" and await _unmerged(engine, ref) is None
         return RefInfo(name, ref.kind, ref.head, ref.updated, merged, ref.message)
 
     entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
@@ -72,8 +72,15 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
     )
 
 
-async def _unmerged_beyond(engine: Engine, ref: Ref) -> int | None:
-    """If deleting the branch would lose commits, the depth up to which its head's line is merged."""
+class _Unmerged(NamedTuple):
+    beyond: int
+    """The depth up to which the head's line is merged."""
+    mark_revision: int
+    """Guards the mark of the branch's own line. A line without commits has no mark."""
+
+
+async def _unmerged(engine: Engine, ref: Ref) -> _Unmerged | None:
+    """What deleting the branch would lose, if anything."""
     if engine.merged.get((ref.line, ref.head)):
         return None
     head = await engine.commits.get(ref.head)
@@ -91,4 +98,4 @@ async def _unmerged_beyond(engine: Engine, ref: Ref) -> int | None:
     marks = [decode(value, type=int) for value in (mark and mark.value, *dropped) if value]
     owners = (ref, *map(ref_in, entries.values()))  # It may have taken in its mark since `ref` was read.
     depth = max([0, *marks, *(owner.merged for owner in owners if owner and owner.line == head.line)])
-    return depth if depth < head.depth else None
+    return _Unmerged(depth, mark.revision if mark and not borrowed else 0) if depth < head.depth else None
