@@ -17,16 +17,9 @@ from hedgerow.client.snapshot import Snapshot
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
-from hedgerow.outcomes import (
-    Checked,
-    Collected,
-    Commit,
-    EnrichmentReport,
-    Failure,
-    RefInfo,
-    RefKind,
-    RefOutcome,
-)
+from hedgerow.outcomes import Checked, Collected, Commit, Failure, RefInfo, RefKind, RefOutcome
+from hedgerow.report import EnrichmentReport
+from hedgerow.request import Request
 from hedgerow.service import messages
 
 T = TypeVar("T")
@@ -188,8 +181,8 @@ class Store:
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start, or raises `EnrichmentFailed` with the samples on which `fn` kept failing.
         """
-        from hedgerow.enrich.order import Order
-        from hedgerow.enrich.worker import enrich
+        from hedgerow.client.enriching.order import Order
+        from hedgerow.client.enriching.worker import enrich
 
         return enrich(self.session, Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes))
 
@@ -209,7 +202,7 @@ class Store:
         """Verify every copy of all that a branch or pin holds, and count the orphans."""
         return self._await(messages.Check(os.urandom(8).hex()))
 
-    def _await(self, request: messages.Request[T | Failure | None]) -> T:
+    def _await(self, request: Request[T | Failure | None]) -> T:
         while (answer := self.session.call(request)) is None:
             pass
         if isinstance(answer, Failure):
