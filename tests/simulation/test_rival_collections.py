@@ -9,6 +9,9 @@ from world import simulate
 from hedgerow.collect import keys
 from hedgerow.engine.lease import LAPSE_SECONDS
 
+TAKEN = keys.FULL, keys.FULL_LEASE
+"""Only the start of a collection writes both."""
+
 
 async def until(check):
     while not check():
@@ -45,7 +48,7 @@ def test_it_waits_for_its_successor(seed):
         takeovers = []
 
         async def note(method, *args):
-            if method == "commit" and args[1] == {keys.FULL: b"", keys.FULL_LEASE: b""}:
+            if method == "commit" and all(args[1].get(key) is not None for key in TAKEN):
                 takeovers.append(args)
 
         for process in processes:

@@ -21,11 +21,13 @@ from hedgerow.format import records
 from hedgerow.format.records import decode, encode
 from hedgerow.outcomes import Collected
 from hedgerow.storage.objects import epoch_of
-from hedgerow.storage.refs import prefix_end
+from hedgerow.storage.refs import Entry, prefix_end
 
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
+_UNDECIDED = b"undecided"
+"""The value of `keys.FULL` while every doubt may be withdrawn. Once some are final, the others' parents may be gone."""
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02
@@ -42,20 +44,35 @@ async def collect_if_due(engine: Engine) -> None:
         await collect(engine, last.epoch)
 
 
+async def resume_if_in_doubt(engine: Engine) -> None:
+    """Take over from a collection that died and left doubts, since requests wait for those."""
+    if await engine.refs.scan(records.DOUBT, prefix_end(records.DOUBT), 1):
+        running, lease = await engine.refs.get(keys.FULL, keys.FULL_LEASE)
+        if running:
+            await _collect_unless_running(patient(engine), running, lease)
+
+
 async def collect(engine: Engine, after: int) -> Collected:
     """Finish a full collection that opened an epoch later than `after`, or wait for another's to finish."""
     engine = patient(engine)
-    refs = engine.refs
     while True:
-        report, running, lease = await refs.get(keys.FULL_REPORT, keys.FULL, keys.FULL_LEASE)
+        report, running, lease = await engine.refs.get(keys.FULL_REPORT, keys.FULL, keys.FULL_LEASE)
         if report and (done := decode(report.value, type=Collected)).epoch > after:
             return done
-        if running and lease and not await has_lapsed(refs, keys.FULL_LEASE, lease.revision):
-            continue
-        guards = {keys.FULL: running.revision if running else 0}
-        if revision := await refs.commit(guards, {keys.FULL: b"", keys.FULL_LEASE: b""}):
-            with suppress(keys.Overtaken):
-                return await _Collection(engine, {keys.FULL: revision}).run()
+        if collected := await _collect_unless_running(engine, running, lease):
+            return collected
+
+
+async def _collect_unless_running(
+    engine: Engine, running: Entry | None, lease: Entry | None
+) -> Collected | None:
+    if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease.revision):
+        return None
+    stage, revision = (running.value, running.revision) if running else (_UNDECIDED, 0)
+    with suppress(keys.Overtaken):
+        taken = await keys.swap(engine.refs, {keys.FULL: revision}, {keys.FULL: stage, keys.FULL_LEASE: b""})
+        return await _Collection(engine, {keys.FULL: taken}).run(withdraw=stage == _UNDECIDED)
+    return None
 
 
 class _Collection:
@@ -66,10 +83,18 @@ class _Collection:
         self._mark = mark.Mark(partial(mark.read_commits, engine))
         self._freed = 0
 
-    async def run(self) -> Collected:
+    async def run(self, withdraw: bool) -> Collected:
+        """With `withdraw`, an earlier collection's doubts go first, since ours may be long in coming."""
         async with Lease(self._refs, keys.FULL_LEASE, lambda: self._guard) as alive:
             alive.hold(0)
+            if withdraw:
+                await self._withdraw()
             return await self._collect()
+
+    async def _withdraw(self) -> None:
+        async for page in keys.pages(self._refs, records.DOUBT):
+            await keys.delete_paced(self._refs, (key for key, _ in page), self._guard)
+            await self._enter(_UNDECIDED)
 
     async def _collect(self) -> Collected:
         began = asyncio.get_running_loop().time()
@@ -130,8 +155,7 @@ class _Collection:
 
     async def _decide(self) -> int:
         """Withdraw each doubt, or make it final. A crashed collection's doubts are among them."""
-        # A new revision stops any write of a doubt that is still on its way.
-        self._guard = {keys.FULL: await keys.swap(self._refs, self._guard, {keys.FULL: b""})}
+        await self._enter(b"")
         count, epoch, marked = 0, 0, set[str]()
         async for page in keys.pages(self._refs, records.DOUBT):
             changes: list[tuple[str, bytes | None]] = []
@@ -145,8 +169,12 @@ class _Collection:
                 changes.append((key, None))
             await keys.write_paced(self._refs, changes, self._guard)
         # Without this, a rival could have withdrawn our doubts before we read them.
-        await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
+        await self._enter(_UNDECIDED)
         return count
+
+    async def _enter(self, stage: bytes) -> None:
+        """The new revision stops any change of a doubt that is still on its way."""
+        self._guard = {keys.FULL: await keys.swap(self._refs, self._guard, {keys.FULL: stage})}
 
     async def _delete(self, before: int) -> int:
         """Erase the entries of unmarked segments, and then delete every unmarked object of the swept epochs."""

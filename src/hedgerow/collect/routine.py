@@ -76,8 +76,8 @@ class Collector:
                     leading = True
                 if leading and (self._parking is None or self._parking.done()):
                     self._parking = spawn(self.park())
-                if leading and (self._full is None or self._full.done()):
-                    self._full = spawn(self._collect_fully_if_due())
+                if self._full is None or self._full.done():
+                    self._full = spawn(self._collect_fully(leading))
             interval = self._interval if leading else self._round_seconds
             await self._rest(max(interval / _MOST_HURRY, began + interval - clock()), leading)
 
@@ -132,9 +132,9 @@ class Collector:
         guards = {} if revision is None else {keys.TURN: revision}
         return await keys.swap(self._engine.refs, guards, {keys.TURN: encode(Turn(self._name, time.time()))})
 
-    async def _collect_fully_if_due(self) -> None:
+    async def _collect_fully(self, leading: bool) -> None:
         with _logging_failure():
-            await full.collect_if_due(self._engine)
+            await (full.collect_if_due if leading else full.resume_if_in_doubt)(self._engine)
 
     async def _delete_strays(self, swept: int) -> int:
         """Delete what a paused writer, a late hedge or a repair has put in swept epochs."""

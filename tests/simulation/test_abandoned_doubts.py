@@ -1,0 +1,101 @@
+"""A commit that a dead collection put in doubt can soon be named again, unless that collection had begun to decide."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+from history import collect
+from test_collector_races import Lab
+from test_rival_collections import until
+from world import simulate
+
+from hedgerow.collect import keys
+from hedgerow.collect.routine import ROUND_SECONDS, Collector
+from hedgerow.engine.lease import LAPSE_SECONDS, Lease
+from hedgerow.errors import NotFound, Unavailable
+from hedgerow.format import records
+from hedgerow.service import messages
+
+
+async def crash_a_collection(lab, when):
+    async def crash(*_):
+        lab.subject.alive = lab.subject.alive and not when()
+
+    lab.subject.before_call = crash
+    with suppress(Unavailable):
+        await collect(lab.subject)
+    with pytest.raises((Unavailable, NotFound)):
+        await lab.other.request(messages.Describe(lab.dropped[1]))
+
+
+def has_doubts(world):
+    return bool(world.refs.under(records.DOUBT))
+
+
+def test_a_successor_withdraws_them_before_it_waits_for_slow_operations():
+    async def story(world):
+        lab = await Lab.open(world)
+        await crash_a_collection(lab, lambda: has_doubts(world))
+        async with Lease(lab.other.engine.refs) as slow:
+            slow.hold(1)
+            successor = asyncio.create_task(collect(lab.other))
+            await asyncio.sleep(1.5 * LAPSE_SECONDS)
+            await lab.history.pin("pin", lab.dropped[1], tries=1)
+            assert not successor.done()
+        await successor
+        assert (await lab.other.request(messages.Describe("pin"))).id == lab.dropped[1]
+        await lab.history.verify()
+
+    simulate(0, story)
+
+
+def test_any_keeper_takes_over_without_waiting_for_its_turn():
+    async def story(world):
+        lab = await Lab.open(world)
+        await Collector(lab.subject.engine).round()
+        lab.running = asyncio.create_task(Collector(lab.other.engine).run(rank=1))
+        await crash_a_collection(lab, lambda: has_doubts(world))
+        await asyncio.wait_for(until(lambda: not has_doubts(world)), ROUND_SECONDS + 1.5 * LAPSE_SECONDS)
+
+    simulate(0, story)
+
+
+def test_doubts_stay_once_some_are_final(monkeypatch):
+    """Otherwise a commit could be pinned whose parent is gone."""
+    monkeypatch.setattr(keys, "MAX_TRANSACTION_KEYS", 2)
+
+    async def story(world):
+        lab = await Lab.open(world)
+        await crash_a_collection(lab, lambda: bool(world.refs.under(records.GONE)))
+        assert has_doubts(world)
+        async with Lease(lab.other.engine.refs) as slow:
+            slow.hold(1)
+            successor = asyncio.create_task(collect(lab.other))
+            await asyncio.sleep(1.5 * LAPSE_SECONDS)
+            for commit in lab.dropped:
+                with pytest.raises((Unavailable, NotFound)):
+                    await lab.other.request(messages.Describe(commit))
+        await successor
+        await lab.history.verify()
+
+    simulate(0, story)
+
+
+def test_a_withdrawal_that_arrives_late_spares_the_new_doubts():
+    async def story(world):
+        lab, changes, repeats = await Lab.open(world), [], []
+        await crash_a_collection(lab, lambda: has_doubts(world))
+        successor = await world.start()
+
+        async def repeat_once_doubted_again(method, *args):
+            if len(changes) > 1 and has_doubts(world) and not repeats:
+                repeats.append(await lab.other.engine.refs.commit(*changes[0]))
+            elif method == "commit" and any(key.startswith(records.DOUBT) for key in args[1]):
+                changes.append(args)
+
+        successor.before_call = repeat_once_doubted_again
+        await collect(successor)
+        assert set(changes[0][1].values()) == {None}
+        assert repeats == [None]
+
+    simulate(0, story)
