@@ -20,3 +20,17 @@ beginning, so under steady loss it did not finish, and a merge by commit id wait
 Its calls are now repeated. That lets a first try arrive late, so the fence is renewed before doubts are withdrawn.
 
 No seed has shown a wrong answer from the engine.
+
+## Doubts that outlive their collection
+
+A call that names a doubted commit by its id waits. Through four restarts of all, one checker saw that last 93 s: each successor waited out the dead collector's lease,
+then the dead operations' leases, and was killed before it decided. Reading the code showed worse: with nobody calling `gc()`, one killed keeper left the doubts until another's turn came, after 90 s or more.
+
+- *The waiting request could fence the dead collection.* That bounds the wait at one lapse, but holds a request for 10 s, teaches the engine the collector's keys, and does not help once some doubts are final.
+- *A doubt older than the current collection could count as void.* That needs no writes, and does nothing until there is a successor.
+- **Chosen:** a successor first withdraws the doubts, and any keeper that sees doubts and a lapsed lease becomes one. It costs each keeper one read in 30 s.
+
+Doubts cannot be withdrawn once some are final, since a pack's parent may then be gone. The collection's key says which stage it is in, and an older release's empty value reads as the cautious one.
+
+**Our first version could lose data.** Calls are repeated, so a first try at withdrawing can arrive after the same collection has written its own doubts, under the same guard. A pack that escapes doubt can be pinned
+after the second mark, and is deleted all the same. We saw it on rereading, before any run. The fence is now renewed after withdrawing, and `test_abandoned_doubts.py` fails without that.

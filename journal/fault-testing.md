@@ -418,13 +418,11 @@ probably the bundler's own. A checker planted defects in both, and found the new
 **The third round is not clean.** Seed 88205 now gave 1.93 s, and the slow merge landed at its third try. But:
 
 - **Seed 99303 stalled for good** (three nodes; both restarts, kill, pause, old and empty disk). After a restart of all, nodes 1 and 2 opened. Node 3 had its old
-  member removed and discarded its copy, to rejoin. 0.4 s later node 2 was killed and emptied. That left one voter's copy and a learner's, and a cold start wants two
+  member removed and discarded its copy, to rejoin. 0.4 s later node 2 was killed and given an old disk. That left one voter's copy and a learner's, and a cold start wants two
   voters. `recover --salvage` brought the refs back in 4 s, with all 6,692 acknowledged operations. The code is as in 0.2.0; no earlier seed had hit the window.
-  Only one disk failed, so we count this as a fault of the store. **It is not fixed.** With voters 1 and 2, each commit needs both, so an intact learner's log
-  beside one voter's may be enough to salvage unasked. That needs the old-disk cases argued afresh, and a salvage skips the comparison for damage. The better fix may be
-  to keep the old folder until the new member votes, or to start every current member in a cold start. We did not risk a hurried change to the code that guards against lost writes.
+  Only one disk failed, so we count this as a fault of the store. [The fix](disk-lost-in-a-rejoin.md) has its own page.
 - In the second checker's seed 77133, 18 calls by commit id got `Unavailable`. Their commits were held by no ref, and in doubt for 93 s through four restarts of all.
-  Each new collection waits out the dead one's lease, and then the dead operations' leases: 23 s in simulation, against 1 s without. Not fixed.
+  Each new collection waits out the dead one's lease, and then the dead operations' leases: 23 s in simulation, against 1 s without. [Since fixed](collector-simulation.md#doubts-that-outlive-their-collection).
 - Its other failure was the checker's: a random payload looked like MP3, and the export named its column `audio`, as documented.
 
 Writes over 4 s under seed 88205 rose from 37 to 68, in one run each. A reconnected node takes all its peers for recovering, and so prefers itself as the home for 3 s, which may be why.
