@@ -25,6 +25,7 @@ PATIENCE_SECONDS = 1.5
 _MOST_PATIENCE = 4
 _AVOID_SECONDS = 10.0
 _MAX_IDLE = 512
+_CA_HINT = "pass ca_file=, or set HEDGEROW_CA"
 
 
 class _Thread(threading.local):
@@ -34,9 +35,11 @@ class _Thread(threading.local):
 class Remote:
     def __init__(self, hosts: str, token: str | None, ca_file: str | None) -> None:
         self._addresses = [_parse(host) for host in hosts.rstrip("/").split(",")]
-        if not (token and token.isascii() and token.isprintable()):
+        self._token = (token or "").strip()
+        if not self._token:
             raise Unauthorized("a cluster needs its token: pass token=, or set HEDGEROW_TOKEN")
-        self._token = token
+        if not (self._token.isascii() and self._token.isprintable()):
+            raise Unauthorized("the token is not one line of printable ASCII")
         self._tls = None
         if ca_file or not all(is_loopback(host) for host, _ in self._addresses):
             try:
@@ -72,14 +75,17 @@ class Remote:
             if connection:
                 connection.close()
             if isinstance(error, ssl.SSLCertVerificationError):
-                hint = "pass ca_file=, or set HEDGEROW_CA"
-                raise Unauthorized(f"{address[0]} is not trusted ({error.verify_message}): {hint}") from None
+                raise Unauthorized(
+                    f"{address[0]} is not trusted ({error.verify_message}): {_CA_HINT}"
+                ) from None
             if not isinstance(error, OSError):
                 raise
             if self._avoid_until[address] < time.monotonic() and isinstance(error, TimeoutError):
                 self._patience = min(self._patience + 1, _MOST_PATIENCE)
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS
-            raise Unavailable(f"{address[0]}:{address[1]}: {error}") from None
+            hung_up = connection and isinstance(error, ConnectionError)
+            hint = f"; if it uses TLS, {_CA_HINT}" if hung_up and not self._tls else ""
+            raise Unavailable(f"{address[0]}:{address[1]}: {error}{hint}") from None
         self._patience = 1
         if status == HTTPStatus.SERVICE_UNAVAILABLE:
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS / 5

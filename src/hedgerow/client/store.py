@@ -24,6 +24,8 @@ from hedgerow.service import messages
 
 T = TypeVar("T")
 
+_LIKE_AN_ADDRESS = re.compile(r"hedgerow:.*|[^/]+:\d+(,[^/]+)?/?")
+
 
 def connect(
     target: str | os.PathLike[str],
@@ -46,6 +48,10 @@ def connect(
         return Store(Session(target, token, _path("ca_file", ca_file) if ca_file else None, timeout))
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")
+    if _LIKE_AN_ADDRESS.fullmatch(target) and not os.path.isdir(target):
+        raise InvalidInput(
+            f"{target!r} looks like a cluster: start it with {SCHEME}, or with ./ to make a folder"
+        )
     store = Store(Session(os.path.abspath(target), None, None, timeout))
     store.session.call(messages.GetRef("main"))
     return store

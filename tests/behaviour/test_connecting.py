@@ -1,0 +1,57 @@
+"""Slips in naming a cluster are refused or forgiven, and never send data elsewhere."""
+
+import socketserver
+import threading
+import time
+
+import pytest
+
+import hedgerow
+from hedgerow.client import remote
+from hedgerow.service.messages import GetRef
+
+
+@pytest.mark.parametrize(
+    "target", ["127.0.0.1:7400", "a:7400,b:7400/", "a:7400,b", "[::1]:7400", "hedgerow:/a"]
+)
+def test_an_address_without_its_scheme_makes_no_folder(target, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(hedgerow.InvalidInput, match="hedgerow://"):
+        hedgerow.connect(target)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_folder_may_have_such_a_name(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    hedgerow.connect("./run:1").create_branch("mine")
+    assert "mine" in hedgerow.connect("run:1").branches()
+
+
+@pytest.fixture
+def hanging_up():
+    """The URL of a server that closes each connection unanswered, as one with TLS does, and the bytes that it got."""
+    received = []
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            received.append(self.request.recv(1 << 16))
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"hedgerow://127.0.0.1:{server.server_address[1]}", received
+        server.shutdown()
+
+
+def test_a_server_that_hangs_up_on_plain_text_brings_a_hint_of_the_ca(hanging_up, monkeypatch):
+    monkeypatch.setattr(remote, "PATIENCE_SECONDS", 60)
+    url, received = hanging_up
+    with pytest.raises(hedgerow.Unavailable, match="HEDGEROW_CA"):
+        remote.Remote(url.removeprefix("hedgerow://"), "secret\r\n", None).send(
+            GetRef("main"), None, time.monotonic() + 60
+        )
+    assert b"Bearer secret\r\nContent" in received[0]
+
+
+def test_a_token_of_two_lines_is_refused(hanging_up):
+    with pytest.raises(hedgerow.Unauthorized, match="one line"):
+        hedgerow.connect(hanging_up[0], token="a\r\nb").branches()
