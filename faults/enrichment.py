@@ -12,6 +12,7 @@ import pyarrow as pa
 from faults import samples
 from faults.history import History
 from faults.record import Reply
+from hedgerow.values import Hasher
 
 PRODUCER, KEYS = "e", ["a", "b"]
 BED = 300  # Samples are planted, and summed up, in beds of this many.
@@ -38,9 +39,11 @@ def harvest(snapshot: Any) -> Reply:
         filled = table.filter(table[names[0]].is_valid())
         places, values = filled["n"].to_numpy() // BED, filled[names[0]].to_numpy()
         beds = [(str(p), int((places == p).sum()), int(values[places == p].sum())) for p in np.unique(places)]
-    return Reply(
-        id=snapshot.id, rows=len(table), columns=tuple(beds), digest=snapshot.digest(), flaws=tuple(flaws)
-    )
+    hasher = Hasher(table.schema)
+    hasher.update(table)
+    if (digest := snapshot.digest()) != hasher.hexdigest():
+        flaws.append(samples.OTHER_DIGEST)
+    return Reply(id=snapshot.id, rows=len(table), columns=tuple(beds), digest=digest, flaws=tuple(flaws))
 
 
 def check_garden(history: History) -> None:

@@ -12,12 +12,14 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from faults.record import Block, Reply
+from hedgerow.values import Hasher
 
 Numbers = NDArray[np.uint64]
 ROW = "row"
 NULL_VARIANT = 0
 WORD = 2**64
 PAYLOAD_WORDS = 4
+OTHER_DIGEST = "digest() is not that of the scan"
 
 
 def mix(numbers: Numbers) -> Numbers:
@@ -116,7 +118,10 @@ def read(space: str, snapshot: Any) -> Reply:
     sums = dict.fromkeys(names, 0)
     flaws: set[str] = set()
     scanned, last, bytes_read = 0, None, 0
-    for batch in snapshot.scan():
+    reader = snapshot.scan()
+    hasher = Hasher(reader.schema)
+    for batch in reader:
+        hasher.update(batch)
         bytes_read = fingerprint([batch], bytes_read)
         if not batch.num_rows:
             continue
@@ -139,12 +144,15 @@ def read(space: str, snapshot: Any) -> Reply:
     for name in set(names) - {ROW}:
         if sum(batch.num_rows for batch in snapshot.missing(*name.split("/"))) != scanned - counts[name]:
             flaws.add(f"missing() and count() disagree on {name}")
+    # It makes a scan of its own, and many commits are read only once.
+    if (digest := snapshot.digest()) != hasher.hexdigest():
+        flaws.add(OTHER_DIGEST)
     columns = tuple(sorted((name, counts[name], sums[name] % WORD) for name in names if counts[name]))
     return Reply(
         id=snapshot.id,
         rows=scanned,
         columns=columns,
-        digest=snapshot.digest(),
+        digest=digest,
         fingerprints=(("scan", bytes_read),),
         flaws=tuple(sorted(flaws)),
     )

@@ -18,6 +18,7 @@ from faults.report import judge
 from faults.scenarios import Actor, Plan
 from faults.trial import _longest_gaps
 from hedgerow.engine import bundles
+from hedgerow.engine.reading.bundler import Bundler
 
 TRUNK, WORK, PIN, GARDEN = "run/space/main", "run/space/work", "run/space/pin", "run/garden/main"
 LATER, LATER_PIN = "run/space/later", "run/space/later-pin"
@@ -316,9 +317,44 @@ def test_a_store_that_misses_the_wrong_ids_is_caught(tmp_path, monkeypatch):
     assert "missing() repeats an id, or names one" in violation.what
 
 
-@pytest.mark.parametrize("spoiled", [False, True], ids=["honest", "spoiled"])
-def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, monkeypatch, spoiled):
-    pages_near, decoded = bundles.Bundles._pages_near, threading.Event()
+@pytest.mark.parametrize("step", ["read", "harvest"])
+def test_a_digest_of_other_rows_than_the_scans_is_caught_in_one_read(tmp_path, monkeypatch, step):
+    monkeypatch.setattr(*spoiling(hedgerow.Snapshot, "digest", lambda digest: digest[::-1]))
+    steps = ("trunk", "seed", "pin", "garden", "plant", "enrich", step)
+    play(tmp_path, {step: SCRIPT[step] for step in steps})
+    [violation] = check(record.load(tmp_path / "record"))
+    assert "digest() is not that of the scan" in violation.what
+
+
+@pytest.mark.parametrize(
+    ("spoiled", "promises"),
+    [((), set()), (("scan", "digest"), {3, 4}), (("digest",), {4})],
+    ids=["honest", "spoiled", "spoiled between the scans"],
+)
+def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, monkeypatch, spoiled, promises):
+    """A read scans twice, the second time for its digest. A bundle can appear between the two."""
+    client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "orchard.calls"))
+    plan = Plan("run", time.monotonic(), seconds=120, seed=0, rate=0, rows=0, processes=0)
+    actor = Actor(plan, client, 0)
+    client.insist(actor.request("create", plan.orchard))
+    client.insist(orchard.plot(plan, 0))
+    for _ in range(50):
+        orchard.graft(actor, plots=1)
+
+    bundle, bundled = Bundler.round, threading.Event()
+
+    async def announced(bundler):
+        await bundle(bundler)
+        bundled.set()
+
+    monkeypatch.setattr(Bundler, "round", announced)
+    client.insist(Request("read", plan.orchard))
+    assert bundled.wait(plan.seconds - plan.elapsed), "the scan started no bundler"
+    time.sleep(bundles._SHELF_SECONDS)  # No list of bundles is cached for longer.
+    client.insist(orchard.scatter(actor, plan.orchard, plots=1))  # A commit that is read only once
+
+    pages_near, digest = bundles.Bundles._pages_near, hedgerow.Snapshot.digest
+    stages, served = ["scan"], set()
 
     def backwards(page):
         values = page.values.take(pa.array(range(len(page.values))[::-1]))
@@ -327,22 +363,14 @@ def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, mo
     async def watched(*args):
         """Only reads come this way. The bundler's own merges decode pages too."""
         if pages := await pages_near(*args):
-            decoded.set()
-        return [backwards(page) if spoiled else page for page in pages]
+            served.add(stages[-1])
+        return [backwards(page) if stages[-1] in spoiled else page for page in pages]
 
     monkeypatch.setattr(bundles.Bundles, "_pages_near", watched)
-    client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "orchard.calls"))
-    plan = Plan("run", time.monotonic(), seconds=120, seed=0, rate=0, rows=0, processes=0)
-    actor = Actor(plan, client, 0)
-    client.insist(actor.request("create", plan.orchard))
-    client.insist(orchard.plot(plan, 0))
-    while not decoded.is_set():
-        assert plan.running, "no scan read a bundle"
-        for _ in range(50):
-            orchard.graft(actor, plots=1)
-        client.insist(Request("read", plan.orchard))
-    promises = broken(check(record.load(tmp_path)))
-    assert 3 in promises if spoiled else not promises
+    monkeypatch.setattr(hedgerow.Snapshot, "digest", lambda it: stages.append("digest") or digest(it))
+    client.insist(Request("read", plan.orchard))
+    assert served == {"scan", "digest"}
+    assert broken(check(record.load(tmp_path))) == promises
 
 
 def test_a_collection_that_never_ends_is_caught(tmp_path, monkeypatch):
