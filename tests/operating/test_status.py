@@ -23,7 +23,9 @@ def cluster(tmp_path):
 
 
 def eventually(read, is_right):
+    deadline = time.monotonic() + 120
     while not is_right(found := read()):
+        assert time.monotonic() < deadline, found
         time.sleep(0.1)
     return found
 
@@ -77,6 +79,11 @@ def test_metrics_add_up_the_requests_of_all_of_a_nodes_fronts(cluster):
             (it.name, *sorted(it.labels.values())): it.value for family in families for it in family.samples
         }
 
+    # The node's home keeps the totals, and a front can serve through another node's before it has started.
+    eventually(
+        lambda: hedgerow.connect(url, cluster["token"]).status()["nodes"][0],
+        lambda it: it["queues"] is not None,
+    )
     refusals = "hedgerow_request_seconds_count", "Describe", "Unauthorized"
     eventually(scrape, lambda found: found.get(refusals) == 20)
     for found in (scrape() for _ in range(10)):
