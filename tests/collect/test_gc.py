@@ -6,8 +6,11 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+from contextlib import contextmanager
 from pathlib import Path
 
+import psutil
 import pyarrow as pa
 import pytest
 from click.testing import CliRunner
@@ -176,21 +179,38 @@ def test_gc_deletes_nothing_behind_a_pack_that_it_cannot_read(tmp_path, monkeypa
     assert object_files(tmp_path) == before
 
 
+@contextmanager
+def without_repair(node):
+    """Pauses the node's keeper, whose scrub may find and replace a damaged copy at any moment."""
+    [keeper] = [
+        child for child in psutil.Process(node["pid"]).children() if child.cmdline()[-1:] == ["keeper"]
+    ]
+    keeper.suspend()
+    try:
+        yield
+    finally:
+        keeper.resume()
+
+
 def test_check_names_the_node_with_a_damaged_copy(shared_cluster, n):
     store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
     store.create_branch(n.main).import_rows(rows(n.row))
     node, path, place = next(
-        (node["name"], path, place)
+        (node, path, place)
         for node in shared_cluster["nodes"]
         for path in Path(node["data"], "objects").glob("*/log")
         if (place := path.read_bytes().find(f"<<{n.row}>>".encode())) >= 0
     )
     start = path.read_bytes().rindex(b"\xffhedgerw", 0, place)
-    with open(path, "r+b") as log:
-        name = path.parent.name + os.pread(log.fileno(), 20, start + 8).hex()
-        os.pwrite(log.fileno(), b"!", place)
-
-    [finding] = store.check().findings
+    with without_repair(node):
+        with open(path, "r+b") as log:
+            name = path.parent.name + os.pread(log.fileno(), 20, start + 8).hex()
+            os.pwrite(log.fileno(), b"!", place)
+        [finding] = store.check().findings
 
     assert (finding.problem, finding.object) == ("damaged", name)
-    assert f"damaged on {node}" in finding.detail
+    assert f"damaged on {node['name']}" in finding.detail
+    deadline = time.monotonic() + 120
+    while findings := store.check().findings:  # Other tests expect this cluster to be sound.
+        assert time.monotonic() < deadline, findings
+        time.sleep(0.1)
