@@ -51,6 +51,7 @@ class _Tally(msgspec.Struct, array_like=True):
 
 class _Report(msgspec.Struct, array_like=True):
     pid: int
+    made_at: float
     waiting: int
     tallies: dict[tuple[str, str], _Tally]
     """Since the last report, by request and outcome."""
@@ -72,13 +73,17 @@ class FrontMetrics:
         tally.sent_bytes += sent_bytes
 
     async def report_forever(self) -> None:
+        """A report is sent again until the home answers, since it may be starting, or slow."""
+        report = None
         while True:
             await asyncio.sleep(_REPORT_SECONDS)
-            if self._tallies or self._waiting():
+            if not report and (self._tallies or self._waiting()):
                 tallies, self._tallies = self._tallies, {}
-                report = msgspec.msgpack.encode(_Report(os.getpid(), self._waiting(), tallies))
-                with suppress(Unavailable):  # The totals start from zero anyway when the home does.
+                report = msgspec.msgpack.encode(_Report(os.getpid(), monotonic(), self._waiting(), tallies))
+            if report:
+                with suppress(Unavailable):
                     await self._peers.call(self._me, "home", "count", report)
+                    report = None
 
     async def text(self) -> bytes:
         return await self._peers.call(self._me, "home", "metrics", b"")
@@ -90,6 +95,8 @@ class NodeMetrics:
         self._survey = survey
         self._tallies: dict[tuple[str, str], _Tally] = {}
         self._waiting: dict[int, tuple[float, int]] = {}
+        self._counted: dict[int, float] = {}
+        """When each front made the last report that was counted."""
         self._surveyed: tuple[float, asyncio.Task[NodeReport]] | None = None
 
     def handlers(self) -> Mapping[str, Handler]:
@@ -97,6 +104,9 @@ class NodeMetrics:
 
     async def _count(self, body: bytes) -> bytes:
         report = msgspec.msgpack.decode(body, type=_Report)
+        if report.made_at <= self._counted.get(report.pid, 0):
+            return b""
+        self._counted[report.pid] = report.made_at
         self._waiting[report.pid] = monotonic(), report.waiting
         for labels, tally in report.tallies.items():
             self._tallies.setdefault(labels, _Tally()).add(tally)
