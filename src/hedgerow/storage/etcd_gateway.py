@@ -9,6 +9,7 @@ however slowly, the watchdog sends nothing.
 import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import NamedTuple
 
 from hedgerow.errors import Unavailable
@@ -44,8 +45,8 @@ class _Member:
     url: str
     channel: Channel
     answered_at: float = 0.0
-    calls: dict[asyncio.Timeout, tuple[float, int]] = field(default_factory=dict)
-    """The calls in flight, oldest first, with the time and the Raft term at which each was sent."""
+    calls: dict[asyncio.Timeout, tuple[float, int, set[str]]] = field(default_factory=dict)
+    """The calls in flight, oldest first, with the time and Raft term at which each was sent, and its `asked`."""
 
 
 class Gateway:
@@ -82,7 +83,7 @@ class Gateway:
                 async with asyncio.timeout_at(deadline) as call, self._turns:
                     member = next(each for each in self._members if each.url not in asked)
                     asked.add(member.url)
-                    member.calls[call] = loop.time(), self._term
+                    member.calls[call] = loop.time(), self._term, asked
                     try:
                         answer = await self._send(member, request)
                     except BaseException:
@@ -142,7 +143,7 @@ class Gateway:
                 now = loop.time()
                 for member in self._members:
                     if member.calls and (member.url not in checks or checks[member.url].done()):
-                        sent_at, _ = next(iter(member.calls.values()))
+                        sent_at, *_ = next(iter(member.calls.values()))
                         if now - sent_at > _STALL_S:
                             checks[member.url] = tasks.create_task(self._check(member, now))
                 if self._members[0] is self._preferred:
@@ -153,17 +154,21 @@ class Gateway:
 
     async def _check(self, member: _Member, now: float) -> None:
         """End those of a member's calls that can no longer be expected to finish."""
-        lost = False
+        lost: list[frozenset[str]] = []
         if now - member.answered_at > _STALL_S:
             well = await self._is_well(member)
             if not well and member.answered_at < now:
-                lost = await self._switch([other for other in self._members if other is not member])
+                # A call gains nothing from a member that is well, if it may not ask that one.
+                barred = {frozenset(asked) for *_, asked in member.calls.values()}
+                switches = (self._switch([m for m in self._members if m.url not in each]) for each in barred)
+                lost = list(compress(barred, await asyncio.gather(*switches)))
         if lost:
             self.distrust(member.url)
-        for call, (sent_at, term) in member.calls.items():
+        for call, (sent_at, term, asked) in member.calls.items():
             if not term:
-                member.calls[call] = sent_at, self._term
-            if not call.expired() and (lost or (term and term < self._term and now - sent_at > _STALL_S)):
+                member.calls[call] = sent_at, self._term, asked
+            is_dropped = term and term < self._term and now - sent_at > _STALL_S
+            if not call.expired() and (is_dropped or any(asked <= each for each in lost)):
                 call.reschedule(now)
 
     async def _switch(self, candidates: list[_Member]) -> bool:
