@@ -156,3 +156,14 @@ def test_no_two_workers_ever_hold_a_sample_through_failovers_and_repeated_messag
         if not (workers := [worker for worker in workers if not worker.verdict]):
             break
     assert (workers, world.computed) == ([], Counter(wanted))
+
+
+def test_a_worker_that_looks_elsewhere_gets_samples_that_have_not_failed():
+    worker = Worker(World(100, range(100)), "w")
+    for _ in range(3):
+        task = worker.take_batch()
+        del worker.holding[task.id]
+        worker.done.append(Done(task.id, failed=dict.fromkeys(task.samples.addresses().tolist(), "bad")))
+    for _ in range(7):
+        assert not worker.sync("elsewhere").errors
+        worker.finish()

@@ -222,7 +222,10 @@ class Run:
             task = self._next_survey()
         elif not (scarce and worker.leases):  # Reading ahead must not leave another worker idle.
             if message.want == "elsewhere":
-                self._ready.rotate(self._next_id * 2654435761 % (len(self._ready) or 1))
+                # Samples that have failed soon outnumber the batches, and the last was likely just handed back.
+                places = [place for place, batch in enumerate(self._ready) if not batch.errors]
+                places = places[:-1] or places or [0]
+                self._ready.rotate(-places[self._next_id * 2654435761 % len(places)])
             task = self._next_batch(message.batch_size, alone=not worker.leases)
         if task:
             self._lease(worker, task)
