@@ -1,7 +1,6 @@
-"""The coordinator of an embedded store: a file for each run, which the workers' processes lock in turn."""
+"""The coordinator of an embedded store: a file for each run, which the workers' processes replace in turn."""
 
 import asyncio
-import fcntl
 import os
 import pickle
 import secrets
@@ -11,8 +10,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from hedgerow.enrich.protocol import Reply, RunInfo, Sync
+from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
+from hedgerow.enrich.turns import is_held, take_turn
 from hedgerow.errors import Unavailable
 
 _STATE_CLASSES = {
@@ -23,6 +23,7 @@ _STATE_CLASSES = {
     "datetime": ("datetime", "timedelta", "timezone"),
 }
 
+_TURN_SECONDS = LEASE_SECONDS / 2
 _turns: dict[int, threading.Lock] = {}
 """The lock on the file keeps out other processes, but not other threads."""
 
@@ -38,24 +39,29 @@ class FolderCoordinator:
             raise Unavailable(f"cannot keep leases in {self._folder}: {error.strerror}") from None
 
     async def runs(self) -> list[RunInfo]:
-        runs = filter(None, map(_load, sorted(self._folder.glob("*.run"))))
+        runs = filter(None, map(_load, sorted(self._folder.glob("*.state"))))
         return [info for run in runs if (info := run.info(time.monotonic()))]
 
     def _sync(self, message: Sync) -> Reply:
         self._folder.mkdir(exist_ok=True)
-        path = self._folder / f"{message.job.id()}.run"
-        with _turns.setdefault(os.getpid(), threading.Lock()), (self._folder / "lock").open("w") as lock:
-            fcntl.lockf(lock, fcntl.LOCK_EX)  # Unlike flock, a forked child does not inherit it.
-            now, run = time.monotonic(), _load(path)
-            if run is None or run.is_over(now):
-                run = Run(message.job, now, secrets.randbits(62), inherited=False)
-            reply = run.sync(message, now)
-            if run.is_over(now):
-                path.unlink(missing_ok=True)
-            else:
-                path.with_suffix(".new").write_bytes(pickle.dumps(run))
-                os.replace(path.with_suffix(".new"), path)
-        return reply
+        path = self._folder / f"{message.job.id()}.state"
+        draft = path.with_suffix(".next")
+        while True:
+            with _turns.setdefault(os.getpid(), threading.Lock()), take_turn(draft, _TURN_SECONDS) as file:
+                now, run = time.monotonic(), _load(path)
+                if run is None or run.is_over(now):
+                    run = Run(message.job, now, secrets.randbits(62), inherited=False)
+                reply = run.sync(message, now)
+                pickle.dump(run, file)
+                file.flush()
+                if not is_held(file, draft):
+                    continue
+                if run.is_over(now):
+                    path.unlink(missing_ok=True)
+                    draft.unlink(missing_ok=True)
+                else:
+                    os.replace(draft, path)
+                return reply
 
 
 class _StateOnly(pickle.Unpickler):
