@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import chain
@@ -16,10 +17,11 @@ from hedgerow.corpus.model import Audio, Chunk, Item, Problem, Reading, Row, Seg
 from hedgerow.corpus.names import SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
-from hedgerow.limits import MAX_ID_BYTES
+from hedgerow.limits import MAX_COLUMNS, MAX_ID_BYTES
 
 CHUNK_ROWS = 4096
 CHUNK_BYTES = 8 << 20
+MAX_NESTED_KEYS = 1024  # every row has a slot for each, whether it has the key or not
 
 
 def chunks(
@@ -64,7 +66,9 @@ def _split(rows: list[Row], by_keys: bool) -> Iterable[list[Row]]:
 def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed: Mapping[str, Any]) -> Chunk:
     records, lines = [row.fields for row in rows], [row.line for row in rows]
     names, columns = ["id"], [pa.array([row.id for row in rows], pa.string())]
-    for name in records[0] if untyped else dict.fromkeys(chain.from_iterable(records)):
+    written = records[0] if untyped else dict.fromkeys(chain.from_iterable(records))
+    _count_columns(written, file, reading)
+    for name in written:
         values = [record.get(name) for record in records]
         forced = reading.options.types.get(name)
         if forced == "skip":
@@ -76,7 +80,7 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
         else:
             if name in TRANSCRIPT_COLUMNS or name in SPEAKER_COLUMNS:
                 values = [str(value) if type(value) in (int, float) else value for value in values]
-            column = _to_array(name, values, fixed.get(name), file, lines)
+            column = _to_array(name, values, fixed.get(name), file, lines, reading)
         names.append(name)
         columns.append(column)
     return Chunk(pa.table(columns, names), [row.audio for row in rows], file, lines, untyped)
@@ -88,18 +92,52 @@ def _as_text(value: object, quote: bool) -> str | None:
     return json.dumps(value, ensure_ascii=False, default=bytes.hex)
 
 
+def _count_columns(names: Iterable[str], file: str, reading: Reading) -> None:
+    reading.columns.update(names)
+    skipped = sum(forced == "skip" for forced in reading.options.types.values())
+    if len(reading.columns) - skipped >= MAX_COLUMNS:  # the id is one more
+        raise InvalidInput(
+            f"{file}: the corpus has over {MAX_COLUMNS:,} columns; "
+            "put keys that vary from row to row inside one object, and use --type COLUMN=json"
+        )
+
+
+def _check_values(name: str, values: list[Any], file: str, reading: Reading) -> None:
+    """Looks, at every depth, for what Arrow would accept: true as 1.0, and a field for each of endless keys."""
+    todo: list[tuple[tuple[str, ...], list[list[Any]]]] = [((name,), [values])]
+    while todo:
+        path, lists = todo.pop()
+        kinds = set(map(type, chain.from_iterable(lists))) - {type(None)}
+        if len(kinds) > 1 and kinds & {bool, list, dict}:
+            raise pa.ArrowTypeError
+        if list in kinds:
+            todo.append((path, list(filter(None, chain.from_iterable(lists)))))
+        elif dict in kinds:
+            objects = list(filter(None, chain.from_iterable(lists)))
+            keys = set().union(*objects)
+            reading.nested_keys.update((*path, key) for key in keys)
+            if len(reading.nested_keys) > MAX_NESTED_KEYS:
+                [(widest, _)] = Counter(key[0] for key in reading.nested_keys).most_common(1)
+                raise InvalidInput(
+                    f"{file}: its objects have over {MAX_NESTED_KEYS:,} different keys, "
+                    f"most of all in column {widest!r}; use --type {widest}=json or skip"
+                )
+            todo += [((*path, key), [[each.get(key) for each in objects]]) for key in keys]
+
+
 def _to_array(
-    name: str, values: list[Any], kind: pa.DataType | None, file: str, lines: list[int]
+    name: str, values: list[Any], kind: pa.DataType | None, file: str, lines: list[int], reading: Reading
 ) -> pa.Array:
     try:
-        column = pa.array(values, kind)
-        if not (pa.types.is_floating(column.type) and bool in map(type, values)):  # Arrow reads true as 1.0
-            return column
+        if kind is None:
+            _check_values(name, values, file, reading)
+        return pa.array(values, kind)
     except ARROW_ERRORS:
         pass
     so_far, culprit = pa.null(), 0
     for row, value in enumerate(values):
         try:
+            _check_values(name, [value], file, reading)
             so_far = widen(so_far, pa.array([value], kind).type)
         except ARROW_ERRORS:
             culprit = row
@@ -123,7 +161,7 @@ def _uncut(chunk: Chunk) -> Chunk:
 def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
     """Applies --type, and renames columns whose names the store reserves."""
     columns = {"id": chunk.table.column(0)}
-    reading.columns.update(chunk.table.column_names[1:])
+    _count_columns(chunk.table.column_names[1:], chunk.file, reading)
     for written, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
         forced = reading.options.types.get(written)
         if forced == "skip":

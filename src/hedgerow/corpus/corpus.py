@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import codecs
+import io
 import os
 import zlib
 from collections.abc import Iterable, Iterator, Mapping
@@ -28,18 +28,25 @@ ROW_BYTES = 200  # roughly what a row holds outside its table
 class Corpus:
     """Making one reads every manifest, so what is wrong with a whole file is raised before any write."""
 
-    def __init__(self, paths: PathLike | Iterable[PathLike], options: Options, keys: bool = False) -> None:
+    def __init__(
+        self,
+        paths: PathLike | Iterable[PathLike],
+        options: Options,
+        existing: Mapping[str, pa.DataType],
+        keys: bool = False,
+    ) -> None:
+        """`existing` is the types that the branch has."""
         _check(options)
         named = [paths] if isinstance(paths, str | os.PathLike) else paths
         self._reading = Reading(options, Path(), {}, keys=keys)
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
-        self._types = Types(options.types)
+        self._types = Types(options.types, existing)
         self._total = 0
         self.has_audio = False
         self._kept: list[Chunk | Problem] | None = []
         size = 0
         for item in self._read(final=False):
-            self._total += 1 if isinstance(item, Problem) else len(item)
+            self._total += item.rows if isinstance(item, Problem) else len(item)
             size += ROW_BYTES if isinstance(item, Problem) else item.table.nbytes + ROW_BYTES * len(item)
             if self._kept is None or size > KEPT_BYTES or self._reading.passed_over:
                 self._kept = None
@@ -54,9 +61,9 @@ class Corpus:
         if options.audio and not self.has_audio and not keys:
             self._reading.note("this corpus names no audio, so its rows have no payload")
 
-    def settle(self, existing: Mapping[str, pa.DataType]) -> Report:
-        """Fixes the types, given those that the branch has, and starts the report."""
-        self._types.settle(existing)
+    def settle(self) -> Report:
+        """Fixes the types, and starts the report."""
+        self._types.settle()
         return Report(
             format=", ".join(dict.fromkeys(source.format for source in self._sources)),
             total=self._total,
@@ -88,6 +95,6 @@ def _check(options: Options) -> None:
     if not is_text(options.id_prefix):
         raise InvalidInput("the id prefix is not valid Unicode")
     try:
-        codecs.lookup(options.encoding)
-    except LookupError:
+        io.TextIOWrapper(io.BytesIO(), options.encoding)
+    except (LookupError, ValueError):
         raise InvalidInput(f"unknown encoding {options.encoding!r}") from None

@@ -112,10 +112,10 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
     for path in paths:
         try:
             found.append((_detect(path, reading) if kind in (None, "audiofolder") else kind, path))
-        except InvalidInput:
+        except InvalidInput as error:
             if not path.name.lower().endswith(_OFTEN_NOT_MANIFESTS):
                 raise
-            reading.note(f"{path} is not a manifest, and was not read")
+            reading.note(f"{path} is not a manifest, and was not read ({error})")
     if not found and kind is None:  # beside a manifest, tars hold its audio
         return [("webdataset", folder / name) for name in files if name.lower().endswith(TARS)]
     return _lhotse_rows(found, reading)
@@ -138,8 +138,6 @@ def _detect(path: Path, reading: Reading) -> str:
         start = file.read(262)
     if start.startswith(b"PAR1") or path.suffix.lower() == ".parquet":
         return "parquet"
-    if start.startswith(b"PK\x03\x04"):
-        raise InvalidInput(f"{path}: a zip archive or a spreadsheet; unpack it, or save it as CSV")
     if not reading.keys and (path.name.lower().endswith(TARS) or start[257:] == b"ustar"):
         return "webdataset"
     if not reading.keys and is_audio_file(path.name):

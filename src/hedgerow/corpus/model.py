@@ -38,6 +38,7 @@ class Problem(msgspec.Struct, frozen=True):
     line: int
     message: str
     id: str | None = None
+    rows: int = 1  # more where broken quoting took the following lines with it
 
     def __str__(self) -> str:
         place = f"{self.file}:{self.line}" if self.line else self.file
@@ -125,6 +126,7 @@ class Reading:
     final: bool = False  # this pass is the one that gets written
     keys: bool = False  # the columns are keys to attach, so none of them is audio
     columns: set[str] = field(default_factory=set)  # every name seen so far, as the files write it
+    nested_keys: set[tuple[str, ...]] = field(default_factory=set)  # the path to each key inside a column
     passed_over: set[Path] = field(default_factory=set)
 
     def wants_audio_in(self, file: Path) -> bool:
@@ -145,7 +147,7 @@ PROBLEMS_KEPT = 1000
 
 @dataclass
 class Report:
-    """What a run did. `left_out` is exact; `problems` holds the first 1,000."""
+    """What a run did. `left_out` counts the rows of every problem; `problems` holds the first 1,000."""
 
     format: str
     total: int = 0
@@ -168,12 +170,12 @@ class Tally:
     on_progress: Callable[[Report], object] | None
 
     def leave_out(self, problem: Problem) -> None:
-        self.report.left_out += 1
+        self.report.left_out += problem.rows
         if len(self.report.problems) < PROBLEMS_KEPT:
             self.report.problems.append(problem)
         if self.on_problem:
             self.on_problem(problem)
-        self.advance(1)
+        self.advance(problem.rows)
 
     def advance(self, rows: int) -> None:
         self.report.done += rows

@@ -6,8 +6,10 @@ import csv
 import gzip
 import io
 import json
+import math
 import re
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
@@ -16,18 +18,30 @@ from typing import Any
 import msgspec
 
 from hedgerow.corpus.model import Options, Problem, Reading
+from hedgerow.corpus.packing import refuse_packed
 from hedgerow.errors import InvalidInput
 
 MAX_RECORD_CHARS = 64 << 20
+_BOM = "\ufeff"
+_ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
 
 
-def _open(path: Path, options: Options) -> io.TextIOWrapper:
-    encoding = "utf-8-sig" if options.encoding == "utf-8" else options.encoding
+@contextmanager
+def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
     opener: Any = gzip.open if path.suffix.lower() == ".gz" else open
-    return io.TextIOWrapper(opener(path, "rb"), encoding, errors="surrogateescape", newline="\n")
+    with io.TextIOWrapper(opener(path, "rb"), options.encoding, "surrogateescape", newline="\n") as file:
+        refuse_packed(path, file.buffer.peek(16))
+        yield file
+
+
+def decode(data: bytes) -> str:
+    """The text of a tar's member, or of a file that describes one clip. Raises ValueError."""
+    if b"\0" in data:
+        raise ValueError(_ZEROS)
+    return data.decode("utf-8-sig")
 
 
 def is_text(text: str) -> bool:
@@ -35,16 +49,21 @@ def is_text(text: str) -> bool:
     return text.isascii() or not _UNDECODED.search(text)
 
 
-def _undecodable(path: Path, line: int, options: Options) -> Problem:
-    return Problem(str(path), line, f"not {options.encoding} text; name its encoding with --encoding")
+def _not_text(text: str, options: Options) -> str:
+    """Why a line is not text. UTF-16 and UTF-32 have NULs too, but between their characters."""
+    if "\0" * 8 in text:
+        return f"{_ZEROS}; more rows may be missing"
+    cause = f"not {options.encoding} text; name its encoding with --encoding"
+    return f"it holds NUL bytes, so it is damaged, or {cause}" if "\0" in text else cause
 
 
 def _raw_lines(path: Path, options: Options) -> Iterator[str]:
     with _open(path, options) as file:
         while line := file.readline(MAX_RECORD_CHARS):
             if len(line) == MAX_RECORD_CHARS:
-                raise InvalidInput(f"{path}: a line is longer than {MAX_RECORD_CHARS:,} characters")
-            yield line
+                cause = f"a line is longer than {MAX_RECORD_CHARS:,} characters"
+                raise InvalidInput(f"{path}: {cause}" + (f"; {_ZEROS}" if "\0" in line else ""))
+            yield line.removeprefix(_BOM) or "\n"  # files joined end to end each bring their own mark
 
 
 def lines(path: Path, options: Options) -> Iterator[tuple[int, str] | Problem]:
@@ -52,8 +71,8 @@ def lines(path: Path, options: Options) -> Iterator[tuple[int, str] | Problem]:
     for number, line in enumerate(_raw_lines(path, options), 1):
         if line.isspace():
             continue
-        if not is_text(line):
-            yield _undecodable(path, number, options)
+        if "\0" in line or not is_text(line):
+            yield Problem(str(path), number, _not_text(line, options))
         elif "\r" in line and "\r" in line.rstrip("\r\n") and number == 1 and line[-1] != "\n":
             raise InvalidInput(f"{path}: its lines end in a bare CR; save it with LF or CRLF line endings")
         else:
@@ -65,14 +84,14 @@ def head(path: Path, options: Options, count: int) -> list[str]:
     first = list(islice(lines(path, options), count))
     if not first:
         raise InvalidInput(f"{path}: the file is empty")
-    if isinstance(first[0], Problem) or "\0" in first[0][1]:
-        raise InvalidInput(str(_undecodable(path, 1, options)))
+    if isinstance(first[0], Problem):
+        raise InvalidInput(str(first[0]))
     return [line[1] for line in first if not isinstance(line, Problem)]
 
 
 def first_character(path: Path, options: Options) -> str:
     with _open(path, options) as file:
-        return file.read(4096).lstrip()[:1]
+        return file.read(4096).removeprefix(_BOM).lstrip()[:1]
 
 
 class Json(msgspec.Struct, gc=False):
@@ -91,21 +110,30 @@ def json_objects(path: Path, options: Options) -> Iterator[Json | Problem]:
             yield Problem(str(path), item.line, "not a JSON object")
 
 
-def parse_json(text: str | bytes) -> Any:
+def parse_json(text: str) -> Any:
     """Raises ValueError. Python writes NaN and Infinity, which only its own, slower, parser reads."""
     try:
         try:
             return msgspec.json.decode(text)
         except msgspec.DecodeError:
-            return _encodable(json.loads(text))
+            return _checked(json.loads(text), text)
     except RecursionError:
         raise ValueError("nested too deeply") from None
 
 
-def _encodable(value: Any) -> Any:
-    if not is_text(json.dumps(value, ensure_ascii=False)):
-        raise ValueError("it holds text that is not valid Unicode")
+def _checked(value: Any, source: str) -> Any:
+    """Python's parser lets half a surrogate pair through, and reads 1e999 as infinity."""
+    written = json.dumps(value, ensure_ascii=False)
+    if not is_text(written):
+        raise UnicodeError("it holds text that is not valid Unicode")
+    if "Infinity" in written:
+        json.loads(source, parse_float=_refuse_overflow)
     return value
+
+
+def _refuse_overflow(number: str) -> None:
+    if math.isinf(float(number)):
+        raise ValueError(f"{number:.80} is too large for a float")
 
 
 def _json_lines(path: Path, options: Options) -> Iterator[Json | Problem]:
@@ -142,9 +170,11 @@ def _array_elements(path: Path, options: Options) -> Iterator[Json | Problem]:
                 text, at = text[start:] + more, 0
                 continue
             try:
-                yield Json(line, _encodable(value), at - start)
-            except ValueError:
-                yield _undecodable(path, line, options)
+                yield Json(line, _checked(value, text[start:at]), at - start)
+            except UnicodeError:
+                yield Problem(str(path), line, _not_text(text[start:at], options))
+            except ValueError as error:
+                yield Problem(str(path), line, str(error))
             line += text.count("\n", start, at)
 
 
@@ -190,7 +220,7 @@ def has_csv_quoting(path: Path, separator: str, options: Options) -> bool:
     """Whether a CSV writer saved this file: every quote is where one would put it, and some are doubled."""
     doubled = False
     for line in _raw_lines(path, options):
-        for cell in line.rstrip("\r\n").split(separator) if '"' in line else ():
+        for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
             if '"' in cell and not _QUOTED_CELL.fullmatch(cell):
                 return False
             doubled = doubled or '""' in cell[1:-1]
@@ -221,11 +251,14 @@ def _quoted_cells(path: Path, separator: str, reading: Reading) -> Iterator[tupl
             return
         except csv.Error as error:
             cause = f"broken quoting, up to line {reader.line_num} ({error})"
-            yield Problem(str(path), line, f"{cause}; if quotes are plain text here, use --no-quoting")
+            advice = "if quotes are plain text here, use --no-quoting"
+            yield Problem(str(path), line, f"{cause}; {advice}", rows=reader.line_num - line + 1)
             continue
         joined = "".join(row)
-        if not is_text(joined):
-            yield _undecodable(path, line, reading.options)
+        if "\0" in joined or not is_text(joined):
+            yield Problem(
+                str(path), line, _not_text(joined, reading.options), rows=reader.line_num - line + 1
+            )
         elif joined.strip():
             if reader.line_num > line:
                 reading.note(

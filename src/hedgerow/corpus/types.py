@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,7 +16,8 @@ ARROW_ERRORS = (pa.ArrowInvalid, pa.ArrowTypeError, pa.ArrowNotImplementedError,
 FORCED_TYPES = ("text", "int", "float", "json", "skip")
 
 _NO_VALUE = r"(?i)^\s*(|na|n/a|#n/a|null|none|-)\s*$"
-# What a cell can look like; the first match counts. Digits that a number would lose (007) are text.
+# What a cell can look like; the first match counts. Digits that a number would lose (007) are text,
+# and so is 1e5, which is as likely a hexadecimal code: programs write that number as 1e+05.
 _CELL_KINDS = {
     "empty": r"^$",
     "int": r"^(0|-?[1-9][0-9]{0,14})$",
@@ -48,7 +49,7 @@ def force_type(column: pa.ChunkedArray, name: str, forced: str, chunk: Chunk) ->
 
 def _cast(column: pa.ChunkedArray, name: str, kind: pa.DataType, chunk: Chunk) -> pa.ChunkedArray:
     try:
-        return column.cast(kind)
+        return _cast_in_range(column, kind)
     except ARROW_ERRORS as error:
         row = next((row for row in range(len(column)) if not _casts(column.slice(row, 1), kind)), 0)
         raise InvalidInput(
@@ -56,9 +57,29 @@ def _cast(column: pa.ChunkedArray, name: str, kind: pa.DataType, chunk: Chunk) -
         ) from None
 
 
+def _cast_in_range(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
+    """Arrow's cast refuses an integer that is out of range, but makes a float infinite."""
+    result = column.cast(kind)
+    if column.type != kind and (after := _infinities(result)):
+        if column.type == pa.string():
+            column = pc.if_else(pc.match_substring_regex(column, _CELL_KINDS["nan"]), column, None).cast(kind)
+        if after > _infinities(column):
+            raise OverflowError("a number is too large for it")
+    return result
+
+
+def _infinities(column: pa.ChunkedArray) -> int:
+    if pa.types.is_floating(column.type):
+        return int(pc.sum(pc.is_inf(column.cast(pa.float64())), min_count=0).as_py())
+    if pa.types.is_struct(column.type):
+        return sum(map(_infinities, column.flatten()))
+    is_list = isinstance(column.type, pa.ListType | pa.LargeListType | pa.FixedSizeListType)
+    return _infinities(pc.list_flatten(column)) if is_list and not pa.types.is_map(column.type) else 0
+
+
 def _casts(column: pa.ChunkedArray, kind: pa.DataType) -> bool:
     try:
-        column.cast(kind)
+        _cast_in_range(column, kind)
     except ARROW_ERRORS:
         return False
     return True
@@ -68,13 +89,15 @@ def _casts(column: pa.ChunkedArray, kind: pa.DataType) -> bool:
 class _Seen:
     kind: pa.DataType  # of the typed values
     cells: dict[str, str]  # each kind of cell among the untyped ones -> where one is
+    misfits: dict[pa.DataType, str] = field(default_factory=dict)  # a type -> why a value rules it out
 
 
 class Types:
     """Call `observe` on every chunk, then `settle`, and then `conform` on every chunk again."""
 
-    def __init__(self, forced: Mapping[str, str]) -> None:
+    def __init__(self, forced: Mapping[str, str], existing: Mapping[str, pa.DataType]) -> None:
         self._forced = forced
+        self._existing = existing
         self._seen: dict[str, _Seen] = {}
         self.settled: dict[str, pa.DataType] = {}
 
@@ -85,7 +108,9 @@ class Types:
             if cells and not is_text_column(name):
                 if "text" not in seen.cells:
                     seen.cells = _cell_kinds(column, chunk) | seen.cells
+                    self._rehearse(chunk, name, may_be_float="float" in seen.cells)
                 continue
+            self._rehearse(chunk, name, may_be_float=pa.types.is_integer(column.type))
             try:
                 seen.kind = widen(seen.kind, column.type)
             except ARROW_ERRORS:
@@ -95,15 +120,27 @@ class Types:
                     f"use --type {name}=text or skip"
                 ) from None
 
+    def _rehearse(self, chunk: Chunk, name: str, may_be_float: bool) -> None:
+        """Tries the types that the column may be given, so that a value out of range precedes every write."""
+        misfits = self._seen[name].misfits
+        for kind in {self._existing.get(name), pa.float64() if may_be_float else None} - {None, *misfits}:
+            try:
+                _conformed(chunk, name, kind)
+            except InvalidInput as error:
+                misfits[kind] = str(error)
+
     def notes(self) -> Iterator[str]:
         for name, seen in self._seen.items():
             if "text" in seen.cells and {"int", "float"} & seen.cells.keys():
-                yield f"{seen.cells['text']} is not a number, so all of column {name!r} is text"
+                yield (
+                    f"{seen.cells['text']} is not a plain number such as 12, 1.5 or 1e+05, "
+                    f"so all of column {name!r} is text; if it holds numbers, use --type {name}=float"
+                )
 
-    def settle(self, existing: Mapping[str, pa.DataType]) -> None:
+    def settle(self) -> None:
         """A column that the branch already has takes the branch's type, if its values fit in that."""
         for name, seen in self._seen.items():
-            theirs = existing.get(name, pa.null())
+            theirs = self._existing.get(name, pa.null())
             kind = seen.kind
             if seen.cells:
                 kind = (
@@ -112,21 +149,26 @@ class Types:
             if (
                 name in SECONDS_COLUMNS
                 and pa.types.is_integer(kind)
-                and name not in {*self._forced, *existing}
+                and name not in {*self._forced, *self._existing}
             ):
                 kind = pa.float64()
             self.settled[name] = theirs if _fits(kind, theirs) else kind
+            if misfit := seen.misfits.get(self.settled[name]):
+                raise InvalidInput(misfit)
 
     def conform(self, chunk: Chunk) -> Chunk:
-        columns = {"id": chunk.table["id"]}
+        columns, present = {"id": chunk.table["id"]}, set(chunk.table.column_names)
         for name, kind in self.settled.items():
-            if name not in chunk.table.column_names:
-                continue
-            column = chunk.table[name]
-            if chunk.untyped and column.type == pa.string() and name not in TRANSCRIPT_COLUMNS:
-                column = pc.if_else(pc.equal(column, ""), None, column)
-            columns[name] = pa.nulls(len(chunk)) if kind == pa.null() else _cast(column, name, kind, chunk)
+            if name in present:
+                columns[name] = _conformed(chunk, name, kind)
         return replace(chunk, table=pa.table(columns), untyped=False)
+
+
+def _conformed(chunk: Chunk, name: str, kind: pa.DataType) -> pa.ChunkedArray:
+    column = chunk.table[name]
+    if chunk.untyped and column.type == pa.string() and name not in TRANSCRIPT_COLUMNS:
+        column = pc.if_else(pc.equal(column, ""), None, column)
+    return pa.nulls(len(chunk)) if kind == pa.null() else _cast(column, name, kind, chunk)
 
 
 def _fits(ours: pa.DataType, theirs: pa.DataType) -> bool:

@@ -47,8 +47,8 @@ def import_corpus(
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
     settings = Options(**options)
-    corpus = Corpus(path, settings)
-    report = corpus.settle(_column_types(store, into))
+    corpus = Corpus(path, settings, _column_types(store, into))
+    report = corpus.settle()
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
@@ -94,8 +94,10 @@ def attach_file(
     An unknown id or a conflict is raised, and its batch is not written. It is safe to run again.
     """
     branch = store.branch(into)
-    corpus = Corpus(path, Options(**options, audio=False), keys=True)
-    report = corpus.settle(_column_types(store, into, f"{producer}/"))
+    corpus = Corpus(
+        path, Options(**options, audio=False), _column_types(store, into, f"{producer}/"), keys=True
+    )
+    report = corpus.settle()
     if not report.columns and report.total == 0:
         raise InvalidInput("there are no keys to attach: the file has no rows")
     tally = Tally(report, on_problem, on_progress)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -58,7 +59,7 @@ def _with_quoting(dialect: text.Dialect, path: Path, reading: Reading, literal: 
 def _rows(
     path: Path, reading: Reading, dialect: text.Dialect, names: Sequence[str], make: MakeRow, header: bool
 ) -> Iterator[Item]:
-    if repeated := next((name for name in names if name and names.count(name) > 1), None):
+    if repeated := next((name for name, count in Counter(names).items() if name and count > 1), None):
         raise InvalidInput(f"{path}: the header names {repeated!r} twice")
     names = [*names, *[""] * (dialect.width - len(names))] if len(names) >= len(dialect.first) else names
     unnamed = [place for place, name in enumerate(names) if not name]
@@ -66,6 +67,7 @@ def _rows(
     first = next(rows, None) if header else None
     if isinstance(first, Problem):
         raise InvalidInput(str(first))
+    titles = set(first[1] if first else ())
     for item in rows:
         if isinstance(item, Problem):
             yield item
@@ -74,7 +76,9 @@ def _rows(
         try:
             if len(cells) != len(names):
                 raise BadRow(f"it has {len(cells)} cells, not {len(names)}, split on {dialect.separator!r}")
-            if first and cells == first[1]:
+            if cells[0] in titles and first and set(cells) == titles:
+                if cells != first[1]:
+                    raise InvalidInput(f"{path}:{line}: a second header has the columns in another order")
                 raise BadRow("it repeats the header")
             record = dict(zip(names, cells))  # noqa: B905 (checked above)
             if unnamed:

@@ -27,6 +27,7 @@ from hedgerow.errors import InvalidInput
 
 FILES = ("wav.scp", "segments", "text", "utt2spk", "utt2lang", "utt2dur", "spk2gender")
 _UTTERANCE_COLUMNS = {"text": "text", "utt2spk": "speaker", "utt2lang": "language"}
+_BROKEN = " "  # no line has this key; it marks a file that had an unreadable one
 _ENTRY = re.compile(r"[ \t]*([^ \t]+)[ \t]*(.*)", re.S)
 _ARCHIVE_OFFSET = re.compile(r"(.+):(\d{1,18})")
 
@@ -45,6 +46,7 @@ def read(utterances: Path, reading: Reading) -> Iterator[Item]:
             tables[file.name] = table = stack.enter_context(Lookup())
             for entry in _entries(file, reading):
                 if isinstance(entry, Problem):
+                    table.add(_BROKEN, True)
                     yield entry
                 elif not table.add(entry[1], entry[2]) and table.get(entry[1]) != entry[2]:
                     table.put(entry[1], False)  # no value of it can be trusted
@@ -88,7 +90,10 @@ def _row(key: str, rest: str, line: int, tables: dict[str, Lookup], locate: Loca
         column: _value(tables, file, key) for file, column in _UTTERANCE_COLUMNS.items() if file in tables
     }
     if "spk2gender" in tables and "speaker" in record:
-        record["gender"] = (tables["spk2gender"].get(record["speaker"]) or "").rstrip() or None
+        gender = tables["spk2gender"].get(record["speaker"])
+        if gender is None and tables["spk2gender"].get(_BROKEN):
+            raise BadRow("its speaker may be on a line of spk2gender that cannot be read")
+        record["gender"] = (gender or "").rstrip() or None
     if "wav.scp" not in tables:  # it is the list of utterances itself
         if "utt2dur" in tables:
             record["duration"] = as_seconds(_value(tables, "utt2dur", key), "duration")
