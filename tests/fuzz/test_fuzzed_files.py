@@ -160,6 +160,27 @@ def test_damaged_corpora(tmp_path, kind):
     assert not faults, "\n".join(faults)
 
 
+@pytest.mark.parametrize("name", ["rows.csv", "rows.tsv", "rows.jsonl", "shard.tar"])
+def test_a_hole_is_reported_and_changes_no_row(tmp_path, name):
+    rng, store, path = random.Random(name), hedgerow.connect(tmp_path / "store"), tmp_path / name
+    texts = {f"s{number}": "word " * rng.randrange(1, 60) for number in range(400)}
+    layout = {
+        "rows.csv": lambda key, text: f'{key},"{text}"\n'.encode(),
+        "rows.tsv": lambda key, text: f"{key}\t{text}\n".encode(),
+        "rows.jsonl": lambda key, text: json.dumps({"id": key, "text": text}).encode() + b"\n",
+        "shard.tar": lambda key, text: header(f"{key}.text", len(text)) + text.encode().ljust(512, b"\0"),
+    }[name]
+    body = layout("id", "text") + b"".join(layout(*item) for item in texts.items())
+    for number in range(20):
+        start = rng.randrange(1024, len(body) - 20_000)
+        size = min(rng.choice([1024, 4096, 65_536, len(body)]), len(body) - start)
+        end = bytes(1024 if name == "shard.tar" else 0)
+        path.write_bytes(body[:start] + bytes(size) + body[start + size :] + end)
+        assert import_corpus(store, path, str(number)).left_out
+        for row in store.snapshot(str(number)).scan().read_all().to_pylist():
+            assert row["text"] == (texts | {"id": "text"})[row["id"]]
+
+
 def header(name, size, type=tarfile.REGTYPE):
     info = tarfile.TarInfo(name)
     info.size, info.type = size, type

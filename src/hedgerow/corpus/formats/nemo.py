@@ -8,12 +8,24 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from hedgerow.corpus import text
 from hedgerow.corpus.formats.jsonl import rows_of
 from hedgerow.corpus.formats.roles import as_id, as_seconds, segment_id
 from hedgerow.corpus.formats.tars import Tar
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import Audio, BadRow, Item, Reading, Recording, Row, Segment, Span, Unreadable
+from hedgerow.corpus.model import (
+    Audio,
+    BadRow,
+    Item,
+    Problem,
+    Reading,
+    Recording,
+    Row,
+    Segment,
+    Span,
+    Unreadable,
+)
 
 _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 
@@ -57,8 +69,8 @@ def _read_text(file: Recording) -> str:
     if not isinstance(file, str) or not os.path.isfile(file):
         raise BadRow("its text_filepath is not a file that exists")
     try:
-        return Path(file).read_bytes().decode("utf-8-sig").rstrip("\r\n")
-    except (OSError, UnicodeError) as error:
+        return text.decode(Path(file).read_bytes()).rstrip("\r\n")
+    except (OSError, ValueError) as error:
         raise BadRow(f"its text_filepath cannot be read: {error}") from None
 
 
@@ -73,7 +85,7 @@ class _Shards:
                 if number := re.search(r"\d+$", tar.stem):
                     self._tars.setdefault(str(int(number[0])), []).append(tar)
         self._members = members
-        self._indexed: set[str] = set()
+        self._indexed: dict[str, Problem | None] = {}  # each shard's damage
         self._reading = reading
         self.exist = bool(self._tars)
 
@@ -82,13 +94,19 @@ class _Shards:
         if len(tars) != 1 or not self._reading.wants_audio_in(tars[0]):
             return Unreadable(f"{len(tars)} tars are numbered {shard}, and its audio needs one")
         if shard not in self._indexed:
-            self._indexed.add(shard)
-            with Tar(tars[0]) as tar:
-                for member in tar.members():
-                    if member.size >= 0 and not tar.compressed:
-                        self._members.add(f"{shard}/{member.name}", member[1:])
+            self._indexed[shard] = self._index(shard, tars[0])
         stem, suffix = os.path.splitext(_SLICE_SUFFIX.sub("", written))
         for name in (written, stem + suffix, re.sub("[/.]", "_", stem) + suffix):
             if place := self._members.get(f"{shard}/{name}"):
                 return Span(str(tars[0]), *place)
-        return Unreadable(f"its audio is not in {tars[0]}")
+        return Unreadable(str(self._indexed[shard] or f"its audio is not in {tars[0]}"))
+
+    def _index(self, shard: str, path: Path) -> Problem | None:
+        last = None
+        with Tar(path) as tar:
+            for member in tar.members():
+                if member.size >= 0 and not tar.compressed:
+                    self._members.add(last := f"{shard}/{member.name}", member[1:])
+        if tar.damage and last:
+            self._members.put(last, None)
+        return tar.damage

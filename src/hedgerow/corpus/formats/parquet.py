@@ -20,7 +20,7 @@ from hedgerow.errors import InvalidInput
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     import pyarrow.parquet as pq  # slow to load, and most imports do not need it
 
-    with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False) as file:
+    with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True) as file:
         schema = file.schema_arrow
         names = [name for name in schema.names if not name.startswith("__index_level_")]
         require_columns(names, path, reading)

@@ -13,11 +13,13 @@ from pathlib import Path
 from typing import IO, NamedTuple, Self
 
 from hedgerow.corpus.model import BadRow, Problem, Reading, Recording, Span
+from hedgerow.corpus.packing import refuse_packed
 from hedgerow.corpus.payloads import MAX_PAYLOAD_BYTES
 from hedgerow.errors import InvalidInput
 
 _EXTENSIONS = (tarfile.GNUTYPE_LONGNAME, tarfile.GNUTYPE_LONGLINK, tarfile.XHDTYPE, tarfile.XGLTYPE, b"X")
 _MAX_EXTENSION_BYTES = 1 << 20
+_END_BYTES = 2 * tarfile.BLOCKSIZE
 _DAMAGE = (tarfile.TarError, ValueError, OverflowError, RecursionError)
 
 
@@ -36,6 +38,26 @@ class _Header(tarfile.TarInfo):
         if info.type in _EXTENSIONS and not 0 <= info.size <= _MAX_EXTENSION_BYTES:
             raise tarfile.ReadError("a header is damaged")
         return info
+
+
+def _bad_ending(rest: bytes, offset: int) -> str | None:
+    """A tar ends with two blocks of zeros and less than a record of padding.
+
+    A hole can leave the very bytes that joining two tars does, so nothing after the zeros is read.
+    """
+    if not rest.startswith(bytes(_END_BYTES)):
+        return f"the tar is damaged or cut short at byte {offset:,}, so samples may be missing"
+    if any(rest):
+        return (
+            f"data follows the tar's end at byte {offset:,}, and was not read: it is damaged, "
+            "or is several tars joined; import those apart, or unpack it with tar -xif and pack it again"
+        )
+    if len(rest) == _END_BYTES + tarfile.RECORDSIZE:
+        return (
+            f"the tar has a long run of zeros from byte {offset:,}, so samples may be missing: "
+            "it is damaged, or was padded by tar -b and must be packed again without that"
+        )
+    return None
 
 
 class Tar:
@@ -63,7 +85,8 @@ class Tar:
         self._file.close()
 
     def members(self) -> Iterator[Member]:
-        """Everything but folders."""
+        """Everything but folders. Where there is `damage`, it may have begun inside the last member."""
+        refuse_packed(self.path, os.pread(self._file.fileno(), 16, 0))
         try:
             tar = tarfile.TarFile(
                 fileobj=self._file, errors="backslashreplace", encoding="utf-8", tarinfo=_Header
@@ -76,11 +99,10 @@ class Tar:
                 if not info.isdir():
                     plain = info.isreg() and not info.issparse()
                     yield Member(info.name.removeprefix("./"), info.offset_data, info.size if plain else -1)
-            is_whole = not info and os.pread(self._file.fileno(), 1024, tar.offset) == bytes(1024)
+            rest = b"" if info else os.pread(self._file.fileno(), _END_BYTES + tarfile.RECORDSIZE, tar.offset)
         except _DAMAGE:
-            is_whole = False
-        if not is_whole:
-            cause = f"the tar is damaged or cut short at byte {tar.offset:,}, so samples may be missing"
+            rest = b""
+        if cause := _bad_ending(rest, tar.offset):
             self.damage = Problem(str(self.path), 0, cause)
 
     def read(self, member: Member) -> bytes:

@@ -22,21 +22,24 @@ _TEXT_FIELDS = ("txt", "text", "transcript", "cls", "lab")
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     # Members are grouped over the whole tar, since one packed in another order would give half-samples.
     with Tar(path) as tar, Lookup() as samples:
-        key, has_audio = None, False
+        key, has_audio, scattered = None, False, False
         for member in tar.members():
             if _NOT_DATA.match(member.name):
                 continue
             if not (match := _NAME.fullmatch(member.name)):
                 reading.note(f"{path}: members with no suffix belong to no sample, and were not read")
                 continue
-            key, entry = match[1], (match[2].lower(), *member)
+            previous, key, entry = key, match[1], (match[2].lower(), *member)
             has_audio = has_audio or _is_payload(entry[0], reading)
             if not samples.add(key, [entry]):
                 samples.put(key, [*samples.get(key), entry])
+                scattered = scattered or key != previous
+        if key is None and not tar.damage:
+            reading.note(f"{path}: the tar holds no samples")
         for number, (sample, entries) in enumerate(samples.items(), 1):
             try:
-                if tar.damage and sample == key:
-                    raise BadRow("it may be incomplete: the tar breaks off here")
+                if tar.damage and (scattered or sample == key):
+                    raise BadRow("it may be incomplete: the tar breaks off")
                 fields = {field: Member(*member) for field, *member in entries}
                 if len(fields) < len(entries):
                     raise BadRow("the tar holds one of its members twice")
@@ -76,10 +79,10 @@ def add_field(record: dict[str, Any], field: str, data: bytes) -> None:
     """Text fields are decoded, a `json` object gives a column for each key, and the rest stay bytes."""
     try:
         if field == "json":
-            value = text.parse_json(data.decode("utf-8-sig"))
+            value = text.parse_json(text.decode(data))
             columns = value if isinstance(value, dict) else {field: value}
         else:
-            columns = {field: data.decode("utf-8-sig") if field.rpartition(".")[2] in _TEXT_FIELDS else data}
+            columns = {field: text.decode(data) if field.rpartition(".")[2] in _TEXT_FIELDS else data}
     except ValueError as error:
         raise BadRow(f"its {field} cannot be read: {error}") from None
     for name, value in columns.items():
