@@ -6,7 +6,7 @@ import json
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, groupby
 from pathlib import Path
 from typing import Any
 
@@ -107,7 +107,7 @@ def _check_values(name: str, values: list[Any], file: str, reading: Reading) -> 
     todo: list[tuple[tuple[str, ...], list[list[Any]]]] = [((name,), [values])]
     while todo:
         path, lists = todo.pop()
-        kinds = set(map(type, chain.from_iterable(lists))) - {type(None)}
+        kinds = {kind for kind, _ in groupby(chain.from_iterable(lists), type)} - {type(None)}
         if len(kinds) > 1 and kinds & {bool, list, dict}:
             raise pa.ArrowTypeError
         if list in kinds:
@@ -129,7 +129,7 @@ def _to_array(
     name: str, values: list[Any], kind: pa.DataType | None, file: str, lines: list[int], reading: Reading
 ) -> pa.Array:
     try:
-        if kind is None:
+        if kind is None and not reading.final:  # the first pass has checked
             _check_values(name, values, file, reading)
         return pa.array(values, kind)
     except ARROW_ERRORS:
