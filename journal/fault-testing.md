@@ -426,3 +426,21 @@ probably the bundler's own. A checker planted defects in both, and found the new
 - Its other failure was the checker's: a random payload looked like MP3, and the export named its column `audio`, as documented.
 
 Writes over 4 s under seed 88205 rose from 37 to 68, in one run each. A reconnected node takes all its peers for recovering, and so prefers itself as the home for 3 s, which may be why.
+
+## What a flaky test was hiding
+
+The orchard's planted fault went uncaught once in CI, after we had already "mended" that test for a race. **Our guess, that the test was wrong again, was wrong.** A read scans twice, the second time inside `digest()`,
+and a digest was compared only with other digests of its commit. When a bundle appeared between the two scans of a commit that was read once, the checker accepted a wrong digest: 10 of 86 probes.
+It now hashes the scan that it checked. Under load the test had failed 7 times in 96, and then none.
+
+So we ran the suite at a load average near 290, and traced each failure in place of rerunning it. Two were races in tests. Four were the product's:
+
+| symptom | cause | before, and after |
+| --- | --- | --- |
+| Metrics stuck at 18 of 20 | A front dropped its counts if the home did not answer. They are now resent, and counted once. | |
+| A read of the refs never succeeded | The watchdog ended a call to a slow member because another was well. That one had already answered, so the call went back to the slow member, and began its handshake again. | 6 of 6 failed, and 0 of 6 |
+| `enrich` gave up with two thirds of the samples good | Looking "elsewhere" picked any waiting batch, and single failed samples soon outnumber the rest. | 27 of about 1,070, and 0 of about 1,200 |
+| A hang | A worker was paused while it held the folder coordinator's lock: 7 of about 220 pauses. | |
+
+For the lock we considered a compare-and-swap by numbered links. Once old numbers are deleted, a sleeper can win one again, and it wastes the losers' work. Breaking a plain lock lets the sleeper write old state over new.
+So the lock is on the next version's own file. Deleting that ends the turn, and the worst that a sleeper can then do is lose the state, which a run survives. A pause inside SQLite's commit still holds up a folder's writers.
