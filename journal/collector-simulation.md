@@ -34,3 +34,4 @@ Doubts cannot be withdrawn once some are final, since a pack's parent may then b
 
 **Our first version could lose data.** Calls are repeated, so a first try at withdrawing can arrive after the same collection has written its own doubts, under the same guard. A pack that escapes doubt can be pinned
 after the second mark, and is deleted all the same. We saw it on rereading, before any run. The fence is now renewed after withdrawing, and `test_abandoned_doubts.py` fails without that.
+It also changed the stage back at the end, with a swap that cannot be repeated, so one lost reply restarted the collection: 13.6 s against 1.6. Review found that. A successor now looks whether any doubts are left.

@@ -39,3 +39,16 @@ that crashed three times, as on a full disk, was passed over in favour of two th
   returned with a later term, a committed tail could conflict with it.
 
 **Wrong guess:** that a learner's log never matters. It does not while it says learner. One entry later it can be the only copy.
+
+## What review found
+
+A model that had not written this read it, and built a soak that stops a rejoin at each step, spoils a minority of disks, and interrupts a third of the cold starts.
+Its 584 rounds acknowledged about 504,000 writes and lost none; 270 rounds used an empty log. The first write came after a median of 2.5 to 4.1 s, on an overloaded machine. But:
+
+- **Our first version lost a write.** We took three quick exits for damage, as the cold start already did. That had only passed a member over; now it erased one. With a sound voter's port busy
+  for 2 s, and the other voter silently damaged, the damage became the only copy. An intact log is now replaced only after etcd has panicked, and a lone source must not contradict itself.
+- **An older stall,** in 7 of 20 rounds aimed at it. A node takes the turn and names its old member as doomed, all die before the removal, and the cold start needs that member. Every later rejoin then counted
+  it as gone, and could not find enough voters to compare. A cold start now frees the turn, which is safe since holding a member cancels its rejoin. After that, none of 34.
+- **The new test for a newer log stalled twice:** on a promotion that we had marked ourselves, and on a disk from before a salvage. It now counts only logs that are ahead of the best, and not a crashing one that has no vote in it.
+
+Left: a damaged voter whose etcd hangs, or exits without a panic, while another node rejoins, still needs an operator. We have not seen one. `--salvage` does not use a learner's log.

@@ -99,3 +99,43 @@ def test_a_withdrawal_that_arrives_late_spares_the_new_doubts():
         assert repeats == [None]
 
     simulate(0, story)
+
+
+def test_a_lost_reply_after_the_decision_does_not_restart_the_collection():
+    async def story(world):
+        lab, lost = await Lab.open(world), []
+
+        async def lose(method, *args):
+            if method == "commit" and not lost and is_decided(world):
+                lost.append(world.refs.commit(*args))
+                raise Unavailable("the reply was lost")
+
+        lab.subject.before_call = lose
+        assert (await collect(lab.subject)).packs == 2
+        assert lost
+
+    simulate(0, story)
+
+
+def test_the_successor_of_one_that_had_decided_leaves_doubts_that_can_be_withdrawn():
+    async def story(world):
+        lab = await Lab.open(world)
+        await crash_a_collection(lab, lambda: is_decided(world))
+        [head] = [
+            ref.head for ref in await lab.other.request(messages.ListRefs("", False)) if ref.name == "z"
+        ]
+        await lab.history.delete("z")
+        lab.subject = await world.start()
+        await crash_a_collection(lab, lambda: has_doubts(world))
+        async with Lease(lab.other.engine.refs) as slow:
+            slow.hold(1)
+            successor = asyncio.create_task(collect(lab.other))
+            await asyncio.sleep(1.5 * LAPSE_SECONDS)
+            assert (await lab.other.request(messages.Describe(head))).id == head
+        await successor
+
+    simulate(0, story)
+
+
+def is_decided(world):
+    return bool(world.refs.under(records.GONE)) and not has_doubts(world)

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 from contextlib import suppress
 
 import pytest
@@ -18,6 +19,11 @@ from hedgerow.cluster.supervisor.rejoin import Rejoin
 async def watch(self, member_id):
     return any(each.id == member_id and not each.learner for each in await self._members())
 Rejoin._promote = watch
+"""
+NEVER_REMOVES = """
+import asyncio
+from hedgerow.cluster.supervisor.rejoin import Rejoin
+Rejoin._confirm_turn = lambda *_: asyncio.Event().wait()
 """
 
 
@@ -189,3 +195,80 @@ async def test_only_the_new_member_has_the_last_writes_and_does_not_know_that_th
     rig.wipe("a")
     await rig.serve()
     await rig.check()
+
+
+@with_rig("abcde")
+async def test_the_only_member_that_knows_of_its_promotion_has_a_damaged_database(rig):
+    await rig.serve()
+    await hold_in_a_rejoin(rig, "e")
+    await rig.write(5)
+    for name in "bcd":
+        await rig.save_live_disk(name)
+    await promote(rig, await rig.member("e"), "a")
+    await rig.serve()
+    rig.kill("abcde")
+    # As if the promotion had been on its way to these when the power failed.
+    for name in "bcd":
+        rig.restore_disk(name)
+    commit(rig.folder / "e/etcd", read_log(rig.folder / "b/etcd").committed)
+    assert read_log(rig.folder / "e/etcd").promotion
+    rig.wipe("a")
+    spoil(rig, "e", "pages")
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("abc")
+async def test_a_member_that_was_about_to_be_removed_serves_again(rig):
+    await rig.serve()
+    rig.kill("c")
+    rig.start("c", prelude=NEVER_REMOVES)
+
+    async def is_doomed():
+        [turn] = await rig.etcds.to(rig.cluster.node("a")).get("turn")
+        return turn and b"zone3" in turn.value
+
+    await eventually(is_doomed)
+    await rig.write(5)
+    rig.kill("abc")
+    rig.wipe("b")
+    await rig.serve()
+    await rig.check()
+
+
+async def stop_in_a_rejoin_with_a_damaged_voter(rig):
+    """c is a learner, and a has lost a key that its log is too short to bring back."""
+    await rig.serve()
+    await rig.write(5)
+    await outrun_the_log(rig, "a")
+    await hold_in_a_rejoin(rig, "c")
+    rig.kill("abc")
+    database = rig.folder / "a/etcd/member/snap/db"
+    database.write_bytes(database.read_bytes().replace(b"k/00000003", b"j/00000003"))
+
+
+@with_rig("abc")
+async def test_a_sound_voter_cannot_start_for_a_moment_and_the_other_is_damaged(rig):
+    await stop_in_a_rejoin_with_a_damaged_voter(rig)
+    with socket.create_server(("127.0.0.1", rig.cluster.node("b").ports["etcd_trial"])):
+        rig.start("abc")
+
+        async def has_failed_three_times():
+            return sum("cold start with" in message for message in rig.messages("a")) > 3
+
+        await eventually(has_failed_three_times)
+    await rig.serve()
+    await rig.check("bc")
+
+
+@with_rig("abc")
+async def test_the_last_voter_is_not_believed_if_it_contradicts_itself(rig):
+    await stop_in_a_rejoin_with_a_damaged_voter(rig)
+    rig.save_disk("b")
+    rig.wipe("b")
+    rig.start("abc")
+    await rig.waits("a", "the only one, on a, is damaged")
+    rig.kill("abc")
+    rig.restore_disk("b")
+    await rig.serve()
+    await rig.check("bc")

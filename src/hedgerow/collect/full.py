@@ -46,7 +46,7 @@ async def collect_if_due(engine: Engine) -> None:
 
 async def resume_if_in_doubt(engine: Engine) -> None:
     """Take over from a collection that died and left doubts, since requests wait for those."""
-    if await engine.refs.scan(records.DOUBT, prefix_end(records.DOUBT), 1):
+    if await _has_doubts(engine):
         running, lease = await engine.refs.get(keys.FULL, keys.FULL_LEASE)
         if running:
             await _collect_unless_running(patient(engine), running, lease)
@@ -68,11 +68,16 @@ async def _collect_unless_running(
 ) -> Collected | None:
     if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease.revision):
         return None
-    stage, revision = (running.value, running.revision) if running else (_UNDECIDED, 0)
+    stage = running.value if running and await _has_doubts(engine) else _UNDECIDED
+    guards = {keys.FULL: running.revision if running else 0}
     with suppress(keys.Overtaken):
-        taken = await keys.swap(engine.refs, {keys.FULL: revision}, {keys.FULL: stage, keys.FULL_LEASE: b""})
+        taken = await keys.swap(engine.refs, guards, {keys.FULL: stage, keys.FULL_LEASE: b""})
         return await _Collection(engine, {keys.FULL: taken}).run(withdraw=stage == _UNDECIDED)
     return None
+
+
+async def _has_doubts(engine: Engine) -> bool:
+    return bool(await engine.refs.scan(records.DOUBT, prefix_end(records.DOUBT), 1))
 
 
 class _Collection:
@@ -169,7 +174,7 @@ class _Collection:
                 changes.append((key, None))
             await keys.write_paced(self._refs, changes, self._guard)
         # Without this, a rival could have withdrawn our doubts before we read them.
-        await self._enter(_UNDECIDED)
+        await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
         return count
 
     async def _enter(self, stage: bytes) -> None:

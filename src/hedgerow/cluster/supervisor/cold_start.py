@@ -21,6 +21,7 @@ from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
 from hedgerow.cluster.supervisor.line_up import line_up, usable_logs
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
+from hedgerow.cluster.supervisor.rejoin import FREE_TURN
 from hedgerow.errors import Unavailable
 
 _TRIAL_S = 15.0
@@ -117,9 +118,6 @@ class ColdStart:
             self._forgive()  # their cause may pass, as a full disk does
             raise
         for name, identity in blank.items():
-            log.warning(
-                "%s has lost its copy of the refs and its vote is needed, so it takes a new copy", name
-            )
             self._blanked.add(name)
             await self._supervisors.order(
                 self._members[name], Order(self._reports[name].nonce, "blank", identity)
@@ -135,7 +133,8 @@ class ColdStart:
             status = await first.gateway.status()
             if status and status.leader:
                 with contextlib.suppress(Unavailable):
-                    await first.commit({}, {"cold-start": b""})
+                    # No rejoin outlasts a hold, and a member that one meant to remove may be voting again.
+                    await first.commit({}, {"cold-start": b"", **FREE_TURN})
                     return
             if monotonic() > deadline:
                 raise Unavailable(f"{', '.join(chosen)} elected no leader")
@@ -159,6 +158,8 @@ class ColdStart:
             witnesses = await comparer.witnesses(voices, complete=all_heard and not spares)
             sound = next((group for group in groups if group & witnesses), set())
             if len(sound) >= self._quorum:
+                if len(witnesses) == 1 < self._quorum:
+                    await self._audit(*witnesses)
                 return {node.name for node in sound}
             await self._check_running(chosen)
             if all_heard and spares:
@@ -178,6 +179,13 @@ class ColdStart:
                     "put the original disks back"
                 )
             await asyncio.sleep(_POLL_S)
+
+    async def _audit(self, source: Node) -> None:
+        if await self._etcds.proves_damaged(source, "etcd_trial"):
+            raise Waiting(
+                f"a sound copy of the refs: the only one, on {source.name}, is damaged; "
+                "put the original disks back"
+            )
 
     async def _check_running(self, names: list[str]) -> None:
         statuses = await self._supervisors.statuses([self._members[name] for name in names])

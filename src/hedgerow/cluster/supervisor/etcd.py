@@ -53,6 +53,7 @@ _FLAGS = (
 )
 _HASH_S = 20.0
 _ALIVE_S = 1.5
+_PANIC_STATUS = 2
 
 log = logging.getLogger(__name__)
 
@@ -103,6 +104,11 @@ class Etcd:
         return self._process is not None and self._process.returncode is None
 
     @property
+    def has_panicked(self) -> bool:
+        """A damaged database ends it so. A port in use, or a kill for lack of memory, does not."""
+        return self._process is not None and self._process.returncode == _PANIC_STATUS
+
+    @property
     def pid(self) -> int:
         assert self._process, "it has been started"
         return self._process.pid
@@ -127,7 +133,8 @@ class Etcd:
         environment.setdefault("GOGC", "300")  # At Go's default, collecting takes a sixth of its time.
         environment["GOMAXPROCS"] = str(max(2, self._me.cores))
         self._process = await children.spawn(command, environment, stderr=PIPE)
-        self._tripwire = Tripwire(self._folder.snapshots, self._process.pid, lambda: self._may_copy(port))
+        with suppress(ProcessLookupError):  # It has exited already, which its caller will see.
+            self._tripwire = Tripwire(self._folder.snapshots, self._process.pid, lambda: self._may_copy(port))
         if self._process.stderr:
             self._relay = asyncio.create_task(_relay(self._process.stderr))
 

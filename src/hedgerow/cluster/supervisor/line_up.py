@@ -53,8 +53,14 @@ def line_up(
             f"{quorum} nodes with an intact and current copy of the refs, but "
             f"{'only ' + ', '.join(current) if current else 'none'} can show one; put the original disks back"
         )
-    committed = max(report.log.committed for report in reports.values() if report.log)
+    # A log of an earlier term may be from before a salvage. One that was tried may have marked its own promotion.
+    ahead = [
+        each
+        for name, report in reports.items()
+        if (each := report.log) and each.position > best.position
+        if name not in crashing or each.member_id in best.voters
+    ]
     first = next((name for name in current if logs[name].position == best.position), None)
-    if first is None or committed > best.position[1]:
+    if first is None or any(each.committed > best.position[1] for each in ahead):
         raise Waiting("a current member with the newest log of the refs; put the original disks back")
     return LineUp([first, *(name for name in current if name != first), *blank], blank)

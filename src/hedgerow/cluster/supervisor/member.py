@@ -109,9 +109,7 @@ class Member:
                 await self._etcd.start("etcd_trial", peers, "--initial-cluster-state=new")
                 self._state = "trial"
             elif order.action == "blank" and order.identity:
-                self._folder.check_room(0)
-                self._held = None
-                self._folder.blank_etcd(order.identity)
+                self._blank(order.identity)
             elif order.action == "try":
                 if self._held and self._held.promotion:
                     await asyncio.to_thread(wal.commit, self._folder.etcd, self._held.promotion)
@@ -141,6 +139,14 @@ class Member:
         await self._changing.acquire()  # for good, so that no order starts it again
         await self._interrupt()
         await self._etcd.stop(GRACE_S)
+
+    def _blank(self, identity: wal.Identity) -> None:
+        if self._held and self._held.member_id == identity.member_id and not self._etcd.has_panicked:
+            raise Unavailable("its log is intact, and nothing shows that its database is damaged")
+        self._folder.check_room(0)
+        log.warning("its copy of the refs is lost and its vote is needed, so it takes a new copy")
+        self._held = None
+        self._folder.blank_etcd(identity)
 
     async def _interrupt(self) -> None:
         self._task.cancel()

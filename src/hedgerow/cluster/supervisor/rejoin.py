@@ -37,6 +37,9 @@ class _Turn(msgspec.Struct):
     doomed: frozenset[int] = frozenset()
 
 
+FREE_TURN = {_TURN_KEY: msgspec.json.encode(_Turn())}
+
+
 class _Member(NamedTuple):
     id: int
     peer_urls: list[str]

@@ -1,0 +1,37 @@
+"""A disk with writes that a salvage gave up comes back, and holds up no restart."""
+
+from contextlib import suppress
+
+import pytest
+from refs_rig import eventually, with_rig
+from test_damage_spread import lead
+
+from hedgerow.cluster.supervisor import operator
+from hedgerow.cluster.supervisor.wal import read_log
+from hedgerow.errors import Unavailable
+
+
+@pytest.mark.parametrize("later_terms", [0, 8])
+@with_rig("abc")
+async def test_a_disk_from_before_a_salvage_comes_back(rig, later_terms):
+    await rig.serve()
+    await rig.write(5, rig.alone("a"))
+    await rig.save_live_disk("a")
+    kept, (term, _) = dict(rig.acknowledged), read_log(rig.folder / "a.old/etcd").position
+    while (await rig.member("c")).header.raft_term < term + later_terms:
+        with suppress(Unavailable):
+            await lead(rig, "c" if await rig.leader() == "b" else "b")
+    await rig.write(500)
+    rig.kill("abc")
+    rig.restore_disk("a")
+    rig.wipe("b")
+    rig.start("ab")
+    await rig.waits("a", "c: with no quorum")
+    await eventually(lambda: rig.status("b"))
+    await operator.recover(rig.cluster, ["c"], salvage=True)
+    rig.acknowledged = kept
+    await rig.serve("ab")
+    await rig.write(5)
+    rig.kill("ab")
+    await rig.serve()
+    await rig.check()
