@@ -122,7 +122,13 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatc
             ends = len(log.segments), rng.randint(0, len(log.segments))
             await asyncio.gather(*(log.check(rng.choice(shards), upto) for upto in ends))
         await settled()
-        assert any(tmp_path.glob(f"*{run.SUFFIX}"))
+        # The last injury may have taken the only file. The shards must still be writing new ones.
+        before = len(log.segments)
+        for _ in range(2 * table.FULL_SEGMENTS):
+            log.append(10)
+        await asyncio.gather(*(log.check(each, len(log.segments)) for each in shards))
+        await settled()
+        assert any(run.span_of(path)[1] > before for path in tmp_path.glob(f"*{run.SUFFIX}"))
 
     asyncio.run(main())
 
