@@ -2,6 +2,7 @@ import json
 import os
 import signal
 import time
+from urllib.error import HTTPError
 from urllib.request import urlopen
 
 import pyarrow as pa
@@ -89,3 +90,19 @@ def test_metrics_add_up_the_requests_of_all_of_a_nodes_fronts(cluster):
     for found in (scrape() for _ in range(10)):
         assert found[refusals] == 20
         assert found["hedgerow_cpu_seconds_total",] > 0
+
+
+def test_health_checks_need_no_token_and_only_alive_outlasts_the_quorum(cluster):
+    def answer(path):
+        try:
+            with urlopen(cluster["nodes"][0]["url"].replace("hedgerow://", "http://") + path) as response:
+                return response.status
+        except HTTPError as error:
+            return error.code
+
+    for path in "/alive", "/health", "/metrics":
+        eventually(lambda path=path: answer(path), lambda status: status == 200)
+    for node in cluster["nodes"][1:]:
+        os.killpg(node["pid"], signal.SIGKILL)
+    eventually(lambda: answer("/health"), lambda status: status == 503)
+    assert answer("/alive") == 200

@@ -118,6 +118,8 @@ class Front:
     async def _answer(self, http: web.BaseRequest) -> web.StreamResponse:
         began, name = monotonic(), http.raw_path.removeprefix(wire.PATH)
         try:
+            if http.raw_path == "/alive":
+                return web.Response(text="alive")
             if http.raw_path == "/health":
                 await self._ready().refs.get(records.STORE)
                 return web.Response(text="serving")

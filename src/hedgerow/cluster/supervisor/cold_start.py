@@ -189,6 +189,8 @@ class ColdStart:
 
     async def _check_running(self, names: list[str]) -> None:
         statuses = await self._supervisors.statuses([self._members[name] for name in names])
+        # A node that is away may come back with another disk.
+        self._blanked -= {name for name, status in zip(names, statuses, strict=True) if not status}
         stopped = [status.name for status in statuses if status and status.refs != "trial"]
         if stopped:
             await self._order(stopped, "confirm")  # fails if it stopped for any reason but a crash
