@@ -3,11 +3,13 @@
 import socketserver
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 
 import hedgerow
 from hedgerow.client import remote
+from hedgerow.cluster import secrets
 from hedgerow.service.messages import GetRef
 
 
@@ -55,3 +57,27 @@ def test_a_server_that_hangs_up_on_plain_text_brings_a_hint_of_the_ca(hanging_up
 def test_a_token_of_two_lines_is_refused(hanging_up):
     with pytest.raises(hedgerow.Unauthorized, match="one line"):
         hedgerow.connect(hanging_up[0], token="a\r\nb").branches()
+
+
+@pytest.mark.parametrize("flaw", ["authority", "host name"])
+def test_a_node_that_is_not_trusted_never_gets_the_token(tmp_path, flaw):
+    ours, theirs = (secrets.create(tmp_path / name, []) for name in ("ours", "theirs"))
+    context, received = (theirs if flaw == "authority" else ours).server_context(), []
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with suppress(OSError), context.wrap_socket(self.request, server_side=True) as connection:
+                received.append(connection.recv(1 << 16))
+
+    host = "127.0.0.1" if flaw == "authority" else "127.0.0.2"
+    with socketserver.TCPServer((host, 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        store = hedgerow.connect(
+            f"hedgerow://{host}:{server.server_address[1]}", "secret", ca_file=ours.ca_path
+        )
+        try:
+            with pytest.raises(hedgerow.Unauthorized, match="is not trusted"):
+                store.branches()
+        finally:
+            server.shutdown()
+    assert not any(received)

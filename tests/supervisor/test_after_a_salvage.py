@@ -1,5 +1,8 @@
-"""A disk with writes that a salvage gave up comes back, and holds up no restart."""
+"""An operator salvages the refs. A disk with writes that this gave up may come back, and holds up no restart."""
 
+import asyncio
+import subprocess
+import sys
 from contextlib import suppress
 
 import pytest
@@ -33,5 +36,24 @@ async def test_a_disk_from_before_a_salvage_comes_back(rig, later_terms):
     await rig.serve("ab")
     await rig.write(5)
     rig.kill("ab")
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("abc")
+async def test_the_command_asks_before_it_salvages(rig):
+    def recover(answer):
+        command = [sys.executable, "-m", "hedgerow", "cluster", "recover", rig.file, "--salvage"]
+        return subprocess.run(command, input=answer, text=True, capture_output=True, check=False)
+
+    await rig.serve()
+    await rig.write(5, rig.alone("c"))
+    rig.kill("abc")
+    rig.wipe("ab")
+    rig.start("abc")
+    await rig.waits("b", "only c can show one")
+    assert (await asyncio.to_thread(recover, "n\n")).returncode
+    await rig.waits("b", "only c can show one")
+    assert "serving again" in (await asyncio.to_thread(recover, "y\n")).stdout
     await rig.serve()
     await rig.check()
