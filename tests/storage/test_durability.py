@@ -1,4 +1,4 @@
-"""An object that has a file is on the disk before its put returns. No test cuts the power, so this watches the system calls."""
+"""An object in a file is on the disk before its put returns. This watches the system calls."""
 
 import asyncio
 import os
