@@ -444,3 +444,22 @@ So we ran the suite at a load average near 290, and traced each failure in place
 
 For the lock we considered a compare-and-swap by numbered links. Once old numbers are deleted, a sleeper can win one again, and it wastes the losers' work. Breaking a plain lock lets the sleeper write old state over new.
 So the lock is on the next version's own file. Deleting that ends the turn, and the worst that a sleeper can then do is lose the state, which a run survives. A pause inside SQLite's commit still holds up a folder's writers.
+
+## Two more rounds
+
+| source | local faults | wrong answers, stalls | found |
+| --- | --- | --- | --- |
+| `3127920` | 432, and 49 by the second checker | none | **`/alive` answered 403,** as it had in 0.2.0. Four promises had no test. |
+| `615ab0a`, the released source | 310, and 48 | none | Only what is left, below. |
+
+Seed 99303 met the old stall twice in the first round, and went on by itself. In the second its timing missed the window, so that round is no evidence for the fix; [the soak](disk-lost-in-a-rejoin.md) is.
+Seed 77133 gave no `Unavailable` in either. Neither round ran on separate machines, since our budget for those was spent.
+
+`/alive` went when the client stopped using it, and the docs kept it. No fault run could see that: it took a reader who tried each thing that the docs name. In the same way, a day as a new user found
+[five ways for an import to store wrong rows](bad-input.md) with exit status 0, after thousands of faults had found none in the store.
+
+Left, so as not to change the checked source: a query string makes the health paths answer 403; a node that is given an empty log and vanishes before it starts costs one false "put the original disks back" and 3 s; one that
+vanishes during the trial costs its 15 s; and `gc()` took up to 157 s under continuous faults, for a cause that we did not establish.
+
+On one machine, seven alternating runs gave the released source a median of 260 cycles a second against 295 for `e255a96`, and an earlier seven gave nearly the same source 297 against 251 for 0.2.0. Ten earlier pairs had given 0.3.0 241 against 252.
+The ranges are the same throughout, and so is the CPU a cycle. These medians measure the disk's burst, and show neither a gain nor a loss.

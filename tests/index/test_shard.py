@@ -122,6 +122,12 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatc
             ends = len(log.segments), rng.randint(0, len(log.segments))
             await asyncio.gather(*(log.check(rng.choice(shards), upto) for upto in ends))
         await settled()
+        if not seed:
+            spans = sorted(map(run.span_of, tmp_path.glob(f"*{run.SUFFIX}")))
+            assert spans[0][0] == 1
+            assert all(
+                first <= max(last for _, last in spans[:at]) + 1 for at, (first, _) in enumerate(spans) if at
+            )
         # The last injury may have taken the only file. The shards must still be writing new ones.
         before = len(log.segments)
         for _ in range(2 * table.FULL_SEGMENTS):
