@@ -450,7 +450,7 @@ So the lock is on the next version's own file. Deleting that ends the turn, and 
 | source | local faults | wrong answers, stalls | found |
 | --- | --- | --- | --- |
 | `3127920` | 432, and 49 by the second checker | none | **`/alive` answered 403,** as it had in 0.2.0. Four promises had no test. |
-| `615ab0a`, the released source | 310, and 48 | none | Only what is left, below. |
+| `615ab0a`, the released source but for one refactoring of the cold start | 310, and 48 | none | Only what is left, below. |
 
 Seed 99303 met the old stall twice in the first round, and went on by itself. In the second its timing missed the window, so that round is no evidence for the fix; [the soak](disk-lost-in-a-rejoin.md) is.
 Seed 77133 gave no `Unavailable` in either. Neither round ran on separate machines, since our budget for those was spent.

@@ -19,9 +19,10 @@ from time import monotonic
 from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.supervisor.agreement import Comparer, describe
 from hedgerow.cluster.supervisor.etcd import Connections
-from hedgerow.cluster.supervisor.line_up import line_up, usable_logs
+from hedgerow.cluster.supervisor.line_up import line_up, usable_logs, voting_logs
 from hedgerow.cluster.supervisor.protocol import Action, Order, Report, Supervisors, Waiting
 from hedgerow.cluster.supervisor.rejoin import FREE_TURN
+from hedgerow.cluster.supervisor.wal import Identity
 from hedgerow.errors import Unavailable
 
 _TRIAL_S = 15.0
@@ -69,11 +70,7 @@ class ColdStart:
     async def salvage(self) -> None:
         """The last resort when too few folders are left for `attempt`: the best log alone is the cluster."""
         await self._hold()
-        logs = {
-            name: each
-            for name, each in usable_logs(self._reports, self._crashing()).items()
-            if not each.learner
-        }
+        logs = voting_logs(usable_logs(self._reports, self._crashing()))
         if not logs:
             raise Waiting("an intact copy of the refs")
         best = max(logs, key=lambda name: logs[name].position)
@@ -119,9 +116,7 @@ class ColdStart:
             raise
         for name, identity in blank.items():
             self._blanked.add(name)
-            await self._supervisors.order(
-                self._members[name], Order(self._reports[name].nonce, "blank", identity)
-            )
+            await self._order([name], "blank", identity)
             del self._crashes[name]
         return ranked
 
@@ -198,8 +193,11 @@ class ColdStart:
             self._failures.update(stopped)
             raise Unavailable(f"etcd stopped on {', '.join(stopped)}")
 
-    async def _order(self, names: Iterable[str], action: Action) -> None:
+    async def _order(self, names: Iterable[str], action: Action, identity: Identity | None = None) -> None:
         nodes: list[Node] = [self._members[name] for name in names]
         await asyncio.gather(
-            *(self._supervisors.order(node, Order(self._reports[node.name].nonce, action)) for node in nodes)
+            *(
+                self._supervisors.order(node, Order(self._reports[node.name].nonce, action, identity))
+                for node in nodes
+            )
         )

@@ -26,18 +26,22 @@ def usable_logs(reports: Mapping[str, Report], crashing: Collection[str]) -> dic
     return {name: report.log for name, report in reports.items() if report.log and name not in crashing}
 
 
+def voting_logs(logs: Mapping[str, Log]) -> dict[str, Log]:
+    """Those that may be the best. A learner has nothing committed that the voters lack."""
+    return {name: log for name, log in logs.items() if not log.learner}
+
+
 def line_up(
     members: list[Node],
     reports: Mapping[str, Report],
     failures: Counter[str],
-    crashing: Collection[str] = (),
-    blanked: Collection[str] = (),
+    crashing: Collection[str],
+    blanked: Collection[str],
 ) -> LineUp:
     """Members with fewer `failures` come first. Those that are `blanked` already get no second empty log."""
     quorum, logs = majority(members), usable_logs(reports, crashing)
-    # A learner has nothing committed that the voters lack. It can vote, if its promotion is in the best log.
-    voting = (each for each in logs.values() if not each.learner)
-    best = max(voting, key=lambda each: (each.position, len(each.voters)), default=None)
+    best = max(voting_logs(logs).values(), key=lambda each: (each.position, len(each.voters)), default=None)
+    # A learner can vote, if its promotion is in the best log.
     current = [name for name, each in logs.items() if best and each.member_id in best.voters]
     current.sort(key=lambda name: (failures[name], [-part for part in logs[name].position]))
     blank: dict[str, Identity] = {}
