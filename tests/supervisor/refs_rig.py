@@ -179,6 +179,22 @@ class Rig(contextlib.AsyncExitStack):
         for name in names:
             shutil.rmtree(self.folder / name, ignore_errors=True)
 
+    def spoil(self, name, disk):
+        """`log` and `pages` overwrite the start of those files, and `database` leaves nothing else of it."""
+        member, junk = self.folder / name / "etcd/member", b"\xff" * 65536
+        if disk == "empty":
+            self.wipe(name)
+        elif disk == "old":
+            self.restore_disk(name)
+        elif disk == "unreadable":
+            shutil.rmtree(member, ignore_errors=True)
+        elif disk == "database":
+            (member / "snap/db").write_bytes(junk)
+        else:
+            for path in member.glob({"log": "wal/*.wal", "pages": "snap/db"}[disk]):
+                with path.open("r+b") as file:
+                    file.write(junk)
+
     async def write(self, count=1, refs=None):
         goal = len(self.acknowledged) + count
 

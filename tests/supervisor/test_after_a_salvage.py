@@ -8,6 +8,7 @@ from contextlib import suppress
 import pytest
 from refs_rig import eventually, with_rig
 from test_damage_spread import lead
+from test_salvage_race import restart_with_one_copy
 
 from hedgerow.cluster.supervisor import operator
 from hedgerow.cluster.supervisor.wal import read_log
@@ -46,11 +47,7 @@ async def test_the_command_asks_before_it_salvages(rig):
         command = [sys.executable, "-m", "hedgerow", "cluster", "recover", rig.file, "--salvage"]
         return subprocess.run(command, input=answer, text=True, capture_output=True, check=False)
 
-    await rig.serve()
-    await rig.write(5, rig.alone("c"))
-    rig.kill("abc")
-    rig.wipe("ab")
-    rig.start("abc")
+    await restart_with_one_copy(rig)
     await rig.waits("b", "only c can show one")
     assert (await asyncio.to_thread(recover, "n\n")).returncode
     await rig.waits("b", "only c can show one")

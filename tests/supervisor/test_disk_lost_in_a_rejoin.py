@@ -39,19 +39,6 @@ async def hold_in_a_rejoin(rig, name):
     await eventually(is_learning)
 
 
-def spoil(rig, name, disk):
-    member = rig.folder / name / "etcd/member"
-    if disk == "empty":
-        rig.wipe(name)
-    elif disk == "old":
-        rig.restore_disk(name)
-    elif disk == "log":
-        with next(member.glob("wal/*.wal")).open("r+b") as file:
-            file.write(b"\xff" * 512)
-    else:
-        (member / "snap/db").write_bytes(b"\xff" * 65536)
-
-
 async def start_with_an_old_disk(rig, names):
     """Each of these nodes has a saved disk from before its latest member."""
     await rig.serve()
@@ -62,14 +49,14 @@ async def start_with_an_old_disk(rig, names):
         await rig.serve()
 
 
-@pytest.mark.parametrize("disk", ["empty", "old", "log", "pages"])
+@pytest.mark.parametrize("disk", ["empty", "old", "log", "database"])
 @with_rig("abc")
 async def test_a_voter_of_three_loses_its_disk(rig, disk):
     await start_with_an_old_disk(rig, "b")
     await hold_in_a_rejoin(rig, "c")
     await rig.write(20)
     rig.kill("bc")
-    spoil(rig, "b", disk)
+    rig.spoil("b", disk)
     await rig.serve()
     await rig.write(5)
     await rig.check()
@@ -213,7 +200,7 @@ async def test_the_only_member_that_knows_of_its_promotion_has_a_damaged_databas
     commit(rig.folder / "e/etcd", read_log(rig.folder / "b/etcd").committed)
     assert read_log(rig.folder / "e/etcd").promotion
     rig.wipe("a")
-    spoil(rig, "e", "pages")
+    rig.spoil("e", "database")
     await rig.serve()
     await rig.check()
 

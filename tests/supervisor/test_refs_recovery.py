@@ -158,7 +158,7 @@ async def test_a_cold_start_with_a_damaged_folder(rig, damage):
     elif damage == "log":
         flip(next(member.glob("wal/*.wal")))
     else:
-        (member / "snap/db").write_bytes(b"\xff" * 65536)
+        rig.spoil("a", "database")
     await rig.serve()
     await rig.check()
 

@@ -6,7 +6,6 @@ HEDGEROW_SOAK_ROUNDS makes it longer, and HEDGEROW_SOAK_SEED picks other faults.
 import asyncio
 import os
 import random
-import shutil
 import signal
 import time
 from contextlib import suppress
@@ -69,20 +68,6 @@ class Trap:
     def remove(self):
         self._set.unlink(missing_ok=True)
         self._sprung.unlink(missing_ok=True)
-
-
-def spoil(rig, name, disk):
-    member = rig.folder / name / "etcd/member"
-    if disk == "empty":
-        rig.wipe(name)
-    elif disk == "old":
-        rig.restore_disk(name)
-    elif disk == "unreadable":
-        shutil.rmtree(member, ignore_errors=True)
-    else:
-        for path in member.glob("wal/*.wal" if disk == "log" else "snap/db"):
-            with path.open("r+b") as file:
-                file.write(b"\xff" * 65536)
 
 
 def count_paths(rig):
@@ -150,7 +135,7 @@ async def soak(rig, seed):
         disks = {name: choose.choice(["empty", "old", "unreadable", "log", "pages"]) for name in bad}
         print(f"round {number}: {step=} {stopped=} {disks=} {order=}", end=" ", flush=True)
         for name, disk in disks.items():
-            spoil(rig, name, disk)
+            rig.spoil(name, disk)
         sprung = False
         if order:
             stopped, sprung = await interrupt_the_recovery(rig, choose, order, stopped)

@@ -8,13 +8,18 @@ from hedgerow.cluster.supervisor import operator
 from hedgerow.cluster.supervisor.protocol import Supervisors
 
 
-@with_rig("abc")
-async def test_a_salvage_that_is_stopped_as_it_opens_is_made_again(rig):
+async def restart_with_one_copy(rig):
+    """Only c keeps its disk."""
     await rig.serve()
     await rig.write(5, rig.alone("c"))
     rig.kill("abc")
     rig.wipe("ab")
     rig.start("abc")
+
+
+@with_rig("abc")
+async def test_a_salvage_that_is_stopped_as_it_opens_is_made_again(rig):
+    await restart_with_one_copy(rig)
     await rig.waits("a", "only c can show one")
     obey, held = Supervisors.order, []
 
