@@ -22,8 +22,8 @@ from hedgerow.tls import client_tls
 class Wire:
     """Relays TCP to a node's member."""
 
-    def __init__(self, rig):
-        self._rig = rig
+    def __init__(self, rig, name="a", seconds_to_connect=0):
+        self._rig, self._name, self._seconds_to_connect = rig, name, seconds_to_connect
         self._deaf = set()
         self.callers = []
 
@@ -43,8 +43,9 @@ class Wire:
 
     async def _relay(self, requests, caller):
         self.callers.append(caller)
+        await asyncio.sleep(self._seconds_to_connect)
         replies, member = await asyncio.open_connection(
-            "127.0.0.1", self._rig.cluster.node("a").ports["etcd"]
+            "127.0.0.1", self._rig.cluster.node(self._name).ports["etcd"]
         )
         await asyncio.gather(self._copy(requests, member), self._copy(replies, caller))
 
