@@ -4,6 +4,7 @@ import asyncio
 import subprocess
 import sys
 from contextlib import suppress
+from functools import partial
 
 import pytest
 from refs_rig import eventually, with_rig
@@ -11,7 +12,7 @@ from test_damage_spread import lead
 from test_salvage_race import restart_with_one_copy
 
 from hedgerow.cluster.supervisor import operator
-from hedgerow.cluster.supervisor.wal import read_log
+from hedgerow.cluster.supervisor.wal import Identity, create, read_log
 from hedgerow.errors import Unavailable
 
 
@@ -52,5 +53,29 @@ async def test_the_command_asks_before_it_salvages(rig):
     assert (await asyncio.to_thread(recover, "n\n")).returncode
     await rig.waits("b", "only c can show one")
     assert "serving again" in (await asyncio.to_thread(recover, "y\n")).stdout
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("abc")
+async def test_a_blank_member_is_nothing_to_salvage_from(rig):
+    await rig.serve()
+    await rig.write(5)
+    rig.kill("abc")
+    rig.save_disk("a")
+    for name in "abc":
+        rig.spoil(name, "unreadable")
+    (rig.folder / "a/etcd/member").mkdir()
+    create(rig.folder / "a/etcd", Identity(1, 2))
+    rig.start("abc")
+    for name in "abc":
+        await eventually(partial(rig.status, name))
+    with pytest.raises(Unavailable, match="an intact copy"):
+        await operator.recover(rig.cluster, [], salvage=True)
+    rig.kill("a")
+    rig.restore_disk("a")
+    rig.start("a")
+    await eventually(lambda: rig.status("a"))
+    await operator.recover(rig.cluster, [], salvage=True)
     await rig.serve()
     await rig.check()

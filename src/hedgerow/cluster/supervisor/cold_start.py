@@ -71,6 +71,7 @@ class ColdStart:
         """The last resort when too few folders are left for `attempt`: the best log alone is the cluster."""
         await self._hold()
         logs = voting_logs(usable_logs(self._reports, self._crashing()))
+        logs = {name: each for name, each in logs.items() if any(each.position)}  # A blank one holds nothing.
         if not logs:
             raise Waiting("an intact copy of the refs")
         best = max(logs, key=lambda name: logs[name].position)
