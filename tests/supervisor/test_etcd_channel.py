@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.supervisor.etcd import find_etcd
+from hedgerow.cluster.etcd_version import find_etcd
 from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import EtcdRefs
 from hedgerow.storage.etcd_channel import messages

@@ -17,8 +17,8 @@ import aiohttp
 
 from hedgerow.cluster import config, ports, setup
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.etcd_version import find_etcd
 from hedgerow.cluster.secrets import Secrets, write_private
-from hedgerow.cluster.supervisor.etcd import find_etcd
 from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.threads import Pool

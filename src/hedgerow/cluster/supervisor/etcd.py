@@ -3,8 +3,6 @@
 import asyncio
 import logging
 import os
-import shutil
-import sys
 import tempfile
 from asyncio.subprocess import PIPE, Process
 from collections.abc import Mapping, Sequence
@@ -16,12 +14,13 @@ import aiohttp
 import msgspec
 
 from hedgerow.cluster.config import Node
+from hedgerow.cluster.etcd_version import find_etcd
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.cluster.supervisor import children
 from hedgerow.cluster.supervisor.audit import contradicts_itself
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.tripwire import Tripwire
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.errors import Unavailable
 from hedgerow.storage.etcd import MAX_REQUEST_BYTES, SUPERVISOR_PREFIX, EtcdRefs
 from hedgerow.storage.etcd_channel import Channel, messages
 from hedgerow.tls import ClientTls
@@ -42,7 +41,6 @@ _FLAGS = (
     f"--auto-compaction-retention={COMPACTION_S}s",
     f"--quota-backend-bytes={8 << 30}",
     f"--max-request-bytes={MAX_REQUEST_BYTES + (1 << 20)}",
-    "--experimental-backend-bbolt-freelist-type=map",
     "--client-cert-auth",
     "--peer-client-cert-auth",
     "--experimental-peer-skip-client-san-verification",  # a machine may send from any of its addresses
@@ -56,16 +54,6 @@ _ALIVE_S = 1.5
 _PANIC_STATUS = 2
 
 log = logging.getLogger(__name__)
-
-
-def find_etcd() -> str:
-    program = shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
-    if program is None:
-        raise InvalidInput(
-            "etcd 3.4 is not on the PATH. Run scripts/get-etcd in a hedgerow checkout, "
-            "or install the package etcd-server (Debian, Ubuntu) or etcd (conda-forge)"
-        )
-    return program
 
 
 def peer_url(node: Node) -> str:
@@ -129,7 +117,13 @@ class Etcd:
             f"--initial-cluster={members}",
             flag or "--initial-cluster-state=existing",
         ]
-        environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+        environment = {
+            name: value
+            for name, value in os.environ.items()
+            if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
+        }
+        # For 3.4. It is the default of 3.5, which ignores the variable but would refuse the flag.
+        environment["ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE"] = "map"
         environment.setdefault("GOGC", "300")  # At Go's default, collecting takes a sixth of its time.
         environment["GOMAXPROCS"] = str(max(2, self._me.cores))
         self._process = await children.spawn(command, environment, stderr=PIPE)

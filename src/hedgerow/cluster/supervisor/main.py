@@ -21,7 +21,7 @@ from hedgerow.cluster.supervisor.etcd import Connections, Etcd
 from hedgerow.cluster.supervisor.folder import Folder
 from hedgerow.cluster.supervisor.lookout import Lookout
 from hedgerow.cluster.supervisor.member import Member
-from hedgerow.cluster.supervisor.protocol import Order, Status, Supervisors
+from hedgerow.cluster.supervisor.protocol import Order, Status, Supervisors, Waiting
 from hedgerow.cluster.supervisor.usage import measure
 from hedgerow.errors import Unavailable
 
@@ -107,7 +107,7 @@ class _Supervisor:
                     await self._member.obey(msgspec.json.decode(await request.read(), type=Order))
                 case _:
                     return web.Response(status=404, text=f"{self._me.name} does not serve {request.path}")
-        except (Unavailable, OSError, msgspec.DecodeError) as error:
+        except (Unavailable, Waiting, OSError, msgspec.DecodeError) as error:
             return web.Response(status=409, text=str(error))
         return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
 

@@ -16,6 +16,7 @@ from secrets import token_hex
 from time import monotonic
 
 from hedgerow.cluster.config import Cluster, Node, majority
+from hedgerow.cluster.etcd_version import find_etcd
 from hedgerow.cluster.supervisor import wal
 from hedgerow.cluster.supervisor.admission import Admission
 from hedgerow.cluster.supervisor.children import GRACE_S
@@ -27,7 +28,7 @@ from hedgerow.cluster.supervisor.protocol import Checks, Disputed, Order, Report
 from hedgerow.cluster.supervisor.pulse import Pulse
 from hedgerow.cluster.supervisor.rejoin import Rejoin
 from hedgerow.cluster.supervisor.self_check import SelfCheck
-from hedgerow.errors import Unavailable
+from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_S = 0.1
 _MAX_BACKOFF_S = 2.0
@@ -36,6 +37,14 @@ _DISPUTE_S = 15.0
 _HUNG_S = 30.0
 
 log = logging.getLogger(__name__)
+
+
+async def _check_program() -> None:
+    """A system upgrade may have replaced etcd since the node started."""
+    try:
+        await asyncio.to_thread(find_etcd)
+    except InvalidInput as error:
+        raise Waiting(f"another etcd: {error}") from None
 
 
 class Member:
@@ -83,6 +92,7 @@ class Member:
         return bool(self._pulse and self._pulse.has_leader and self.checks)
 
     async def hold(self) -> Report:
+        await _check_program()
         async with self._changing:
             await self._interrupt()
             try:
@@ -190,6 +200,7 @@ class Member:
         while (via := await self._find_quorum()) is None:
             self.waiting_for = None
             await asyncio.sleep(_POLL_S)
+        await _check_program()
         async with self._changing:
             self._state, self._nonce, self.dispute = "joining", None, None
             await self._etcd.stop()
