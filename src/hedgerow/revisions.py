@@ -54,12 +54,13 @@ class Revisions(NamedTuple):
         found: Mask = self.names.is_valid().to_numpy(zero_copy_only=False)
         return found
 
-    def all_names(self) -> pa.Array:
-        """The names, with those of first revisions spelled out."""
+    def all_names(self, other: "Revisions") -> pa.Array:
+        """The names, with those of first revisions spelled out as `other` knows them."""
         first = ~self.has_history()
         if not first.any():
             return self.names
-        spelled = values.value_names(self.values.take(np.flatnonzero(first))).cast(pa.binary())
+        known = [other.names.filter(first), other.pasts.filter(first)]
+        spelled = values.value_names(self.values.take(np.flatnonzero(first)), known).cast(pa.binary())
         return pc.replace_with_mask(self.names, first, spelled)
 
 
@@ -114,7 +115,7 @@ class _Ruling(NamedTuple):
 def _rule(into: Revisions, source: Revisions, equal: Mask, policy: Policy) -> _Ruling:
     """Decide between two revisions of each cell, and give the names and past of the result."""
     minted = pa.repeat(pa.scalar(os.urandom(_NAME_BYTES)), len(equal))
-    names = _Names([into.all_names(), into.pasts, source.all_names(), source.pasts, minted])
+    names = _Names([into.all_names(source), into.pasts, source.all_names(into), source.pasts, minted])
     we_supersede = names.any(names.among(_OUR_PAST) & names.among(_THEIR_NAMES))
     they_supersede = names.any(names.among(_THEIR_PAST) & names.among(_OUR_NAMES))
     # A superseded name stays dead. Revived, it would let the revision's own ancestors supersede it.

@@ -44,6 +44,18 @@ logical_types = st.recursive(
 )
 
 
+class Homemade(pa.ExtensionType):
+    def __init__(self, storage):
+        super().__init__(storage, "lab.homemade")
+
+    def __arrow_ext_serialize__(self):
+        return b""
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, storage, serialized):
+        return cls(storage)
+
+
 def value(rng: random.Random, t, nullable=True):
     if types.is_null(t) or (nullable and rng.random() < 0.25):
         return None
@@ -100,7 +112,7 @@ def lay_out(rng, t, items, nullable=True):
         array = pa.RunEndEncodedArray.from_arrays(pa.array(ends, pa.int16()), runs)
     elif encoding < 0.3:
         storage = _plain(rng, t, padded)
-        array = pa.ExtensionArray.from_storage(pa.opaque(storage.type, "kind", "maker"), storage)
+        array = pa.ExtensionArray.from_storage(Homemade(storage.type), storage)
     else:
         array = _plain(rng, t, padded)
     return array.slice(len(before), len(items))

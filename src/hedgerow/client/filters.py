@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from hedgerow import values
 from hedgerow.client.streams import Source
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, Mask
@@ -27,7 +28,7 @@ class Filter:
             raise InvalidInput(f"where must refer to columns by name: {where!s:.200}")
         self.where = where
         try:
-            outcome = self._evaluate(schema.empty_table())
+            outcome = self._evaluate(pa.Table.from_batches([], schema))
         except pa.ArrowException as error:
             reason = str(error).partition(" in id: ")[0]
             if missing := re.fullmatch(r"No match for FieldRef\.Name\((.*)\)", reason):
@@ -59,7 +60,7 @@ class Filter:
         from pyarrow import acero
 
         steps = [
-            acero.Declaration("table_source", acero.TableSourceNodeOptions(table)),
+            acero.Declaration("table_source", acero.TableSourceNodeOptions(values.without_extensions(table))),
             acero.Declaration("project", acero.ProjectNodeOptions([self.where])),
         ]
         return acero.Declaration.from_sequence(steps).to_table(use_threads=False).column(0)

@@ -113,7 +113,7 @@ class Snapshot:
         except ValueError:  # Lists of different lengths.
             wanted = np.asarray(None)
         if wanted.shape == (0,):
-            return schema.empty_table()
+            return pa.Table.from_batches([], schema)
         if wanted.ndim != 1 or wanted.dtype.kind not in "iu" or not 0 <= wanted.min() <= wanted.max() < total:
             raise InvalidInput(f"positions must be a list of whole numbers below {total:,}")
         wanted = wanted.astype(np.int64)

@@ -82,7 +82,7 @@ def _json(value: object) -> bytes:
 def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
     import pyarrow.parquet as pq
 
-    first = next(batches, pa.RecordBatch.from_pylist([], schema))
+    first = next(batches, pa.record_batch([pa.nulls(0, t) for t in schema.types], schema=schema))
     payloads = first["payload"].drop_null() if "payload" in schema.names else []
     as_audio = len(payloads) > 0 and "audio" not in schema.names and sound.suffix_of(payloads[0].as_py())
 
@@ -101,7 +101,9 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
         for number, shard in _runs(chain([first], batches), output.shard_bytes):
             path = output.file(f"part-{number:05}.parquet")
             # Pages are only cut between write batches, and a reader holds a whole page.
-            with pq.ParquetWriter(path, convert(schema.empty_table()).schema, write_batch_size=32) as writer:
+            with pq.ParquetWriter(
+                path, convert(pa.Table.from_batches([], schema)).schema, write_batch_size=32
+            ) as writer:
                 for _, group in _runs(shard, ROW_GROUP_BYTES):
                     writer.write_table(convert(pa.Table.from_batches(list(group))))
     except pa.ArrowNotImplementedError as error:

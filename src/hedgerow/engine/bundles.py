@@ -142,7 +142,7 @@ def _schema(encoded: bytes) -> pa.Schema:
 def _holds(encoded: bytes, types: tuple[tuple[str, pa.DataType], ...]) -> bool:
     """Whether a bundle has these keys. Another branch may have given them types that do not fit."""
     held = {field.name: field.type for field in _schema(encoded)}
-    return all(key in held and values.unify(held[key], type) == type for key, type in types)
+    return all(key in held and values.unify(type, held[key]) == type for key, type in types)
 
 
 def _as(array: pa.Array, type: pa.DataType) -> pa.Array:

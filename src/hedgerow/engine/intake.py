@@ -19,23 +19,40 @@ class Intake(NamedTuple):
     repeats: int
     """How many rows were dropped as exact repeats of an earlier one."""
     digest: str
+    former_digest: str
+    """The digest that format 1 gave the same data, or nothing if it is the same."""
 
 
 def take_in(secret: bytes, data: pa.Table, producer: str | None) -> Intake:
     """Check rows to import, or a producer's keys to attach."""
-    names = _column_names(data, producer)
-    columns = {name: _canonical(name, data[name]) for name in names}
-    ids = columns["id"] = checked_ids(columns["id"])
+    names = _column_names(values.without_index(data), producer)
+    given = {name: _canonical(name, data[name]) for name in _column_names(data, producer)}
+    for name in given.keys() & ({"id"} if producer else {"id", "payload"}):
+        given[name] = values.canonical(given[name], values.bare_type(given[name].type))
+    ids = given["id"] = checked_ids(given["id"])
+    columns = {name: given[name] for name in names}
     if producer is None and "payload" in columns and columns["payload"].type not in (pa.binary(), pa.null()):
         raise InvalidInput(f"the column 'payload' must be binary, not {columns['payload'].type}")
     table = pa.table(columns)
-    hasher = values.Hasher(table.schema)
-    hasher.update(table)
+    digests = _digests(table, pa.table(given))
     claims = claim_ids(secret, ids)
     ordered = np.sort(claims.keys)
     if (ordered[1:] == ordered[:-1]).any():
         table, claims = _drop_repeats(columns, claims)
-    return Intake(table, claims, data.num_rows - table.num_rows, hasher.hexdigest())
+    return Intake(table, claims, data.num_rows - table.num_rows, *digests)
+
+
+def _digests(kept: pa.Table, given: pa.Table) -> tuple[str, str]:
+    """Format 1 hashed a DataFrame's index and the order of a struct's fields, and no extension."""
+    now = pa.schema([(field.name, values.sorted_type(field.type)) for field in kept.schema])
+    former = pa.schema([(field.name, values.bare_type(field.type)) for field in given.schema])
+    return _digest(kept, now), "" if former == now else _digest(given, former)
+
+
+def _digest(table: pa.Table, schema: pa.Schema) -> str:
+    hasher = values.Hasher(schema)
+    hasher.update(table)
+    return hasher.hexdigest()
 
 
 def checked_ids(ids: pa.Array) -> pa.StringArray:

@@ -47,6 +47,8 @@ class Intent:
     request: bytes
     author: str = ""
     message: str = ""
+    former_request: bytes = b""
+    """The hash that format 1 recorded for the same request, where that differs."""
 
 
 @dataclass(frozen=True)
@@ -113,7 +115,7 @@ async def perform(
             fence, found, _, (stored,) = await directory.read(engine, names, (), [records.OP + intent.op_id])
             if stored is not None:
                 record = decode(stored, type=OpRecord)
-                if record.request != intent.request:
+                if record.request not in (intent.request, intent.former_request):
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
             lease.cover(fence.epoch)

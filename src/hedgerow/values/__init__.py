@@ -6,9 +6,10 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat
+from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, value_names
-from hedgerow.values.layout import canonical, row_bytes
-from hedgerow.values.logical import logical_type, unify
+from hedgerow.values.layout import canonical, row_bytes, without_extensions
+from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
 from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
 
@@ -18,6 +19,7 @@ __all__ = [
     "as_page",
     "as_text",
     "assemble",
+    "bare_type",
     "canonical",
     "equal",
     "expanded_bytes",
@@ -26,7 +28,11 @@ __all__ = [
     "logical_type",
     "restore",
     "row_bytes",
+    "sorted_type",
+    "storage_type",
     "thin",
     "unify",
     "value_names",
+    "without_extensions",
+    "without_index",
 ]

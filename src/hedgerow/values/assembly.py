@@ -12,6 +12,7 @@ from pyarrow import types
 from hedgerow.errors import InvalidInput
 from hedgerow.values import _assembly
 from hedgerow.values.layout import TOO_LARGE, canonical, stride
+from hedgerow.values.logical import storage_type
 
 Page: TypeAlias = tuple[int, int, Any]
 """The address of its first value, that after its last, and a serialized batch of one column, or None for nulls."""
@@ -52,12 +53,15 @@ def as_page(array: pa.Array) -> pa.Buffer:
 
 
 def _array(t: pa.DataType, length: int, buffers: list[Any], levels: list[Any]) -> pa.Array:
+    if isinstance(t, pa.BaseExtensionType):
+        return t.wrap_array(_array(t.storage_type, length, buffers, levels))
     children = [_array(t.field(at).type, *level) for at, level in enumerate(levels)]
     return pa.Array.from_buffers(t, length, buffers, children=children or None)
 
 
 @lru_cache(4096)
 def _shape(t: pa.DataType) -> tuple[Layout, int, tuple[Any, ...]]:
+    t = storage_type(t)
     members = tuple(_shape(t.field(at).type) for at in range(t.num_fields))
     if types.is_list(t) or types.is_map(t):
         return Layout.LIST, 0, members

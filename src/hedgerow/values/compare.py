@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.values.layout import Mask, Parts, build, select, split, stride
-from hedgerow.values.logical import logical_type, unify
+from hedgerow.values.logical import bare_type, logical_type, unify
 
 
 def equal(a: pa.Array | pa.ChunkedArray, b: pa.Array | pa.ChunkedArray) -> Mask:
@@ -16,7 +16,7 @@ def equal(a: pa.Array | pa.ChunkedArray, b: pa.Array | pa.ChunkedArray) -> Mask:
     t = unify(logical_type(a.type), logical_type(b.type))
     if t is None or len(a) != len(b):
         raise ValueError(f"cannot compare {len(a)} values of {a.type} with {len(b)} of {b.type}")
-    return _equal(split(a, t), split(b, t))
+    return _equal(split(a, bare_type(t)), split(b, bare_type(t)))
 
 
 def _equal(a: Parts, b: Parts) -> Mask:

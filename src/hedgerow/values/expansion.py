@@ -5,7 +5,7 @@ import pyarrow as pa
 from pyarrow import types
 
 from hedgerow.values.layout import row_bytes
-from hedgerow.values.logical import logical_type
+from hedgerow.values.logical import logical_type, storage_type
 
 _WITH_OFFSETS = (types.is_string, types.is_large_string, types.is_binary, types.is_large_binary)
 _REPEATING = (types.is_dictionary, types.is_run_end_encoded, types.is_list_view, types.is_large_list_view)
@@ -18,6 +18,7 @@ def is_flat(t: pa.DataType) -> bool:
 
 def fixed_bytes(t: pa.DataType) -> int:
     """The bytes that every value of a logical type takes, even a null."""
+    t = storage_type(t)
     if types.is_fixed_size_list(t):
         return int(t.list_size) * fixed_bytes(t.value_type)
     if types.is_struct(t):

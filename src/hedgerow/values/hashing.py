@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from pyarrow import types
 
 from hedgerow.values.layout import Ints, Parts, split, stride
-from hedgerow.values.logical import logical_type
+from hedgerow.values.logical import logical_type, sorted_type
 
 NAME_BYTES = 16
 
@@ -39,7 +39,7 @@ class Hasher:
         self._hashes = [[blake3() for _ in _streams(split(pa.nulls(0), t))] for t in self._types]
 
     def update(self, data: pa.RecordBatch | pa.Table) -> None:
-        """Appends rows. The columns are those of the schema, in any encoding."""
+        """Appends rows. The columns are those of the schema, in any encoding and order of fields."""
         if data.schema.names != self._names:
             raise ValueError(f"expected the columns {self._names}, not {data.schema.names}")
         self._rows += data.num_rows
@@ -81,6 +81,14 @@ def _field(name: str, t: pa.DataType) -> str:
 def _spelling(t: pa.DataType) -> str:
     if t.id in _SIMPLE_SPELLINGS:
         return _SIMPLE_SPELLINGS[t.id]
+    if isinstance(t, pa.FixedShapeTensorType):
+        axes = zip(
+            t.shape, t.permutation or range(len(t.shape)), t.dim_names or [""] * len(t.shape), strict=True
+        )
+        spelled = "".join(f"{size},{place},{_counted(name)};" for size, place, name in axes)
+        return f"tensor({spelled}{_spelling(t.value_type)})"
+    if isinstance(t, pa.BaseExtensionType):
+        return f"extension({_counted(t.extension_name)},{_spelling(t.storage_type)})"
     if types.is_integer(t):
         return f"{'int' if types.is_signed_integer(t) else 'uint'}{t.bit_width}"
     if types.is_floating(t):
@@ -104,14 +112,26 @@ def _spelling(t: pa.DataType) -> str:
     return f"struct({''.join(_field(field.name, field.type) for field in t)})"
 
 
-def value_names(array: pa.Array | pa.ChunkedArray) -> pa.Array:
+def value_names(array: pa.Array | pa.ChunkedArray, recorded: Sequence[pa.Array] = ()) -> pa.Array:
     """A 16-byte name for each value. Values of one type share a name exactly when they are equal.
 
     The type is left out of the name, so that a name survives the widening of a null type.
+
+    Format 1 named a struct by its fields in their stored order. A value keeps that name if an array of `recorded`,
+    which hold joined names, has it at the same position.
     """
+    stored = logical_type(array.type)
+    names = _names(split(array, sorted_type(stored)))
+    if sorted_type(stored) != stored and any(each.null_count < len(each) for each in recorded):
+        sets = zip(*(each.fill_null(b"").to_pylist() for each in recorded), strict=True)
+        former = zip(names, _names(split(array)), sets, strict=True)
+        names = [old if old in b"".join(known) else new for new, old, known in former]
+    return pa.Array.from_buffers(pa.binary(NAME_BYTES), len(array), [None, pa.py_buffer(b"".join(names))])
+
+
+def _names(parts: Parts) -> list[bytes]:
     # Arrow has no hash kernel, so this is the one step that is done value by value.
-    names = b"".join([blake3(value).digest(NAME_BYTES) for value in _encoded(split(array)).to_pylist()])
-    return pa.Array.from_buffers(pa.binary(NAME_BYTES), len(array), [None, pa.py_buffer(names)])
+    return [blake3(value).digest(NAME_BYTES) for value in _encoded(parts).to_pylist()]
 
 
 def _encoded(parts: Parts) -> pa.Array:

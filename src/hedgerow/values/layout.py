@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from pyarrow import types
 
 from hedgerow.errors import InvalidInput
-from hedgerow.values.logical import logical_type
+from hedgerow.values.logical import bare_type, field_order, logical_type, storage_type
 
 Mask = NDArray[np.bool_]
 Ints = NDArray[np.signedinteger[Any]]
@@ -31,6 +31,7 @@ class Parts:
     """An array of a logical type, as NumPy arrays. Under a null there are zeros, nulls or nothing."""
 
     type: pa.DataType
+    """Never an extension, though its members may be."""
     length: int
     valid: Mask | None = None
     """None if no value is null."""
@@ -39,6 +40,7 @@ class Parts:
     data: NDArray[np.uint8] | None = None
     """The bytes of the values of a type without children. A bool takes a byte."""
     children: tuple[Parts, ...] = ()
+    extension: pa.BaseExtensionType | None = None
 
     def present(self) -> Mask:
         return np.ones(self.length, np.bool_) if self.valid is None else self.valid
@@ -80,6 +82,15 @@ def canonical(array: pa.Array | pa.ChunkedArray, type: pa.DataType | None = None
     return build(split(array, type))
 
 
+def without_extensions(table: pa.Table) -> pa.Table:
+    """Columns of logical types as their storage types, which Arrow's compute functions take."""
+    for at, field in enumerate(table.schema):
+        if (bare := bare_type(field.type)) != field.type:
+            chunks = [canonical(chunk, bare) for chunk in table.column(at).chunks]
+            table = table.set_column(at, field.name, pa.chunked_array(chunks, bare))
+    return table
+
+
 def row_bytes(array: pa.Array | pa.ChunkedArray) -> NDArray[np.int64]:
     """About how many bytes each value takes in the canonical layout; at least 1."""
     return _sizes(split(array))
@@ -101,6 +112,8 @@ def _sizes(parts: Parts) -> NDArray[np.int64]:
 
 def build(parts: Parts) -> pa.Array:
     """The Arrow array over `parts`."""
+    if parts.extension is not None:
+        return parts.extension.wrap_array(build(replace(parts, extension=None)))
     if types.is_null(parts.type):
         return pa.nulls(parts.length)
     buffers = [None if parts.valid is None else _bitmap(parts.valid)]
@@ -127,7 +140,7 @@ def _joined(array: pa.ChunkedArray, t: pa.DataType) -> pa.Array:
     chunks = array.chunks or [pa.nulls(0)]
     if len(chunks) == 1:
         return chunks[0]
-    if t.num_fields or array.type != t:
+    if storage_type(t).num_fields or array.type != t:
         chunks = [canonical(chunk, t) for chunk in chunks]
     try:
         return pa.concat_arrays(chunks)
@@ -137,6 +150,8 @@ def _joined(array: pa.ChunkedArray, t: pa.DataType) -> pa.Array:
 
 def _split(array: pa.Array, t: pa.DataType, keep: Mask | None) -> Parts:
     """`keep` is false where a parent is null, which makes these values null too."""
+    if isinstance(t, pa.BaseExtensionType):
+        return replace(_split(array, t.storage_type, keep), extension=t)
     n = len(array)
     if n > _MAX_OFFSET:
         raise InvalidInput(TOO_LARGE)
@@ -153,7 +168,8 @@ def _split(array: pa.Array, t: pa.DataType, keep: Mask | None) -> Parts:
     if valid is not None and valid.all():
         valid = None
     if types.is_struct(t):
-        fields = tuple(_split(array.field(i), t.field(i).type, valid) for i in range(t.num_fields))
+        order = enumerate(field_order(t, array.type))
+        fields = tuple(_split(array.field(there), t.field(here).type, valid) for here, there in order)
         return Parts(t, n, valid, children=fields)
     if types.is_fixed_size_list(t):
         items = array.values.slice(array.offset * t.list_size, n * t.list_size)
@@ -193,7 +209,10 @@ def _split_ranges(array: pa.Array, t: pa.DataType, valid: Mask | None) -> Parts:
     if start:
         offsets = offsets - start
     if t.num_fields:
-        child = _split(array.values.slice(start, size), t.field(0).type, None)
+        items = array.values.slice(start, size)
+        if types.is_map(t):  # Its key and value match by place, whatever they are called.
+            items = pa.StructArray.from_arrays([items.field(0), items.field(1)], t.field(0).type.names)
+        child = _split(items, t.field(0).type, None)
         parts = Parts(t, n, valid, offsets, children=(child,))
     else:
         parts = Parts(t, n, valid, offsets, _view(buffers[2], np.uint8, start, size))
@@ -263,10 +282,13 @@ def select(parts: Parts, mask: Mask) -> Parts:
         None if parts.offsets is None else offsets_of(lengths[mask]),
         None if parts.data is None else parts.data[inner],
         tuple(select(child, inner) for child in parts.children),
+        parts.extension,
     )
 
 
 def _nulls(t: pa.DataType, n: int) -> Parts:
+    if isinstance(t, pa.BaseExtensionType):
+        return replace(_nulls(t.storage_type, n), extension=t)
     offsets = np.zeros(n + 1, np.int32) if _has_offsets(t) else None
     inner = n * stride(t) if offsets is None else 0
     data = None if types.is_nested(t) else np.zeros(inner, np.uint8)

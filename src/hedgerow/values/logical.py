@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 import pyarrow as pa
 from pyarrow import types
 
@@ -35,8 +37,35 @@ _LEAF_TESTS = (
 
 
 def logical_type(t: pa.DataType) -> pa.DataType:
-    """The plain type that holds `t`'s values: no encoding, extension, metadata or non-null constraint."""
+    """The plain type that holds `t`'s values: no encoding, metadata or non-null constraint."""
     return _logical(t, 0)
+
+
+def storage_type(t: pa.DataType) -> pa.DataType:
+    """A logical type without its outermost extension."""
+    return t.storage_type if isinstance(t, pa.BaseExtensionType) else t
+
+
+def bare_type(t: pa.DataType) -> pa.DataType:
+    """A logical type without extensions at any depth."""
+    t = storage_type(t)
+    return _with_members(t, [bare_type(member) for member in _members(t)]) if t.num_fields else t
+
+
+def sorted_type(t: pa.DataType) -> pa.DataType:
+    """A logical type with the fields of its structs in the order of their names."""
+    if not t.num_fields:
+        return t
+    t = _with_members(t, [sorted_type(member) for member in _members(t)])
+    return pa.struct(sorted(t, key=lambda field: field.name)) if types.is_struct(t) else t
+
+
+def field_order(t: pa.StructType, other: pa.StructType) -> Sequence[int]:
+    """Where each field of `t` is in a struct with the same names. Those that share a name match in turn."""
+    if t.names == other.names:
+        return range(t.num_fields)
+    ours, theirs = (sorted(range(each.num_fields), key=each.names.__getitem__) for each in (t, other))
+    return [there for _, there in sorted(zip(ours, theirs, strict=True))]
 
 
 def _logical(t: pa.DataType, depth: int) -> pa.DataType:
@@ -47,7 +76,7 @@ def _logical(t: pa.DataType, depth: int) -> pa.DataType:
     if any(test(t) for test in _LEAF_TESTS):
         return t
     if isinstance(t, pa.BaseExtensionType):
-        return _logical(t.storage_type, depth + 1)
+        return _extension(t, _logical(t.storage_type, depth + 1))
     if types.is_dictionary(t) or types.is_run_end_encoded(t):
         return _logical(t.value_type, depth + 1)
     if t.id in _LISTS or types.is_fixed_size_list(t) or types.is_struct(t) or types.is_map(t):
@@ -55,16 +84,35 @@ def _logical(t: pa.DataType, depth: int) -> pa.DataType:
     raise InvalidInput(f"the type {t} is not supported")
 
 
+def _extension(t: pa.BaseExtensionType, storage: pa.DataType) -> pa.DataType:
+    """Keep the extensions that Arrow itself defines. Any other exists only in a process that registered it."""
+    if isinstance(t, pa.FixedShapeTensorType):
+        permutation = t.permutation if t.permutation != list(range(len(t.shape))) else None
+        return pa.fixed_shape_tensor(storage.value_type, t.shape, t.dim_names or None, permutation)
+    if isinstance(t, pa.JsonType):
+        return pa.json_()
+    is_arrows = t.extension_name.startswith("arrow.") and not isinstance(t, pa.ExtensionType)
+    return t if is_arrows and t.storage_type == storage == bare_type(storage) else storage
+
+
 def unify(a: pa.DataType, b: pa.DataType) -> pa.DataType | None:
-    """The logical type that holds both, or None if they clash. A null type, at any depth, takes the other."""
+    """The logical type that holds both, or None if they clash.
+
+    At any depth, a null type takes the other, and a storage type takes its extension. Structs keep `a`'s order.
+    """
     if types.is_null(b) or a == b:
         return a
     if types.is_null(a):
         return b
+    for extension, plain in (a, b), (b, a):
+        if isinstance(extension, pa.BaseExtensionType) and not isinstance(plain, pa.BaseExtensionType):
+            return extension if unify(extension.storage_type, plain) == extension.storage_type else None
     if a.id != b.id or a.num_fields == 0:
         return None
-    if types.is_struct(a) and a.names != b.names:
-        return None
+    if types.is_struct(a):
+        if sorted(a.names) != sorted(b.names):
+            return None
+        b = pa.struct([b.field(at) for at in field_order(a, b)])
     if types.is_fixed_size_list(a) and a.list_size != b.list_size:
         return None
     members = [unify(x, y) for x, y in zip(_members(a), _members(b), strict=True)]

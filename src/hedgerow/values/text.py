@@ -10,6 +10,7 @@ import pyarrow as pa
 from pyarrow import types
 
 from hedgerow.values.layout import canonical, split
+from hedgerow.values.logical import bare_type, logical_type
 
 _CUT = "…"
 
@@ -19,7 +20,7 @@ def as_text(array: pa.Array | pa.ChunkedArray, limit: int) -> pa.StringArray:
 
     It works value by value, so it is meant for a thousand values at most, though of any size.
     """
-    array = canonical(array)
+    array = canonical(array, bare_type(logical_type(array.type)))
     return pa.array([_text(array.slice(i, 1), limit) for i in range(len(array))], pa.string())
 
 

@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow import values
 from hedgerow.errors import InvalidInput
 
 PROBES = 16
@@ -101,6 +102,7 @@ def checked(result: Any, ids: pa.ChunkedArray, keys: Sequence[str]) -> pa.Table:
         table = result if isinstance(result, pa.Table) else pa.table(result)
     except (TypeError, ValueError, pa.ArrowException):
         raise InvalidInput(f"fn must return a table, not {type(result).__name__}") from None
+    table = values.without_index(table)
     _refuse_differences("columns", ["id", *keys], table.column_names)
     if not table["id"].equals(ids) and not (table["id"].type == ids.type and _is_shuffle(table["id"], ids)):
         _refuse_differences("ids", ids.to_pylist(), table["id"].to_pylist())

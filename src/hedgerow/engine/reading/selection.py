@@ -145,6 +145,7 @@ def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
 
 
 def _varies(type: pa.DataType) -> bool:
+    type = values.storage_type(type)
     if pa.types.is_fixed_size_list(type) or pa.types.is_struct(type):
         return any(_varies(type.field(at).type) for at in range(type.num_fields))
     return bool(type.num_fields or type in (pa.string(), pa.binary()))

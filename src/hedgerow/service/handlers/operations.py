@@ -24,15 +24,21 @@ from hedgerow.tasks import offload
 _fields = cache(msgspec.structs.fields)
 
 
-def intent_of(request: messages.Operation, data_digest: str = "") -> Intent:
+def intent_of(request: messages.Operation, data_digest: str = "", former_digest: str = "") -> Intent:
     """Fields at their defaults are left out of the hash, so that a later release can add fields."""
     asked = {
         f.name: value for f in _fields(type(request)) if (value := getattr(request, f.name)) != f.default
     }
     del asked["op_id"]
     asked.pop("author", None)
-    encoded = msgspec.msgpack.encode([type(request).__name__, asked, data_digest], order="sorted")
-    return Intent(request.op_id, blake3(encoded).digest(16), request.author, request.message)
+
+    def hashed(digest: str) -> bytes:
+        return blake3(msgspec.msgpack.encode([type(request).__name__, asked, digest], order="sorted")).digest(
+            16
+        )
+
+    former = hashed(former_digest) if former_digest else b""
+    return Intent(request.op_id, hashed(data_digest), request.author, request.message, former)
 
 
 @handler
@@ -61,7 +67,7 @@ async def import_rows(engine: Engine, request: messages.ImportRows, data: pa.Tab
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, None)
     return await perform(
         engine,
-        intent_of(request, intake.digest),
+        intent_of(request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.import_rows(attempt, request.branch, intake),
     )
@@ -72,7 +78,7 @@ async def attach(engine: Engine, request: messages.Attach, data: pa.Table) -> Ou
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, request.producer)
     return await perform(
         engine,
-        intent_of(request, intake.digest),
+        intent_of(request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.attach(attempt, request.branch, request.producer, intake, request.policy),
     )
