@@ -10,6 +10,19 @@ from hedgerow import errors
 
 RefKind: TypeAlias = Literal["branch", "pin"]
 
+_STORED_ERRORS: dict[str, type[errors.HedgerowError]] = {
+    "AlreadyExists": errors.AlreadyExists,
+    "Conflict": errors.Conflict,
+    "InvalidInput": errors.InvalidInput,
+    "NotFound": errors.NotFound,
+    "NotMerged": errors.NotMerged,
+    "OpIdReused": errors.OpIdReused,
+    "Unauthorized": errors.Unauthorized,
+    "Unavailable": errors.Unavailable,
+    "HedgerowError": errors.HedgerowError,
+}
+"""The names under which op records and replies hold errors. They never change, and the first that fits is used."""
+
 
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     """One write or merge. The counts are of rows plus attached values."""
@@ -38,7 +51,7 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
 
     @classmethod
     def of(cls, error: errors.HedgerowError) -> "Failure":
-        name = next(kind.__name__ for kind in type(error).__mro__ if kind.__module__ == errors.__name__)
+        name = next(name for name, kind in _STORED_ERRORS.items() if isinstance(error, kind))
         if not isinstance(error, errors.Conflict):
             return cls(name, str(error))
         sink = pa.BufferOutputStream()
@@ -51,8 +64,7 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
     def exception(self) -> errors.HedgerowError:
         if self.error == "Conflict":
             return errors.Conflict(self.message, self.total, pa.ipc.open_stream(self.cells).read_all())
-        kind: type[errors.HedgerowError] = getattr(errors, self.error, errors.HedgerowError)
-        return kind(self.message)
+        return _STORED_ERRORS.get(self.error, errors.HedgerowError)(self.message)
 
 
 Outcome: TypeAlias = Commit | RefOutcome | Failure

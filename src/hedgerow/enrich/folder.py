@@ -10,18 +10,20 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from hedgerow.enrich.patience import Patience
 from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
 from hedgerow.enrich.turns import is_held, take_turn
 from hedgerow.errors import Unavailable
 
 _STATE_CLASSES = {
-    "hedgerow.enrich.run": ("Run", "_Worker"),
-    "hedgerow.enrich.patience": ("Patience",),
-    "hedgerow.enrich.protocol": ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
+    Run.__module__: ("Run", "_Worker"),
+    Patience.__module__: ("Patience",),
+    Sync.__module__: ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
     "collections": ("OrderedDict", "deque"),
     "datetime": ("datetime", "timedelta", "timezone"),
 }
+"""Only leases are kept, so a file that names a class which has since moved just starts its run afresh."""
 
 _TURN_SECONDS = LEASE_SECONDS / 2
 _turns: dict[int, threading.Lock] = {}

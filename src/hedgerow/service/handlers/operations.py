@@ -1,11 +1,8 @@
 """Requests that change the store, each under an op id."""
 
 from datetime import UTC, datetime
-from functools import cache
 
-import msgspec
 import pyarrow as pa
-from blake3 import blake3
 
 from hedgerow import limits
 from hedgerow.engine import directory
@@ -17,28 +14,15 @@ from hedgerow.engine.writing import merges, naming, writes
 from hedgerow.errors import Unavailable
 from hedgerow.outcomes import Commit, Outcome
 from hedgerow.service import messages
+from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.registry import handler
 from hedgerow.service.weighing import weigh
 from hedgerow.tasks import offload
 
-_fields = cache(msgspec.structs.fields)
-
 
 def intent_of(request: messages.Operation, data_digest: str = "", former_digest: str = "") -> Intent:
-    """Fields at their defaults are left out of the hash, so that a later release can add fields."""
-    asked = {
-        f.name: value for f in _fields(type(request)) if (value := getattr(request, f.name)) != f.default
-    }
-    del asked["op_id"]
-    asked.pop("author", None)
-
-    def hashed(digest: str) -> bytes:
-        return blake3(msgspec.msgpack.encode([type(request).__name__, asked, digest], order="sorted")).digest(
-            16
-        )
-
-    former = hashed(former_digest) if former_digest else b""
-    return Intent(request.op_id, hashed(data_digest), request.author, request.message, former)
+    former = fingerprint(request, former_digest) if former_digest else b""
+    return Intent(request.op_id, fingerprint(request, data_digest), request.author, request.message, former)
 
 
 @handler

@@ -1,0 +1,40 @@
+"""The hash of a request that its op record keeps. It is part of the stored format, so every name in it is spelled out."""
+
+from functools import cache
+
+import msgspec
+from blake3 import blake3
+
+from hedgerow.service import messages
+
+STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
+    messages.CreateRef: (
+        "CreateRef",
+        {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok"},
+    ),
+    messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force"}),
+    messages.ImportRows: ("ImportRows", {"branch": "branch"}),
+    messages.Attach: ("Attach", {"branch": "branch", "producer": "producer", "policy": "policy"}),
+    messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
+}
+"""For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""
+
+
+def fingerprint(request: messages.Operation, data_digest: str) -> bytes:
+    """Fields at their defaults are left out, so that a later release can add fields."""
+    name, fields = _layout(type(request))
+    asked = {
+        stored: value
+        for attribute, stored, default in fields
+        if (value := getattr(request, attribute)) != default
+    }
+    return blake3(msgspec.msgpack.encode([name, asked, data_digest], order="sorted")).digest(16)
+
+
+@cache
+def _layout(kind: type[messages.Operation]) -> tuple[str, list[tuple[str, str, object]]]:
+    """An attribute without a stored name raises here, so that none is left out of the hash unnoticed."""
+    name, own = STORED_NAMES[kind]
+    stored = {"message": "message", **own}
+    fields = (field for field in msgspec.structs.fields(kind) if field.name not in ("op_id", "author"))
+    return name, [(field.name, stored[field.name], field.default) for field in fields]
