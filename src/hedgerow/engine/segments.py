@@ -61,6 +61,12 @@ class Segments:
             self._headers.put(segment.object, header, segment.header_length * _DECODED_BYTES_PER_BYTE)
         return header
 
+    async def types(self, segment: Segment) -> Types:
+        """Its columns' types as stored, which may be narrower than the schema's."""
+        return {
+            name: decode_type(column.type) for name, column in (await self.header(segment)).columns.items()
+        }
+
     async def claims(self, segment: Segment) -> Claims:
         return decode_claims(
             segment, await self._objects.get(segment.object, segment.claims_span(range(SLOTS)))

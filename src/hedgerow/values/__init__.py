@@ -5,7 +5,7 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 
 from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import equal
-from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat
+from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes
 from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, value_names
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
@@ -26,6 +26,7 @@ __all__ = [
     "fixed_bytes",
     "is_flat",
     "logical_type",
+    "padding_bytes",
     "restore",
     "row_bytes",
     "sorted_type",

@@ -8,18 +8,20 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.values.layout import Mask, Parts, build, select, split, stride
-from hedgerow.values.logical import bare_type, logical_type, unify
+from hedgerow.values.logical import bare_type, field_order, logical_type, unify
 
 
 def equal(a: pa.Array | pa.ChunkedArray, b: pa.Array | pa.ChunkedArray) -> Mask:
     """Compares element by element. Null equals null, a NaN equals the same NaN, and 0.0 differs from -0.0."""
-    t = unify(logical_type(a.type), logical_type(b.type))
-    if t is None or len(a) != len(b):
+    ours, theirs = logical_type(a.type), logical_type(b.type)
+    if unify(ours, theirs) is None or len(a) != len(b):
         raise ValueError(f"cannot compare {len(a)} values of {a.type} with {len(b)} of {b.type}")
-    return _equal(split(a, bare_type(t)), split(b, bare_type(t)))
+    return _equal(split(a, bare_type(ours)), split(b, bare_type(theirs)))
 
 
 def _equal(a: Parts, b: Parts) -> Mask:
+    if pa.null() in (a.type, b.type):  # Widening it could take far more memory than both sides have.
+        return ~(a.present() | b.present())
     # What lies under a null is canonical, so two nulls pass the tests below without a special case.
     same: Mask = a.present() == b.present()
     if a.data is not None and b.data is not None:
@@ -34,6 +36,7 @@ def _equal(a: Parts, b: Parts) -> Mask:
     if a.offsets is not None and b.offsets is not None:
         same &= np.diff(a.offsets) == np.diff(b.offsets)
     a, b, candidates = select(a, same), select(b, same), np.flatnonzero(same)
-    for x, y in zip(a.children, b.children, strict=True):
+    order = field_order(a.type, b.type) if pa.types.is_struct(a.type) else [0]
+    for x, y in zip(a.children, (b.children[at] for at in order), strict=True):
         same[candidates[a.total(~_equal(x, y)) > 0]] = False
     return same

@@ -28,6 +28,12 @@ def fixed_bytes(t: pa.DataType) -> int:
     return 1 if types.is_null(t) else max(int(t.bit_width) // 8, 1)
 
 
+def padding_bytes(t: pa.DataType) -> int:
+    """The most that widening one null to this type can take, wherever in a value it lies."""
+    t = storage_type(t)
+    return max([fixed_bytes(t), *(padding_bytes(t.field(at).type) for at in range(t.num_fields))])
+
+
 def expanded_bytes(array: pa.Array, limit: int) -> int:
     """About how many bytes `array` has in canonical form. Above `limit`, it is only some number above `limit`.
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Part
-from hedgerow.engine import lookup
+from hedgerow.engine import lookup, narrowing
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.errors import InvalidInput
@@ -107,23 +107,27 @@ class _Side(NamedTuple):
         """Where `there` is not 0 and holds something else. `columns` maps stored names to those of the schema."""
         differ = np.zeros(len(here), bool)
         pairs = np.flatnonzero(there)
-        our_types, their_types = {}, {}
-        for name, column in columns.items():
-            ours, theirs = self.ours.type(column) or pa.null(), self.theirs.type(column) or pa.null()
-            unified = values.unify(ours, theirs)
-            our_types[name], their_types[name] = (ours, theirs) if unified is None else (unified, unified)
         segments = self.engine.segments
         sizes = [await segments.widths.get(side[pairs] >> POSITION_BITS) for side in (here, there)]
         starts = run_starts(np.cumsum(sizes[0] + sizes[1]) // _COMPARED_BYTES)
         for start, stop in pairwise([*starts.tolist(), len(pairs)]):
-            at = pairs[start:stop]
-            mine, other = (
-                await segments.take(here[at], our_types),
-                await segments.take(there[at], their_types),
-            )
-            for name in columns:
-                differ[at] |= await offload(mine[name].nbytes, _unequal, mine[name], other[name])
+            async for group, mine in self._read(self.ours, here, pairs[start:stop], columns):
+                async for at, other in self._read(self.theirs, there, group, columns):
+                    for name in columns:
+                        ours = (
+                            mine[name] if len(at) == len(group) else mine[name].take(group.searchsorted(at))
+                        )
+                        differ[at] |= await offload(ours.nbytes, _unequal, ours, other[name])
         return differ
+
+    async def _read(
+        self, version: Version, addresses: I64, at: I64, columns: dict[str, str]
+    ) -> AsyncIterator[tuple[I64, dict[str, pa.Array]]]:
+        """The values at `addresses[at]` in groups, each with its part of `at`."""
+        segments = self.engine.segments
+        schema = {name: version.type(column) or pa.null() for name, column in columns.items()}
+        for group, types in await narrowing.groups(segments, dict.fromkeys(schema, addresses[at]), schema):
+            yield at[group], await segments.take(addresses[at[group]], types)
 
     async def _report(
         self, rows: I64, alone: Mask, changed: Mask, producer: str | None, key: str | None
@@ -139,7 +143,7 @@ class _Side(NamedTuple):
 
 def _unequal(ours: pa.Array, theirs: pa.Array) -> Mask:
     """Of values whose types clash, only nulls are equal."""
-    if ours.type == theirs.type:
+    if values.unify(ours.type, theirs.type) is not None:
         return ~values.equal(ours, theirs)
     either: Mask = np.logical_or(*(side.is_valid().to_numpy(zero_copy_only=False) for side in (ours, theirs)))
     return either

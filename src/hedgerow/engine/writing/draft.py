@@ -13,10 +13,11 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import revisions, values
-from hedgerow.engine import lookup
+from hedgerow.engine import lookup, narrowing
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.commits import Change, Version
 from hedgerow.engine.operation import Attempt, Stale
+from hedgerow.engine.segments import Types
 from hedgerow.engine.writing.conflicts import Clash, Conflicts
 from hedgerow.format import segment as segments
 from hedgerow.format import tree
@@ -120,9 +121,10 @@ class Draft:
         """Add the rows whose ids are new, and compare the others. `stored` is where each lies already, or 0."""
         addresses = await lookup.find_rows(self.target, await self._probe(claims, matches), table.num_rows)
         if len(known := np.flatnonzero(addresses)):
-            for part in await self._parts([addresses[known]]):
+            schema, offered = self.row_types(), {field.name: field.type for field in table.schema}
+            for part, types in await self._parts(dict.fromkeys(schema, addresses[known]), schema, offered):
                 at = known[part]
-                await self._compare_rows(table.take(at), addresses[at], stored[at])
+                await self._compare_rows(table.take(at), addresses[at], stored[at], types)
         new = np.flatnonzero(addresses == 0)
         if len(new) and not self.conflicts.total:
             table = table.take(new) if len(known) else table
@@ -141,9 +143,14 @@ class Draft:
         """Join revisions at ascending row addresses. `stored` is where each lies already, or 0."""
         matches = await self._probe(claim_addresses(producer, addresses), matches)
         found = await lookup.find_values(self.engine, self.target, producer, list(source), addresses, matches)
-        for part in await self._parts(list(found.values())):
+        schema = {key: self.type(f"{producer}/{key}") for key in source}
+        offered = {key: given.values.type for key, given in source.items()}
+        for part, types in await self._parts(found, schema, offered):
             ours = {key: where[part] for key, where in found.items()}
-            theirs = {key: Revisions(*(array[part] for array in given)) for key, given in source.items()}
+            theirs = {key: given.take(part) for key, given in source.items()}
+            theirs = {
+                key: r._replace(values=values.canonical(r.values, types[key])) for key, r in theirs.items()
+            }
             await self._join_part(producer, addresses[part], ours, theirs, stored[part], policy)
 
     async def _join_part(
@@ -158,7 +165,7 @@ class Draft:
         groups: dict[bytes, dict[str, Revisions]] = {}
         for key, theirs in source.items():
             column, present = f"{producer}/{key}", found[key] != 0
-            ours = await lookup.read_revisions(self.engine, key, self.type(column), found[key])
+            ours = await lookup.read_revisions(self.engine, key, theirs.values.type, found[key])
             joined = await offload(len(addresses) << 9, revisions.join, ours, present, theirs, policy)
             self.added += joined.added
             self.unchanged += len(addresses) - joined.added
@@ -202,17 +209,22 @@ class Draft:
         self._watched.update(distinct(matches.numbers()).tolist())
         return matches
 
-    async def _parts(self, columns: list[I64]) -> list[slice]:
-        """Divide positions into parts to compare at once, given where each column is stored, or 0."""
-        sizes = np.zeros(len(columns[0]), np.int64)
+    async def _parts(
+        self, columns: Mapping[str, I64], schema: Types, offered: Types
+    ) -> list[tuple[I64, Types]]:
+        """Divide positions into parts to compare at once, with their types. `columns` is as in `narrowing`."""
+        sizes = np.zeros(len(next(iter(columns.values()))), np.int64)
         # Keys that are stored together share one array, and their segments' widths cover them all.
-        for stored in {id(stored): stored for stored in columns}.values():
+        for stored in {id(stored): stored for stored in columns.values()}.values():
             present = np.flatnonzero(stored)
             sizes[present] += await self.engine.segments.widths.get(stored[present] >> POSITION_BITS)
-        return [slice(*ends) for ends in pairwise(segments.part_bounds(sizes, _COMPARE_BYTES))]
+        return [
+            (group[start:stop], types)
+            for group, types in await narrowing.groups(self.engine.segments, columns, schema, offered)
+            for start, stop in pairwise(segments.part_bounds(sizes[group], _COMPARE_BYTES))
+        ]
 
-    async def _compare_rows(self, theirs: pa.Table, addresses: I64, stored: I64) -> None:
-        types = self.row_types()
+    async def _compare_rows(self, theirs: pa.Table, addresses: I64, stored: I64, types: Types) -> None:
         ours = await self.engine.segments.take(addresses, types)
         absent = pa.nulls(len(addresses))
         given = {

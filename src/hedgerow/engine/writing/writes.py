@@ -60,10 +60,7 @@ async def attach(attempt: Attempt, branch: str, producer: str, intake: Intake, p
             candidate = await draft.stage(producer, keys, columns, claim_addresses(producer, where))
             if not await draft.is_opposed(candidate):
                 return draft.adopt(candidate, written=True)
-        given = {
-            key: Revisions.first(values.canonical(columns[key], draft.type(f"{producer}/{key}")))
-            for key in keys
-        }
+        given = {key: Revisions.first(columns[key]) for key in keys}
         await draft.join_values(producer, where, given, np.zeros(len(where), np.int64), policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
