@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from hedgerow.collect import epochs, keys
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
+from hedgerow.engine.marks import joined, stored
 from hedgerow.engine.tables import Pairs, Tables, TableWriter
 from hedgerow.format import records
-from hedgerow.format.records import Epoch, Ref, decode, encode, ref_in
+from hedgerow.format.records import Epoch, Ref, encode, ref_in
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited
 
@@ -84,7 +85,7 @@ class Parker:
         guards: dict[str, int] = {}
         changes: dict[str, bytes | None] = {}
         for (revision, key, ref), mark in zip(batch, marks, strict=True):
-            merged = max(ref.merged, decode(mark.value, type=int) if mark else 0)
+            merged = joined(ref.merged, stored(mark))
             guards[key] = revision
             changes[key] = encode(replace(ref, merged=merged, tabled=True, leaving=True))
             if mark:

@@ -6,11 +6,12 @@ from datetime import UTC, datetime, timedelta
 
 import msgspec
 
+from hedgerow.engine import marks
 from hedgerow.engine.commits import Change, Commits, NewPack, Version
 from hedgerow.engine.log import Fence
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Node, Pointer, StoredCommit
-from hedgerow.format.records import OpRecord, Ref, decode, encode
+from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Refs
@@ -70,13 +71,17 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
     described = new.describe()
     last = described[-1]
     shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
-    moved = Ref("branch", last.id, ref.line, last.time, shared, merged=ref.merged, tabled=ref.tabled)
+    moved = msgspec.structs.replace(
+        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
+    )
     return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)))
 
 
 async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
     """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
-    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), _marks(refs, batch.proposals))
+    merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
+    marking = marks.stage(refs, batch.moved.line, merges)
+    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), marking)
     for proposal in batch.proposals:
         commit = batch.commits[id(proposal)]
         guards[records.OP + proposal.op_id] = 0
@@ -123,15 +128,3 @@ async def _holds(proposal: Proposal, version: Version) -> bool:
         if await version.state(number) != state:
             return False
     return not version.widened(proposal.change.types)[1]
-
-
-async def _marks(refs: Refs, proposals: list[Proposal]) -> tuple[dict[str, int], dict[str, bytes]]:
-    """The guards and changes that record how far each source is merged."""
-    depths = dict(
-        sorted((records.MERGED + line, depth) for p in proposals for line, depth in p.merged.items())
-    )
-    guards, changes = {}, {}
-    for key, mark in zip(depths, await refs.get(*depths) if depths else [], strict=True):
-        if mark is None or decode(mark.value, type=int) < depths[key]:
-            guards[key], changes[key] = mark.revision if mark else 0, encode(depths[key])
-    return guards, changes

@@ -63,8 +63,8 @@ class Engine:
     bundles: Bundles
     views: Cache[Version]
     tables: Tables
-    merged: Cache[bool]
-    """The lines that this process has lately merged, each with the head that it took in."""
+    merged: Cache[Fence]
+    """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
 
     @classmethod
     async def open(

@@ -1,6 +1,7 @@
 """The keys of the ref store, and the record that each holds."""
 
 from datetime import datetime
+from typing import TypeAlias
 
 import msgspec
 
@@ -17,7 +18,7 @@ REF = "ref/"
 """A `Ref` or a `TOMBSTONE`. An absent one may be parked, so read them through `engine.directory`."""
 TOMBSTONE = b""
 MERGED = "merged/"
-"""For a line, the depth up to which its commits were merged into another."""
+"""For a line, its `Mark`."""
 LOG_END = "log-end"
 LOG = "log/"
 DOUBT = "doubt/"
@@ -43,7 +44,7 @@ RETIRED = "retired/"
 # Keys under these prefixes are written once, and may move to the archive.
 OP = "op/"
 DROPPED = "dropped/"
-"""For a line that was deleted by force, the depth up to which it had been merged."""
+"""For a deleted line, an `Ended`, or in format 1 a `Mark`. `engine.writing.merged` says which lines need none."""
 GONE = "gone/"
 """An empty value for each collected pack."""
 LEDGER = "ledger/"
@@ -80,6 +81,18 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True):
     """The tables of the refs that have left the ref store, newest first."""
 
 
+Holders: TypeAlias = dict[str, tuple[int, int]]
+"""The lines that merged a line. For each, the depth that it took in, and the depth of its commit that did so."""
+Mark: TypeAlias = Holders | int
+"""Format 1 gave only the depth."""
+
+
+class Ended(msgspec.Struct, frozen=True, array_like=True):
+    depth: int
+    """That of the line's last commit."""
+    holders: Holders
+
+
 class Ref(msgspec.Struct, frozen=True, array_like=True):
     kind: RefKind
     head: Pointer
@@ -89,12 +102,14 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     shared: bool = False
     """Whether others merge into it. If so, all its changes go through its home."""
     message: str = ""
-    merged: int = 0
-    """The mark that it took in when it was last parked. A higher one under `MERGED` overrides it."""
+    merged: Mark = 0
+    """The mark that it took in when it was last parked. One under `MERGED` adds to it."""
     tabled: bool = False
     """Whether a table may hold the name, now or later. If so, deleting it must leave a tombstone."""
     leaving: bool = False
     """Whether it is on its way to a table. Any change clears this."""
+    origins: tuple[str, ...] = ()
+    """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -1,4 +1,4 @@
-"""The hash of a request that its op record keeps. It is part of the stored format, so every name in it is spelled out."""
+"""The hash of a request that its op record keeps. It is stored, so every name in it is spelled out."""
 
 from functools import cache
 

@@ -1,7 +1,6 @@
 """Merging: the target takes in each segment that is live in the source and that it has not seen."""
 
 import asyncio
-from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +10,7 @@ from hedgerow.engine.commits import Version
 from hedgerow.engine.operation import Attempt
 from hedgerow.engine.writing.conflicts import type_conflict
 from hedgerow.engine.writing.draft import Candidate, Draft
+from hedgerow.engine.writing.merged import lines_taken
 from hedgerow.format import tree
 from hedgerow.format.claims import (
     I64,
@@ -22,7 +22,7 @@ from hedgerow.format.claims import (
     claimed_addresses,
     distinct,
 )
-from hedgerow.format.pack import Base, Manifest, Pointer, StoredCommit
+from hedgerow.format.pack import Base, Manifest, Pointer
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.outcomes import Commit
 from hedgerow.revisions import Policy
@@ -37,7 +37,7 @@ async def merge(attempt: Attempt, source: str, into: str, policy: Policy) -> Com
     draft, source_id = await plan(attempt, source, into, policy)
     ref, _ = attempt.branch(into)
     commits = attempt.engine.commits
-    merged = _merged_lines(await commits.get(source_id), await commits.get(ref.head), ref.line)
+    merged = lines_taken(await commits.get(source_id), await commits.get(ref.head), ref.line)
     return await draft.land(source_id, merged)
 
 
@@ -74,16 +74,8 @@ async def _merge_one_write(attempt: Attempt, source: str, into: str) -> Commit |
     for number, segment in (await attempt.engine.segments.entries(write.segments)).items():
         draft.adopt(Candidate(number, segment, []), written=False)
     commit = await draft.land(source_id, [(write.line, write.depth)])
-    attempt.engine.merged.put((write.line, source_id), True, 1)
+    attempt.engine.merged.put((write.line, source_id), attempt.fence, 1)
     return commit
-
-
-def _merged_lines(source: StoredCommit, target: StoredCommit, line: str) -> Iterator[tuple[str, int]]:
-    """The source's own line, and the lines behind it that the target did not itself come from."""
-    if source.line != line:
-        yield source.line, source.depth
-    inherited = {**target.forks, target.line: target.depth}
-    yield from ((fork, depth) for fork, depth in source.forks.items() if inherited.get(fork, -1) < depth)
 
 
 class _Merge:
@@ -122,9 +114,9 @@ class _Merge:
         claims, matches = await self._look_up(segment)
         if await self._adopt(number, segment, matches):
             return
-        types = self._draft.row_types()
-        columns = (await self._engine.segments.header(segment)).columns
-        table = pa.table(await self._engine.segments.read(segment, {name: types[name] for name in columns}))
+        table = pa.table(
+            await self._engine.segments.read(segment, await self._engine.segments.types(segment))
+        )
         await self._draft.join_rows(table, claims, addresses_of(number, segment), matches)
         self._draft.absorb(number)
         self._displaced.append(number)
@@ -154,7 +146,7 @@ class _Merge:
             positions = np.frombuffer(which, np.int64)
             positions = positions[np.argsort(translated[positions])]
             stored = addresses_of(number, segment)[positions]
-            types = {key: self._draft.type(f"{segment.producer}/{key}") for key in keys}
+            types = await self._engine.segments.types(segment)
             theirs = {key: await lookup.read_revisions(self._engine, key, types[key], stored) for key in keys}
             probed = matches if not moved and len(positions) == len(addresses) else None
             await self._draft.join_values(

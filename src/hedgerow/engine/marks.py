@@ -1,0 +1,41 @@
+"""Marks: which other lines have merged a line, and how far. `writing.merged` decides what they prove."""
+
+from collections.abc import Iterable
+
+from hedgerow.format import records
+from hedgerow.format.records import Holders, Mark, decode, encode
+from hedgerow.storage.refs import Entry, Refs
+
+MAX_HOLDERS = 8
+UNKNOWN = ""
+"""The holder in a mark of format 1, which gave only a depth."""
+
+
+def stored(entry: Entry | None) -> Holders:
+    return joined(decode(entry.value, type=Mark)) if entry else {}
+
+
+def joined(*marks: Mark) -> Holders:
+    """Each holder's deepest merge, for the few that reach deepest. Forgetting one can only refuse a delete."""
+    holders: Holders = {}
+    for mark in marks:
+        for line, (depth, at) in ({UNKNOWN: (mark, 0)} if isinstance(mark, int) else mark).items():
+            if depth > holders.get(line, (0, 0))[0]:
+                holders[line] = depth, at
+    return dict(sorted(holders.items(), key=lambda item: -item[1][0])[:MAX_HOLDERS])
+
+
+async def stage(
+    refs: Refs, holder: str, merges: Iterable[tuple[dict[str, int], int]]
+) -> tuple[dict[str, int], dict[str, bytes]]:
+    """The guards and changes that mark merges into `holder`. Each gives the depths that it takes in, and its own."""
+    new: dict[str, list[Holders]] = {}
+    for taken, at in merges:
+        for line, depth in taken.items():
+            new.setdefault(records.MERGED + line, []).append({holder: (depth, at)})
+    guards, changes = {}, {}
+    for key, entry in zip(new, await refs.get(*new) if new else [], strict=True):
+        before = stored(entry)
+        if (after := joined(before, *new[key])) != before:
+            guards[key], changes[key] = entry.revision if entry else 0, encode(after)
+    return guards, changes

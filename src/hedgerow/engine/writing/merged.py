@@ -1,0 +1,166 @@
+"""What counts as merged: a branch whose head is in the history of a living branch that is not a fork of it.
+
+The proof is a path of marks from the head to that *holder*. Each step leads to a later commit, so no branches can
+vouch for each other in a ring. A delete is guarded by its holder's still being there, so none can in a race either.
+
+A deleted line leaves its marks in an `Ended` record. The usual job leaves none: nobody merged into it, and it was
+merged into its *origin*, the line that it forked from. So that is where the path goes from a line without a record.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from hedgerow.engine import directory, marks
+from hedgerow.engine.core import Engine
+from hedgerow.engine.operation import Attempt
+from hedgerow.format import records, tree
+from hedgerow.format.pack import StoredCommit
+from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in
+
+_OUTER_ORIGINS = 16
+_MAX_LINES_READ = 256
+
+
+def lines_taken(source: StoredCommit, target: StoredCommit, line: str) -> Iterator[tuple[str, int]]:
+    """What a merge into `line` marks: the source's own line, and those behind it that the target did not come from."""
+    if source.line != line:
+        yield source.line, source.depth
+    inherited = {**target.forks, target.line: target.depth}
+    yield from ((fork, depth) for fork, depth in source.forks.items() if inherited.get(fork, -1) < depth)
+
+
+def origins_after(source: Ref) -> tuple[str, ...]:
+    """The `origins` of a ref that is made from this one. Of a long descent, both ends are kept."""
+    lines = (*source.origins, source.line) if source.kind == "branch" else source.origins
+    return lines[:_OUTER_ORIGINS] + lines[_OUTER_ORIGINS:][-_OUTER_ORIGINS:]
+
+
+class Ending(NamedTuple):
+    """What goes with the delete of a branch, in the same transaction."""
+
+    is_merged: bool
+    guards: dict[str, int]
+    changes: dict[str, bytes | None]
+
+
+async def is_merged(engine: Engine, ref: Ref) -> bool:
+    head = await engine.commits.get(ref.head)
+    return head.depth == 0 or await _Search(engine, ref, head).holder() is not None
+
+
+async def ending(attempt: Attempt, ref: Ref) -> Ending:
+    engine, mark_key = attempt.engine, records.MERGED + ref.line
+    head = await engine.commits.get(ref.head)
+    changes: dict[str, bytes | None] = {mark_key: None}
+    if head.depth == 0:
+        return Ending(True, {}, changes)
+    origin = _origin(head)
+    # Within one epoch, the record of the origin's end cannot have left for the archive, so a guard sees it.
+    if not (ref.shared or attempt.is_retry) and engine.merged.get((ref.line, ref.head)) == attempt.fence:
+        return Ending(True, {records.DROPPED + origin: 0}, changes)
+    search = _Search(engine, ref, head)
+    holder = await search.holder()
+    guards = holder.guard() if holder else {}
+    if holder is None:
+        changes[records.UNHELD + ref.line] = encode(datetime.now(UTC))
+    if head.line == ref.line:
+        own = search.lines[ref.line]
+        if ref.shared or holder is None or holder.line != origin or len(own.holders) > 1:
+            guards[mark_key] = own.mark_revision  # A merge that landed meanwhile would lose its mark.
+            changes[records.DROPPED + ref.line] = encode(Ended(head.depth, own.holders))
+    return Ending(holder is not None, guards, changes)
+
+
+@dataclass
+class _Line:
+    line: str
+    ref: Ref | None
+    """None if the branch was deleted."""
+    revision: int
+    holders: Holders
+    mark_revision: int
+
+    def guard(self) -> dict[str, int]:
+        """That the branch is still there. A trunk's ref changes all the time, but its delete always leaves a record."""
+        if self.ref and self.ref.shared:
+            return {records.DROPPED + self.line: 0}
+        return {records.REF + name_of(self.line): self.revision}
+
+
+class _Step(NamedTuple):
+    """The head is in the history of this line, from this depth on, or else from some depth."""
+
+    line: str
+    depth: int | None
+    is_guess: bool = False
+    """Format 1 did not record holders, so a path through an origin counts only if the holder has the content."""
+
+
+@dataclass
+class _Search:
+    engine: Engine
+    ref: Ref
+    head: StoredCommit
+    lines: dict[str, _Line] = field(default_factory=dict)
+
+    async def holder(self) -> _Line | None:
+        await self._read(self.head.line, _origin(self.head))
+        steps = [_Step(self.head.line, self.head.depth)]
+        for step in steps:
+            if step.line not in self.lines:
+                if len(self.lines) >= _MAX_LINES_READ:
+                    break
+                await self._read(step.line)
+            line = self.lines[step.line]
+            if line.ref and await self._counts(line.ref, step):
+                return line
+            steps += [onward for onward in await self._onward(line, step) if onward not in steps]
+        return None
+
+    async def _counts(self, other: Ref, step: _Step) -> bool:
+        if self.ref.line in (other.line, *other.origins):
+            return False
+        commits = self.engine.commits
+        if self.ref.line in (await commits.get(other.head)).forks:  # It was made from a commit id.
+            return False
+        if not step.is_guess:
+            return True
+        beyond = await (await commits.version(self.ref.head)).live_beyond(await commits.version(other.head))
+        return all(theirs & tree.SEEN for _, _, theirs in beyond)
+
+    async def _onward(self, line: _Line, step: _Step) -> list[_Step]:
+        holders, depth = line.holders, step.depth
+        guess = [_Step(_origin(self.head), None, True)] if step.line == self.head.line else []
+        if line.ref is None:
+            (stored,) = await self.engine.read_settled([records.DROPPED + step.line])
+            ended = decode(stored, type=Ended | int) if stored else None
+            if isinstance(ended, Ended):
+                holders, depth = marks.joined(ended.holders, holders), depth or ended.depth
+            else:
+                holders = marks.joined(self.head.depth if ended is None else ended, holders)
+        steps = []
+        for holder, (reached, at) in holders.items():
+            if depth and reached >= depth:
+                steps += guess if holder == marks.UNKNOWN else [_Step(holder, at, step.is_guess)]
+        return [each for each in steps if each.line]
+
+    async def _read(self, line: str, *likely: str) -> None:
+        """A ref and its mark are read at one instant, since parking moves the mark into the ref."""
+        lines = [each for each in (line, *likely) if each]
+        names = list(dict.fromkeys(map(name_of, lines)))
+        _, entries, found, _ = await directory.read(
+            self.engine, names, [records.MERGED + each for each in lines]
+        )
+        for each, mark in zip(lines, found, strict=True):
+            entry = entries[name_of(each)]
+            ref = living if (living := ref_in(entry)) and living.line == each else None
+            holders = marks.joined(ref.merged if ref else {}, marks.stored(mark))
+            revisions = entry.revision if entry else 0, mark.revision if mark else 0
+            self.lines[each] = _Line(each, ref, revisions[0], holders, revisions[1])
+
+
+def _origin(commit: StoredCommit) -> str:
+    """The line from which the commit's own forked, or nothing."""
+    return max(commit.forks, key=commit.forks.__getitem__, default="")
