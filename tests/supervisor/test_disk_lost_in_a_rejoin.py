@@ -237,7 +237,7 @@ async def stop_in_a_rejoin_with_a_damaged_voter(rig):
 @with_rig("abc")
 async def test_a_sound_voter_cannot_start_for_a_moment_and_the_other_is_damaged(rig):
     await stop_in_a_rejoin_with_a_damaged_voter(rig)
-    with socket.create_server(("127.0.0.1", rig.cluster.node("b").ports["etcd_trial"])):
+    with socket.create_server(("127.0.0.1", rig.cluster.node("b").ports["journal"])):
         rig.start("abc")
 
         async def has_failed_three_times():

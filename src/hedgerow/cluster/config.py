@@ -11,7 +11,7 @@ import msgspec
 from hedgerow.errors import InvalidInput
 from hedgerow.hosts import DEFAULT_PORT, is_loopback
 
-Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "etcd", "etcd_peer", "etcd_trial"]
+Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "etcd", "etcd_peer", "journal"]
 """What listens on each of a node's ports. They are consecutive, in this order."""
 
 ROLES: tuple[Role, ...] = get_args(Role)

@@ -1,6 +1,7 @@
 """A cluster's keys, certificates and tokens, in one folder that only its owner reads."""
 
 import datetime
+import hashlib
 import ipaddress
 import os
 import secrets
@@ -39,6 +40,11 @@ class Secrets:
                 f"cannot read {error.filename} ({error.strerror}): "
                 "copy the secrets folder that `hedgerow cluster init` made"
             ) from None
+
+    @property
+    def cluster_id(self) -> str:
+        """Tells clusters apart: each has an authority of its own."""
+        return hashlib.sha256(self.ca_path.read_bytes()).hexdigest()[:12]
 
     def server_context(self, mutual: bool = False) -> ssl.SSLContext:
         """A server's TLS settings. With `mutual`, only holders of a node certificate can connect."""

@@ -43,14 +43,14 @@ class Admission:
         raise Unavailable("too few members could be compared")
 
     async def run(self, etcd: Etcd, folder: Folder) -> None:
-        await etcd.start("etcd_trial")
-        await self._catch_up(etcd, folder, "etcd_trial")
+        await etcd.start("journal")
+        await self._catch_up(etcd, folder, "journal")
         copies = etcd.copies
         groups, witnesses = await self.compare(self._me)
         sound = any(self._me in group and group & witnesses for group in groups)
         if sound and sum(map(len, groups)) == 2 <= len(self._others):
             # Only the leader answered. With the other one failed it must be sound, but we can look.
-            sound = not await self._etcds.proves_damaged(self._me, "etcd_trial")
+            sound = not await self._etcds.proves_damaged(self._me, "journal")
         await etcd.stop()
         if not sound or etcd.copies != copies:
             raise Unavailable(f"its copy of the refs is not shown to be sound: {describe(groups)}")

@@ -118,7 +118,7 @@ class Comparer:
         return None
 
     def _port(self, node: Node) -> ClientPort:
-        return "etcd_trial" if node in self._on_trial else "etcd"
+        return "journal" if node in self._on_trial else "etcd"
 
 
 def _are_comparable(revisions: Mapping[Node, int], hashes: Mapping[Node, Hash]) -> bool:

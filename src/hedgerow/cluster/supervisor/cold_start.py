@@ -122,7 +122,7 @@ class ColdStart:
         return ranked
 
     async def _await_write(self, chosen: list[str]) -> None:
-        first = self._etcds.to(self._members[chosen[0]], "etcd_trial")
+        first = self._etcds.to(self._members[chosen[0]], "journal")
         deadline = monotonic() + _TRIAL_S * self._failures[chosen[0]]
         while True:
             await self._check_running(chosen)
@@ -177,7 +177,7 @@ class ColdStart:
             await asyncio.sleep(_POLL_S)
 
     async def _audit(self, source: Node) -> None:
-        if await self._etcds.proves_damaged(source, "etcd_trial"):
+        if await self._etcds.proves_damaged(source, "journal"):
             raise Waiting(
                 f"a sound copy of the refs: the only one, on {source.name}, is damaged; "
                 "put the original disks back"

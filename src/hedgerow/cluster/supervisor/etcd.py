@@ -25,7 +25,7 @@ from hedgerow.storage.etcd import MAX_REQUEST_BYTES, SUPERVISOR_PREFIX, EtcdRefs
 from hedgerow.storage.etcd_channel import Channel, messages
 from hedgerow.tls import ClientTls
 
-ClientPort: TypeAlias = Literal["etcd", "etcd_trial"]
+ClientPort: TypeAlias = Literal["etcd", "journal"]
 """Workers know only the first. A member stays on the second until its contents have been checked."""
 
 COMPACTION_S = 10

@@ -116,19 +116,19 @@ class Member:
             if order.action == "found":
                 self._folder.discard_etcd()
                 peers = {node.zone: peer_url(node) for node in self._members}
-                await self._etcd.start("etcd_trial", peers, "--initial-cluster-state=new")
+                await self._etcd.start("journal", peers, "--initial-cluster-state=new")
                 self._state = "trial"
             elif order.action == "blank" and order.identity:
                 self._blank(order.identity)
             elif order.action == "try":
                 if self._held and self._held.promotion:
                     await asyncio.to_thread(wal.commit, self._folder.etcd, self._held.promotion)
-                await self._etcd.start("etcd_trial")
+                await self._etcd.start("journal")
                 self._state = "trial"
             elif order.action == "salvage" and self._held:
                 # etcd drops what is not committed when it is forced to form a cluster alone.
                 await asyncio.to_thread(wal.commit, self._folder.etcd, self._held.position[1])
-                await self._etcd.start("etcd_trial", flag="--force-new-cluster")
+                await self._etcd.start("journal", flag="--force-new-cluster")
                 self._state = "trial"
             elif order.action == "release":
                 await self._stop()

@@ -1,0 +1,93 @@
+"""Names the zone that may lead each epoch of the journal, so that two do not keep deposing each other.
+
+There is no lease: etcd's shortest lasts a second, and starts afresh when etcd elects a leader of its own. A zone
+notices a silent leader by itself and claims the next epoch, so the two elections run side by side.
+"""
+
+import asyncio
+import itertools
+import ssl
+import zlib
+from collections.abc import Sequence
+from functools import partial
+
+from hedgerow.cluster.calls.peers import first_answer
+from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.etcd.client import Client, Pair
+from hedgerow.cluster.secrets import Secrets
+from hedgerow.errors import Unavailable
+from hedgerow.metadata.arbiter import Claim
+from hedgerow.tls import client_tls
+
+DEADLINE_S = 2.0
+_RESEND_S = 0.06
+"""A member drops, without a word, what it has sent on to a leader that turns out to be dead."""
+
+
+class Arbiter:
+    def __init__(self, urls: Sequence[str], tls: ssl.SSLContext, cluster_id: str) -> None:
+        self._urls = urls
+        self._client = Client(tls, DEADLINE_S)
+        self._key = f"hedgerow-leader/{cluster_id}".encode()
+
+    async def claim(self, after: int, zone: str) -> Claim:
+        """The claim that stands, if its epoch is above `after`. Otherwise `zone` gets the epoch `after + 1`.
+
+        It is safe to repeat, so the members are asked in turn, without waiting for those asked before.
+        """
+        claim = Claim(after + 1, zone)
+        try:
+            async with asyncio.timeout(DEADLINE_S):
+                urls = itertools.islice(itertools.cycle(self._urls), int(DEADLINE_S / _RESEND_S))
+                return await first_answer((partial(self._claim_at, url, claim) for url in urls), _RESEND_S)
+        except TimeoutError:
+            raise Unavailable(f"etcd at {', '.join(self._urls)} has no quorum") from None
+
+    async def current(self) -> Claim | None:
+        """The claim that stands, by a linearizable read through the first member alone."""
+        found = await self._client.range(self._urls[0], key=self._key)
+        return _decode(found.kvs) if found.kvs else None
+
+    async def close(self) -> None:
+        await self._client.close()
+
+    async def _claim_at(self, url: str, claim: Claim) -> Claim:
+        # A comparison with the value of an absent key is false.
+        is_taken = {"key": self._key, "target": "VALUE", "result": "GREATER", "value": b"%020d" % claim.epoch}
+        try:
+            outcome = await self._client.transact(
+                url,
+                compare=[is_taken],
+                success=[{"request_range": {"key": self._key}}],
+                failure=[{"request_put": {"key": self._key, "value": _encode(claim)}}],
+            )
+            return _decode(outcome.responses[0].response_range.kvs) if outcome.succeeded else claim
+        except Unavailable:
+            await asyncio.sleep(
+                _RESEND_S / 2
+            )  # Members that refuse at once must not be asked in a tight loop.
+            raise
+
+
+def connect_arbiter(cluster: Cluster, me: Node) -> Arbiter:
+    """The member of this node's zone is asked first."""
+    secrets = Secrets(cluster.secrets)
+    if etcd := cluster.etcd:
+        return Arbiter(etcd.endpoints, client_tls(etcd.ca, etcd.certificate, etcd.key), secrets.cluster_id)
+    members = sorted(cluster.members(), key=lambda node: node.zone != me.zone)
+    urls = [f"https://{node.address('etcd')}" for node in members]
+    return Arbiter(urls, secrets.client_context(), secrets.cluster_id)
+
+
+def _encode(claim: Claim) -> bytes:
+    """Values sort by epoch. They end in a checksum, since etcd's database has none."""
+    text = b"%020d %s " % (claim.epoch, claim.zone.encode())
+    return text + b"%08x" % zlib.crc32(text)
+
+
+def _decode(pairs: list[Pair]) -> Claim:
+    value = pairs[0].value if pairs else b""
+    if value[-8:] != b"%08x" % zlib.crc32(value[:-8]):
+        raise Unavailable("a member of etcd has a damaged record of the leader")
+    epoch, zone, _ = value.split(b" ")
+    return Claim(int(epoch), zone.decode())
