@@ -32,7 +32,7 @@ class Lookup:
     def put(self, key: str, value: object) -> None:
         """Sets the value. A key keeps its place in `items`."""
         row = (key, msgspec.msgpack.encode(value))
-        self._db.execute("INSERT INTO map VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2", row)
+        self._db.execute("INSERT INTO map VALUES (?1, ?2) ON CONFLICT (key) DO UPDATE SET value = ?2", row)
 
     def get(self, key: str) -> Any:
         row = self._db.execute("SELECT value FROM map WHERE key = ?", (key,)).fetchone()

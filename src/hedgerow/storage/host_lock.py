@@ -1,0 +1,178 @@
+"""Lets the processes of one host at a time write to a folder, on any file system.
+
+SQLite needs its writers to share locks and memory, so they must share a *view*: one mount, on one running kernel.
+Each writing process has a file `writer/lock/VIEW/HOLDER`, and `lock` never holds two views. That rests only on
+what every file server does atomically: a folder is renamed over another, or removed, only if that is empty.
+No file is taken from a holder for being slow, since it may be paused with writes in its cache.
+"""
+
+import errno
+import hashlib
+import os
+import shutil
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import quote, unquote
+
+import psutil
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage.mounts import is_local, refresh
+
+QUIET_SECONDS = 3.0
+"""A live holder renews its file more often. This is a second witness, for hosts that were cloned with their name."""
+
+_LOCAL_VIEW = "local"
+"""Only one kernel has a local disk at a time, so whoever sees the folder on one has the same view."""
+_SECOND_NS = 10**9
+_ATTEMPTS = 20
+
+
+class _Holder(NamedTuple):
+    """It is all in the file's name, which no crash leaves half written."""
+
+    host: str
+    machine: str
+    boot: str
+    pid_space: str
+    pid: str
+    inode: str
+    changed_ns: str
+    """With `inode`, of `writer/origin`. A copy of the folder has others."""
+    nonce: str
+
+
+class HostLock:
+    def __init__(self, folder: Path) -> None:
+        self.is_local = is_local(folder)
+        self._folder = folder
+        self._root = folder / "writer"
+        self._lock = self._root / "lock"
+        self._mine: Path | None = None
+
+    def acquire(self) -> None:
+        """Raises `Unavailable`, with the name of the host, while another has the lock."""
+        self._root.mkdir(exist_ok=True)
+        me = self._me()
+        view = self._lock / (_LOCAL_VIEW if self.is_local else f"{me.boot}-{self._root.stat().st_dev}")
+        mine = view / ",".join(me)
+        for _ in range(_ATTEMPTS):
+            if _join(mine) or self._take(mine):
+                self._mine = mine
+                return self.renew()
+            for file, holder in self._sweep(me):
+                if file.parent != view:
+                    raise Unavailable(
+                        f"{self._folder} is being written from the host {unquote(holder.host)}, by process "
+                        f"{holder.pid}, and takes one host at a time. If that process was killed, write "
+                        f"once from that host, or delete {file.parent}"
+                    )
+        raise Unavailable(f"{self._lock} cannot be taken")
+
+    def renew(self) -> None:
+        """Raises `OSError` if the lock is gone, as it is when the folder has been replaced."""
+        if self._mine:
+            os.utime(self._mine, (time.time(),) * 2)
+
+    def release(self) -> None:
+        mine, self._mine = self._mine, None
+        if mine:
+            with suppress(OSError):
+                mine.unlink()
+                self._sweep(_Holder(*mine.name.split(",")))
+
+    def _me(self) -> _Holder:
+        origin = self._root / "origin"
+        with suppress(FileExistsError):
+            origin.touch(exist_ok=False)
+        refresh(origin)
+        found = origin.stat()
+        pid_space = "0"
+        with suppress(OSError):
+            pid_space = str(os.stat("/proc/self/ns/pid").st_ino)
+        return _Holder(
+            quote(socket.gethostname())[:100],
+            _digest("/etc/machine-id") or "none",
+            _digest("/proc/sys/kernel/random/boot_id") or str(int(psutil.boot_time())),
+            pid_space,
+            str(os.getpid()),
+            str(found.st_ino),
+            str(found.st_ctime_ns),
+            os.urandom(4).hex(),
+        )
+
+    def _take(self, mine: Path) -> bool:
+        draft = self._root / f"draft-{os.urandom(8).hex()}"
+        try:
+            (draft / mine.parent.name).mkdir(parents=True)
+            (draft / mine.parent.name / mine.name).touch(exist_ok=False)
+            draft.rename(self._lock)
+        except OSError as error:
+            shutil.rmtree(draft, ignore_errors=True)
+            if error.errno not in (errno.ENOTEMPTY, errno.EEXIST, errno.ENOENT, errno.ESTALE):
+                raise
+            return mine.exists()  # NFS may report as failed a rename that it had to send twice.
+        return True
+
+    def _sweep(self, me: _Holder) -> list[tuple[Path, _Holder]]:
+        """Remove the files of holders that are gone, and return the others."""
+        left = []
+        for view in _entries(self._lock):
+            for file in _entries(view):
+                fields = file.name.split(",")
+                holder = _Holder(*fields) if len(fields) == len(me) else None
+                with suppress(FileNotFoundError):
+                    if holder and not self._is_gone(file, holder, me):
+                        left.append((file, holder))
+                    else:
+                        file.unlink()
+            with suppress(OSError):  # It fails unless the view is empty.
+                view.rmdir()
+        return left
+
+    def _is_gone(self, file: Path, holder: _Holder, me: _Holder) -> bool:
+        if holder.boot == me.boot:
+            if holder.pid_space == me.pid_space and not psutil.pid_exists(int(holder.pid)):
+                return True
+        elif self.is_local and file.parent.name == _LOCAL_VIEW:
+            return True
+        has_rebooted = (holder.host, holder.machine) == (me.host, me.machine) and holder.boot != me.boot
+        # Some file systems make up inode numbers, and a change of permissions moves the time. Only a copy does both.
+        is_copy = holder.inode != me.inode and not _same_time(int(holder.changed_ns), int(me.changed_ns))
+        if not (has_rebooted or is_copy):
+            return False
+        refresh(file)
+        return abs(time.time() - file.stat().st_mtime) > QUIET_SECONDS
+
+
+def _join(mine: Path) -> bool:
+    """It succeeds only while our view has the lock, and from then on that cannot be removed."""
+    try:
+        mine.touch(exist_ok=False)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ESTALE):
+            raise
+        return False
+    return True
+
+
+def _entries(folder: Path) -> Iterator[Path]:
+    with suppress(OSError):
+        yield from folder.iterdir()
+
+
+def _same_time(one_ns: int, other_ns: int) -> bool:
+    """Some file systems show whole seconds."""
+    earlier, later = sorted((one_ns, other_ns))
+    return earlier in (later, later - later % _SECOND_NS)
+
+
+def _digest(path: str) -> str | None:
+    try:
+        return hashlib.sha256(b"hedgerow" + Path(path).read_bytes()).hexdigest()[:16]
+    except OSError:
+        return None

@@ -1,0 +1,51 @@
+"""What an embedded store needs to know of the file system under its folder."""
+
+import ctypes
+import hashlib
+import os
+import stat
+import tempfile
+from pathlib import Path
+
+import psutil
+
+_LOCAL_TYPES = {
+    *("apfs", "bcachefs", "btrfs", "exfat", "ext2", "ext3", "ext4", "f2fs", "fuseblk", "hfs"),
+    *("ntfs3", "overlay", "ramfs", "tmpfs", "vfat", "xfs", "zfs"),
+}
+_AT_FDCWD, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, _STATX_BYTES = -100, 0x2000, 0x7FF, 256
+_statx = getattr(ctypes.CDLL(None), "statx", None)
+
+
+def is_local(folder: Path) -> bool:
+    """Whether it is on a disk that one host mounts at a time. An unknown kind is taken to be shared."""
+    real = folder.resolve()
+    above = [each for each in psutil.disk_partitions(all=True) if real.is_relative_to(each.mountpoint)]
+    return bool(above) and max(reversed(above), key=lambda each: len(each.mountpoint)).fstype in _LOCAL_TYPES
+
+
+def may_write(*paths: Path) -> bool:
+    """Whether this process may write to all of those that exist."""
+    return all(os.access(path, os.W_OK) or not os.path.exists(path) for path in paths)
+
+
+def refresh(*paths: Path) -> None:
+    """Have Linux ask the file server about these again. It trusts a size or a name for up to a minute."""
+    if _statx:
+        answer = ctypes.create_string_buffer(_STATX_BYTES)
+        for path in paths:
+            _statx(_AT_FDCWD, os.fsencode(path), _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, answer)
+
+
+def working_folder(folder: Path) -> Path:
+    """Where a store keeps the files that it can make again. They are locked and mapped, which suits only one host."""
+    if is_local(folder) and may_write(folder):
+        return folder
+    mine = Path(tempfile.gettempdir(), f"hedgerow-{os.getuid()}")
+    mine.mkdir(mode=0o700, exist_ok=True)
+    found = mine.lstat()
+    if found.st_uid != os.getuid() or not stat.S_ISDIR(found.st_mode):
+        raise OSError(f"{mine} belongs to someone else; set TMPDIR to another folder")
+    working = mine / hashlib.sha256(os.fsencode(folder.resolve())).hexdigest()[:16]
+    working.mkdir(exist_ok=True)
+    return working

@@ -1,0 +1,212 @@
+"""A folder that several hosts use, and readers with no right to write.
+
+Each host is a process that is told its name and boot. With `bindfs` on the PATH and the right to mount, the tests run
+again through a mount for each host. Those share no locks, pages or file sizes, just as two clients of NFS may not.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import hedgerow
+
+HOST = """
+import os, socket, sys, time
+import hedgerow
+from hedgerow.storage import host_lock, mounts
+folder, name, boot, kind = sys.argv[1:]
+socket.gethostname = lambda: name
+host_lock._digest = lambda path: name + boot if "boot" in path else name
+host_lock.QUIET_SECONDS = 1.5
+if kind == "pretended":
+    mounts._LOCAL_TYPES = set()
+
+def store(timeout=60):
+    return hedgerow.connect(folder, timeout=timeout)
+
+def add(*ids, timeout=60):
+    return sum(store(timeout).branch("main").import_rows({"id": [each]}).added for each in ids)
+
+def ids():
+    return sorted(store().snapshot("main").scan(["id"]).read_all()["id"].to_pylist())
+
+for line in sys.stdin:
+    try:
+        print(eval(line), flush=True)
+    except hedgerow.HedgerowError as error:
+        print(f"{type(error).__name__}: {error}", flush=True)
+"""
+CAN_MOUNT = bool(shutil.which("bindfs")) and os.geteuid() == 0 and os.path.exists("/dev/fuse")
+NO_RIGHTS = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-all"] if os.geteuid() == 0 else []
+
+
+class Host:
+    def __init__(self, process):
+        self.process = process
+
+    def __call__(self, expression):
+        print(expression, file=self.process.stdin, flush=True)
+        return self.process.stdout.readline().strip()
+
+    def exit(self):
+        self.process.stdin.close()
+        assert self.process.wait() == 0
+
+    def crash_while_writing(self, *ids):
+        self(f"add(*{ids}), os.kill(os.getpid(), 9)")
+        assert self.process.wait() == -signal.SIGKILL
+
+
+class Lab(contextlib.ExitStack):
+    def __init__(self, root, kind):
+        super().__init__()
+        self.root, self.kind, self.disk = root, kind, root / "disk"
+        self.disk.mkdir()
+
+    def host(self, name, boot="1", store="store", mount=None, prefix=()):
+        own = self.root / (mount or name + boot)
+        if not own.exists():
+            (own / "mount").mkdir(parents=True)
+            if self.kind == "mounted":
+                subprocess.run(["bindfs", "-o", "attr_timeout=60", self.disk, own / "mount"], check=True)
+                self.callback(subprocess.run, ["umount", own / "mount"], check=True)
+        folder = (own / "mount" if self.kind == "mounted" else self.disk) / store
+        process = subprocess.Popen(
+            [*prefix, sys.executable, "-c", HOST, folder, name, boot, self.kind],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            env={**os.environ, "TMPDIR": str(own)},
+        )
+        self.enter_context(process)
+        self.callback(process.kill)
+        return Host(process)
+
+    def founder(self, name):
+        host = self.host(name)
+        assert host("store().create_branch('main').name") == "main"
+        return host
+
+
+@pytest.fixture(params=["pretended", "mounted"])
+def lab(request, tmp_path):
+    if request.param == "mounted" and not CAN_MOUNT:
+        pytest.skip("needs bindfs, and the right to mount")
+    with Lab(tmp_path, request.param) as lab:
+        yield lab
+
+
+def test_two_hosts_that_write_at_once_lose_nothing(lab):
+    hosts = [lab.founder("ash"), lab.host("elm"), lab.host("elm")]
+
+    def write(number):
+        return [hosts[number](f"add(*[f'{number}-{turn}-{{i}}' for i in range(10)])") for turn in range(2)]
+
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(write, range(3))) == [["10", "10"]] * 3
+    assert [host("len(ids()), add('0-0-0', '1-1-9'), store().check().missing") for host in hosts] == [
+        "(60, 0, 0)"
+    ] * 3
+
+
+def test_a_paused_writer_keeps_the_lock_and_is_named(lab):
+    ash, elm = lab.founder("ash"), lab.host("elm")
+    assert ash("print(add('a'), flush=True), os.kill(os.getpid(), 19), add('c')") == "1"
+    refusal = elm("add('b', timeout=2)")
+    assert refusal.startswith("Unavailable")
+    assert f"from the host ash, by process {ash.process.pid}" in refusal
+    assert elm("ids()") == "['a']"
+    ash.process.send_signal(signal.SIGCONT)
+    assert ash.process.stdout.readline() == "(None, None, 1)\n"
+    assert elm("ids()") == "['a', 'c']"
+
+
+def test_a_reader_on_another_host_sees_each_acknowledged_write(lab):
+    ash, elm = lab.founder("ash"), lab.host("elm")
+    for count in range(1, 13):
+        assert ash(f"add('row{count}')") == "1"
+        if count % 6 == 0:  # The writer closes its connection, and the WAL goes.
+            while (lab.disk / "store/refs.sqlite-wal").exists():
+                time.sleep(0.05)
+        assert elm(f"len(ids()), len(store().snapshot('main').get(['row{count}']))") == f"({count}, 1)"
+    elm.process.kill()
+    assert ash("add('last', timeout=0)") == "1"
+
+
+def test_after_a_crash_its_host_goes_on_and_others_are_told_what_to_do(lab):
+    lab.founder("ash").crash_while_writing("a")
+    elm = lab.host("elm")
+    assert "from the host ash" in elm("add('b', timeout=2)")
+    again = lab.host("ash", mount="mounted again")
+    assert again("add('c', timeout=1)") == "1"
+    again.crash_while_writing("d")
+    lab.host("ash", boot="2").crash_while_writing("e")
+    shutil.rmtree(Path(elm("add('b', timeout=0)").rpartition("delete ")[2]))
+    assert elm("add('b'), ids()") == "(1, ['a', 'b', 'c', 'd', 'e'])"
+
+
+def test_a_live_host_is_not_mistaken_for_an_earlier_boot_of_its_clone(lab):
+    ash, clone = lab.founder("ash"), lab.host("ash", boot="2")
+    assert clone("ids()") == "[]"
+    ash("print(add('a'), flush=True), [(add(str(i)), time.sleep(0.05)) for i in range(10**6)]")
+    assert "from the host ash" in clone("add('b', timeout=2.5)")
+
+
+def test_a_folder_that_was_closed_moved_or_copied_opens_elsewhere(lab):
+    ash = lab.founder("ash")
+    ash("add('a')")
+    ash.exit()
+    (lab.disk / "store").rename(lab.disk / "moved")
+    elm = lab.host("elm", store="moved")
+    assert elm("add('b', timeout=0)") == "1"
+    elm.crash_while_writing("c")
+    shutil.copytree(lab.disk / "moved", lab.disk / "copy")
+    assert lab.host("oak", store="copy")("add('d'), ids()") == "(1, ['a', 'b', 'c', 'd'])"
+
+
+def test_a_forked_worker_gives_up_the_lock_as_it_ends(lab):
+    ash = lab.founder("ash")
+    worker = "__import__('multiprocessing').get_context('fork').Process(target=add, args=['a'])"
+    assert ash(f"[(each.start(), each.join(), each.exitcode)[2] for each in [{worker}]]") == "[0]"
+    assert lab.host("elm")("add('b', timeout=0), ids()") == "(1, ['a', 'b'])"
+
+
+def test_a_disk_that_is_moved_to_another_host_after_a_crash_opens_at_once(tmp_path):
+    with Lab(tmp_path, "local") as lab:
+        lab.founder("ash").crash_while_writing("a")
+        assert lab.host("elm")("add('b', timeout=0), ids()") == "(1, ['a', 'b'])"
+
+
+@pytest.mark.parametrize("kind", ["local", "pretended"])
+@pytest.mark.parametrize("ending", ["running", "closed", "crashed"])
+def test_a_reader_needs_no_right_to_write(tmp_path, kind, ending):
+    with Lab(tmp_path, kind) as lab:
+        writer = lab.founder("ash")
+        writer(
+            "add('a'), store().branch('main').attach('p', {'id': ['a'], 'k': [7]}), store().pin('main', 'run')"
+        )
+        if ending == "closed":
+            writer.exit()
+        elif ending == "crashed":
+            writer.crash_while_writing("a")
+        lab.callback(subprocess.run, ["chmod", "-R", "u+w", lab.disk], check=True)
+        subprocess.run(["chmod", "-R", "a-w", lab.disk], check=False)
+        reader = lab.host("ash", prefix=NO_RIGHTS)
+        assert reader("os.access(folder, os.W_OK)") == "False"
+        assert reader("store().snapshot('run').get(['a'])['p/k'].to_pylist(), ids()") == "([7], ['a'])"
+        assert reader("store().check().missing") == "0"
+        assert reader("add('b')").startswith("Unauthorized: this process has no right to write")
+        assert reader("store().gc()").startswith("Unauthorized")
+
+
+def test_the_index_of_a_local_folder_stays_in_it(tmp_path):
+    hedgerow.connect(tmp_path).create_branch("main")
+    assert hedgerow.storage.mounts.working_folder(tmp_path) == tmp_path

@@ -1,0 +1,64 @@
+"""A copy of a database is whole and current, whatever its writer does between two of the copier's reads."""
+
+import random
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage import sqlite_copy
+
+ROWS = 12
+
+
+class Writer:
+    """Each commit stamps a few rows, of a page each, with its number. A copy must equal one of the `states`."""
+
+    def __init__(self, path, chance):
+        self.path, self.chance, self.db = path, chance, None
+        self.states = [[0] * ROWS]
+        with closing(sqlite3.connect(path, isolation_level=None)) as db:
+            db.executescript("PRAGMA journal_mode = WAL; CREATE TABLE rows (stamp, padding)")
+            db.executemany("INSERT INTO rows VALUES (0, zeroblob(3000))", [()] * ROWS)
+
+    def act(self):
+        if self.db is None:
+            self.db = sqlite3.connect(self.path)
+            self.db.execute("PRAGMA synchronous = OFF")
+        state = list(self.states[-1])
+        with self.db:
+            for row in self.chance.sample(range(ROWS), 2):
+                state[row] = len(self.states)
+                self.db.execute("UPDATE rows SET stamp = ? WHERE rowid = ?", (state[row], row + 1))
+        self.states.append(state)
+        if (draw := self.chance.random()) < 0.2:
+            self.db.execute("PRAGMA wal_checkpoint")
+        elif draw < 0.4:
+            self.db.close()
+            self.db = None
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_copy_is_a_state_that_the_database_had_during_the_call(tmp_path, monkeypatch, seed):
+    chance, read = random.Random(seed), sqlite_copy._read
+    writer = Writer(tmp_path / "db", chance)
+
+    def read_in_two_steps(path, count=-1):
+        before = read(path, count)
+        while chance.random() < 0.3:
+            writer.act()
+        cut = chance.randrange(len(before) + 1) // 4096 * 4096
+        return before[:cut] + read(path, count)[cut:]
+
+    monkeypatch.setattr(sqlite_copy, "_read", read_in_two_steps)
+    copy, answered = sqlite_copy.SqliteCopy(writer.path, "SELECT max(stamp) FROM rows"), 0
+    for _ in range(150):
+        oldest = len(writer.states) - 1
+        try:
+            found = [stamp for (stamp,) in copy.current().execute("SELECT stamp FROM rows ORDER BY rowid")]
+        except Unavailable:
+            continue
+        assert found in writer.states[oldest:]
+        answered += 1
+    assert answered > 100
