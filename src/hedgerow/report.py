@@ -8,3 +8,5 @@ class EnrichmentReport(msgspec.Struct, frozen=True):
 
     computed: int
     committed: int
+    skipped: int = 0
+    """How many samples stay missing because they lack a key in `columns`. This is the whole run's count."""

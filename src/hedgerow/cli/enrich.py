@@ -88,12 +88,16 @@ def enrich(
         disable=None,
     ) as bar:
         reports = _Crew(run, fn, workers).finish(covered, bar)
-    report = EnrichmentReport(sum(it.computed for it in reports), sum(it.committed for it in reports))
+    skipped = min(it.skipped for it in reports)
+    report = EnrichmentReport(
+        sum(it.computed for it in reports), sum(it.committed for it in reports), skipped
+    )
     if as_json:
         echo_json(report)
     else:
         scope = "" if filter is None else " where the filter passes"
-        click.echo(f"Enriched {covered() - before:,} samples. Nothing is missing{scope}.")
+        rest = f"{skipped:,} lack a key in --columns, and stay missing" if skipped else "Nothing is missing"
+        click.echo(f"Enriched {covered() - before:,} samples. {rest}{scope}.")
 
 
 class _Crew:

@@ -18,7 +18,7 @@ MAX_BATCH_ROWS = 1 << 16
 MAX_DEPOSIT_BYTES = 4 << 20
 SURVEY_ROWS = 1 << 18
 
-ADDRESS, SIZE = "/address", "/size"
+ADDRESS, SIZE, READY = "/address", "/size", "/ready"
 """Extra columns in answers. No column of the store starts with a slash."""
 
 
@@ -31,6 +31,8 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     keys: tuple[str, ...]
     where: bytes
     """A hash of the filter, if there is one."""
+    inputs: tuple[str, ...] = ()
+    """Each "producer/key" that a row must have before it is computed."""
 
     def id(self) -> str:
         return blake3(msgspec.msgpack.encode(self)).hexdigest(16)
@@ -48,7 +50,7 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
 
     def covers(self, other: "Scope", job: Job) -> bool:
         """Whether all that the job wants of `other` is here too. A branch never loses a row."""
-        return self.time >= other.time if job.where else self.rows >= other.rows
+        return self.time >= other.time if job.where or job.inputs else self.rows >= other.rows
 
 
 class Samples(msgspec.Struct, frozen=True, array_like=True):
@@ -106,6 +108,8 @@ class Done(msgspec.Struct, frozen=True, array_like=True):
     gaps: int = 0
     """How many missing values a survey saw, before the filter."""
     failed: dict[int, str] = {}
+    skipped: int = 0
+    """How many samples a survey left out, of those that pass the filter, because they lack an input."""
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
@@ -113,6 +117,7 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
 
     failed: int
     reasons: dict[int, str]
+    skipped: int = 0
 
 
 class Reply(msgspec.Struct, array_like=True):
@@ -171,7 +176,10 @@ class GetScope(Request[Scope], frozen=True):
 
 
 class FindGaps(Request[int], frozen=True):
-    """Answers how many values these rows lack, with the `ADDRESS`, `SIZE` and columns of the rows that lack any."""
+    """Answers how many values these rows lack, with the `ADDRESS`, `SIZE` and columns of the rows that lack any.
+
+    `READY` says which of those have the job's inputs.
+    """
 
     answer = int
     job: Job
@@ -182,7 +190,7 @@ class FindGaps(Request[int], frozen=True):
 
 
 class ReadGaps(Request[int], frozen=True):
-    """As `FindGaps`, for these samples at the trunk's head, and without `SIZE`."""
+    """As `FindGaps`, for those of these samples that are ready at the trunk's head, and without `SIZE` or `READY`."""
 
     answer = int
     job: Job

@@ -68,6 +68,7 @@ class Run:
         """The one that has been silent longest comes first."""
         self._pass: Scope | None = None
         self._unsurveyed = self._unfound = self._surveying = self._leased = self._deposited_bytes = 0
+        self._skipped = 0
         self._surveys: list[Survey] = []
         self._ready: deque[Batch] = deque()
         self._ready_rows = 0
@@ -158,6 +159,7 @@ class Run:
     def _finish(self, task: Task, done: Done) -> None:
         if isinstance(task, Survey):
             self._unfound -= done.gaps
+            self._skipped += done.skipped
         elif task.foreign:
             return
         for samples in done.todo:
@@ -202,7 +204,9 @@ class Run:
         while self._unclaimed:
             self._return(self._unclaimed.popitem()[1])
         if self._pass and not (self._can_survey() or self._leased or self._ready or self._blocked):
-            verdict = Verdict(len(self._failed), dict(islice(self._failed.items(), MAX_REASONS)))
+            verdict = Verdict(
+                len(self._failed), dict(islice(self._failed.items(), MAX_REASONS)), self._skipped
+            )
             for other in self._workers.values():
                 if not other.verdict and self._pass.covers(other.start, self.job):
                     other.verdict = verdict
@@ -211,6 +215,7 @@ class Run:
             return False
         if current:
             self._pass, self._unsurveyed, self._unfound = current, current.rows, current.gaps
+            self._skipped = 0
         return not current
 
     def _grant(self, worker: _Worker, message: Sync) -> Task | None:

@@ -48,7 +48,15 @@ class Order:
 
     def input_columns(self, snapshot: Snapshot) -> list[str]:
         if self.columns is None:
-            own = {f"{self.producer}/{key}" for key in self.keys}
+            own = self._outputs()
             return [name for name in snapshot.schema.names if name not in own]
         names: list[str] = snapshot._select(self.columns or ["id"]).names
         return names if "id" in names else ["id", *names]
+
+    def input_keys(self, snapshot: Snapshot) -> tuple[str, ...]:
+        """The keys that a row must have: those that were asked for by name."""
+        named = () if self.columns is None else self.input_columns(snapshot)
+        return tuple(sorted({name for name in named if "/" in name} - self._outputs()))
+
+    def _outputs(self) -> set[str]:
+        return {f"{self.producer}/{key}" for key in self.keys}

@@ -21,7 +21,7 @@ from hedgerow.client.session import Session
 from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
-from hedgerow.enrich.protocol import ADDRESS, SIZE, Batch, Done, Job, Samples, Scope, Survey
+from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import EnrichmentFailed, InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.report import EnrichmentReport
@@ -48,18 +48,19 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
     if not start.gaps:
         return EnrichmentReport(0, 0)
     where = b"" if order.where is None else blake3(pickle.dumps(order.where)).digest(16)
-    return _Worker(session, order, Job(order.trunk, start.line, order.producer, keys, where), start).run()
+    snapshot = Snapshot(session, start.commit)
+    job = Job(order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot))
+    return _Worker(snapshot, order, job, start).run()
 
 
 class _Worker:
-    def __init__(self, session: Session, order: Order, job: Job, start: Scope) -> None:
-        snapshot = Snapshot(session, start.commit)
-        self._session = session
+    def __init__(self, snapshot: Snapshot, order: Order, job: Job, start: Scope) -> None:
+        self._session = snapshot.session
         self._order = order
         self._job = job
         self._columns = order.input_columns(snapshot)
         self._filter = None if order.where is None else Filter(order.where, snapshot.schema)
-        self._link = Link(session, job, start, order.batch_size)
+        self._link = Link(snapshot.session, job, start, order.batch_size)
         self._computer = Computer(order.fn, job.keys)
         self._computed = 0
         self._committed: list[int] = [0, 0]
@@ -72,7 +73,8 @@ class _Worker:
                 self._work(pool)
             finally:
                 self._link.stop()
-        report = EnrichmentReport(self._computed, sum(self._committed))
+        verdict = self._link.verdict
+        report = EnrichmentReport(self._computed, sum(self._committed), verdict.skipped if verdict else 0)
         self._raise_failures(report)
         return report
 
@@ -119,10 +121,12 @@ class _Worker:
         gaps, found = self._session.exchange(protocol.FindGaps(self._job, survey, tested, self._columns))
         if not gaps or found is None:
             return Done(survey.id)
-        wanted = self._filter.mask(found) if self._filter else slice(None)
-        addresses, sizes = (found[name].to_numpy()[wanted] for name in (ADDRESS, SIZE))
+        wanted = self._filter.mask(found) if self._filter else np.ones(len(found), bool)
+        ready = found[READY].to_numpy()
+        addresses, sizes = (found[name].to_numpy()[wanted & ready] for name in (ADDRESS, SIZE))
         lot = order.batch_size * max(1, _CHUNK_ROWS // order.batch_size)
-        return Done(survey.id, list(map(Samples.of, _cut(addresses, sizes, lot, order.batch_bytes))), gaps)
+        todo = list(map(Samples.of, _cut(addresses, sizes, lot, order.batch_bytes)))
+        return Done(survey.id, todo, gaps, skipped=int(np.count_nonzero(wanted & ~ready)))
 
     def _read(self, batch: Batch) -> _Loaded | None:
         if batch.deposit:

@@ -10,7 +10,7 @@ from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import selection
 from hedgerow.engine.rowset import RowSet
-from hedgerow.format.claims import I64, POSITION_BITS, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 
 
 async def find_gaps(
@@ -22,6 +22,20 @@ async def find_gaps(
     if not (gaps := sum(width * len(indexes) for width, indexes in lacking)):
         return np.empty(0, np.int64), 0
     return rows.addresses[distinct(np.concatenate([indexes for _, indexes in lacking]))], gaps
+
+
+async def have_keys(engine: Engine, version: Version, columns: Sequence[str], addresses: I64) -> Mask:
+    """Which of these ascending rows have a revision, even a null, of each "producer/key"."""
+    wanted: dict[str, list[str]] = {}
+    for column in columns:
+        if version.count(column) < version.manifest.rows:
+            producer, _, key = column.partition("/")
+            wanted.setdefault(producer, []).append(key)
+    have = np.ones(len(addresses), bool)
+    for producer, keys in wanted.items() if len(addresses) else ():
+        lacking, _ = await find_gaps(engine, version, producer, keys, RowSet.of(addresses))
+        have[addresses.searchsorted(lacking)] = False
+    return have
 
 
 async def row_sizes(engine: Engine, version: Version, addresses: I64, columns: list[str]) -> I64:

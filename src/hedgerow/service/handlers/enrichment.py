@@ -9,7 +9,7 @@ from hedgerow.engine import directory
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import reads
-from hedgerow.engine.reading.gaps import find_gaps, read_rows, row_sizes
+from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes
 from hedgerow.engine.rowset import RowSet
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput, NotFound
@@ -55,6 +55,7 @@ async def find(engine: Engine, request: protocol.FindGaps) -> tuple[int, pa.Tabl
     found = await _columns(engine, version, addresses, request.columns)
     if gaps:
         found[protocol.SIZE] = await row_sizes(engine, version, addresses, request.sized)
+        found[protocol.READY] = await have_keys(engine, version, request.job.inputs, addresses)
     return gaps, pa.table(found)
 
 
@@ -72,7 +73,9 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[int, pa.Tabl
     ):
         raise InvalidInput(f"the addresses are not those of ascending rows of {request.job.trunk!r}")
     job = request.job
-    addresses, gaps = await find_gaps(engine, version, job.producer, job.keys, RowSet.of(addresses))
+    addresses, gaps = addresses[await have_keys(engine, version, job.inputs, addresses)], 0
+    if len(addresses):
+        addresses, gaps = await find_gaps(engine, version, job.producer, job.keys, RowSet.of(addresses))
     return gaps, pa.table(await _columns(engine, version, addresses, request.columns))
 
 
