@@ -78,6 +78,8 @@ class RefInfo(msgspec.Struct, frozen=True):
     merged: bool
     """Whether this is a branch that can be deleted without force."""
     message: str = ""
+    untouched: bool = False
+    """Whether it counts as merged only because nothing has been written to it yet."""
 
 
 class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):

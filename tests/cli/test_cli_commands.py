@@ -100,6 +100,32 @@ def test_branches_are_listed_by_state_and_only_the_merged_are_pruned(run, store,
     assert n.among(store.branches()) == ["main"]
 
 
+def test_prune_leaves_trunks_and_branches_whose_workers_have_yet_to_write(run, store, n):
+    store.create_branch(n.main).import_rows({"id": ["a"]})
+    store.create_branch(n.empty)
+    store.create_branch(n.feature, n.main)
+    store.merge(n.main, into=n.feature)
+    work = store.create_branch(n.job, n.main)
+    assert "untouched" in run("branch", "list", n.job).stdout
+    for options in [], ["--older-than", "1h"]:
+        assert parsed(run("branch", "prune", n["*"], *options, "--json")) == [{"deleted": []}]
+    work.import_rows({"id": ["b"]})
+    run("branch", "prune", n["*"], "--older-than", "0s")
+    assert n.among(store.branches()) == ["feature", "job", "main"]
+
+
+def test_prune_leaves_a_branch_that_was_made_again_since_it_looked(run, store, n, monkeypatch):
+    store.create_branch(n.main)
+    store.create_branch(n.job, n.main).import_rows({"id": ["a"]})
+    store.merge(n.job, into=n.main)
+    listed = store.refs()
+    store.delete_branch(n.job)
+    store.create_branch(n.job, n.main)
+    monkeypatch.setattr(type(store), "refs", lambda _: listed)
+    run("branch", "prune", n["*"])
+    assert n.among(store.branches()) == ["job", "main"]
+
+
 def test_stored_text_never_reaches_the_terminal_as_control_codes(run, store, n):
     store.create_branch(n.main).import_rows(pa.table({"id": [NASTY], "text": [NASTY]}), message=NASTY)
     store.create_branch(n.job).import_rows(pa.table({"id": [NASTY], "text": ["other"]}))

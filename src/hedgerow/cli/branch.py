@@ -28,6 +28,10 @@ def _age(ref: RefInfo) -> str:
     return next((f"{seconds // size}{unit}" for unit, size in _UNIT_SECONDS.items() if seconds >= size), "0s")
 
 
+def _state(ref: RefInfo) -> str:
+    return "untouched" if ref.untouched else "merged" if ref.merged else "unmerged"
+
+
 def _select(store: Store, pattern: str, older_than: timedelta | None, merged: bool | None) -> list[RefInfo]:
     now = datetime.now(UTC)
     chosen = (
@@ -83,7 +87,7 @@ def list_(
     if as_json:
         echo_json(refs)
     else:
-        rows = [(ref.name, "merged" if ref.merged else "unmerged", _age(ref), ref.head) for ref in refs]
+        rows = [(ref.name, _state(ref), _age(ref), ref.head) for ref in refs]
         echo_table(["BRANCH", "STATE", "IDLE", "HEAD"], rows)
 
 
@@ -111,15 +115,17 @@ def delete(store: Store, name: str, force: bool, op_id: str | None, as_json: boo
 def prune(store: Store, pattern: str, older_than: timedelta | None, dry_run: bool, as_json: bool) -> None:
     """Delete the merged branches that match PATTERN, such as 'import/*'.
 
-    A trunk or a branch just made can count as merged too, so there is no default pattern.
+    One to which nothing has been written may have a worker that is still computing. It goes only with --older-than.
     """
     deleted = []
     for ref in _select(store, pattern, older_than, merged=True):
+        if ref.untouched and older_than is None:
+            continue
         try:
             if not dry_run:
-                store.delete_branch(ref.name)
+                store.delete_branch(ref.name, head=ref.head)
         except (NotMerged, NotFound):
-            continue  # written to, or deleted, since the listing
+            continue  # written to, deleted or made again since the listing
         deleted.append(ref.name)
         if not as_json:
             click.echo(f"{'Would delete' if dry_run else 'Deleted'} {safe(ref.name)}")

@@ -1,20 +1,19 @@
 """One HTTP connection to a node. While a node works on a request it keeps sending `100 Continue`, so silence
 means that it is dead, paused or cut off. `http.client` would hide those signs of life."""
 
-import re
 import socket
 import ssl
 import time
 from typing import TypeVar
 
+from hedgerow.client import heads
+from hedgerow.client.heads import ForeignReply, Head
 from hedgerow.service import wire
 
 T = TypeVar("T", bytes, int)
 Address = tuple[str, int]
 
-_HEAD = re.compile(rb"HTTP/1\.1 (\d{3}) .*?\r\n\r\n", re.DOTALL)
-_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)\r\n", re.IGNORECASE)
-_MAX_HEAD_BYTES = 1 << 16
+_MAX_BODY_BYTES = 16 << 30
 _SEND_BYTES = 1 << 20
 _JOINED_BYTES = 16 << 10
 
@@ -59,8 +58,8 @@ class Connection:
             _check(deadline)
             if time.monotonic() - began > self.patience_seconds:
                 self._set_timeout(began, deadline)
-            self._input += _nonempty(self._socket.recv(_MAX_HEAD_BYTES))
-        return int(answer[1]), self._body(answer)
+            self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
+        return answer.status, self._body(answer)
 
     def _set_timeout(self, began: float, deadline: float) -> None:
         now = time.monotonic()
@@ -82,18 +81,17 @@ class Connection:
                 self.reusable = False
                 return
 
-    def _final_head(self) -> re.Match[bytes] | None:
-        while (head := _HEAD.match(self._input)) and head[1] == b"100":
-            self._input = self._input[head.end() :]
-        if not head and (len(self._input) > _MAX_HEAD_BYTES or b"\r\n\r\n" in self._input):
-            raise ConnectionError("it is not a hedgerow node")
+    def _final_head(self) -> Head | None:
+        while (head := Head.starting(self._input)) and head.is_interim:
+            self._input = self._input[head.size :]
         return head
 
-    def _body(self, head: re.Match[bytes]) -> memoryview:
-        if not (length := _LENGTH.search(head[0])):
-            raise ConnectionError("it is not a hedgerow node")
-        body = wire.allocate(int(length[1]))
-        start, self._input = self._input[head.end() :][: len(body)], b""
+    def _body(self, head: Head) -> memoryview:
+        if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
+            raise ForeignReply(head.status)
+        self.reusable &= head.keeps_alive
+        body = wire.allocate(head.body_size)
+        start, self._input = self._input[head.size : head.size + len(body)], b""
         body[: len(start)], at = start, len(start)
         while at < len(body):
             at += _nonempty(self._socket.recv_into(body[at:]))
@@ -104,8 +102,8 @@ class Connection:
         before, timeout = len(self._input), self._socket.gettimeout()
         self._socket.setblocking(False)
         try:
-            while len(self._input) <= _MAX_HEAD_BYTES:
-                self._input += _nonempty(self._socket.recv(_MAX_HEAD_BYTES))
+            while len(self._input) <= heads.MAX_BYTES:
+                self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
         except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
             pass
         except OSError:

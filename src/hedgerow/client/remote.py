@@ -14,6 +14,8 @@ import pyarrow as pa
 
 from hedgerow import limits
 from hedgerow.client.connection import Address, Connection
+from hedgerow.client.heads import ForeignReply
+from hedgerow.client.session import Unreached
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.outcomes import Failure
@@ -71,6 +73,7 @@ class Remote:
             connection = connection or Connection(address, self._tls, patience)
             connection.patience_seconds = patience
             status, answer = connection.post(wire.PATH + type(request).__name__, self._token, body, deadline)
+            decoded = _decode(status, answer, request)
         except BaseException as error:
             if connection:
                 connection.close()
@@ -83,9 +86,12 @@ class Remote:
             if self._avoid_until[address] < time.monotonic() and isinstance(error, TimeoutError):
                 self._patience = min(self._patience + 1, _MOST_PATIENCE)
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS
-            hung_up = connection and isinstance(error, ConnectionError)
+            hung_up = (
+                connection and isinstance(error, ConnectionError) and not isinstance(error, ForeignReply)
+            )
             hint = f"; if it uses TLS, {_CA_HINT}" if hung_up and not self._tls else ""
-            raise Unavailable(f"{address[0]}:{address[1]}: {error}{hint}") from None
+            kind = Unavailable if connection else Unreached
+            raise kind(f"{address[0]}:{address[1]}: {error}{hint}") from None
         self._patience = 1
         if status == HTTPStatus.SERVICE_UNAVAILABLE:
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS / 5
@@ -95,8 +101,8 @@ class Remote:
         else:
             connection.close()
         if status != HTTPStatus.OK:
-            raise wire.decode(answer, Failure)[0].exception()
-        return wire.decode(answer, request.answer)
+            raise decoded[0].exception()
+        return decoded
 
     def _choose(self, wanted: Connection | None, newest: bool) -> tuple[Connection | None, Address]:
         """An idle connection to a node that has not failed lately, or else just such a node."""
@@ -120,6 +126,13 @@ class Remote:
         with suppress(IndexError):
             return self._idle.pop() if newest else self._idle.popleft()
         return None
+
+
+def _decode(status: int, answer: memoryview, request: Request[Any]) -> tuple[Any, pa.Table | None]:
+    try:
+        return wire.decode(answer, request.answer if status == HTTPStatus.OK else Failure)
+    except InvalidInput:
+        raise ForeignReply(status) from None
 
 
 def _parse(host: str) -> Address:

@@ -3,13 +3,15 @@
 import os
 import random
 import time
-from dataclasses import dataclass, field
+from dataclasses import astuple, dataclass, field
+from multiprocessing.reduction import ForkingPickler
 from typing import Any, Protocol, TypeVar
 
 import msgspec
 import pyarrow as pa
 
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.client import keyring
+from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
 from hedgerow.outcomes import Failure
 from hedgerow.request import Request
 from hedgerow.service.messages import Operation
@@ -21,6 +23,10 @@ _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 
 
+class Unreached(Unavailable):
+    """This try sent nothing."""
+
+
 class Transport(Protocol):
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
@@ -30,12 +36,17 @@ class Transport(Protocol):
 
 @dataclass(frozen=True)
 class Session:
-    """Plain settings, so it can be pickled. Connections belong to the process, and a fork makes its own."""
+    """Plain settings, so it can be pickled, though without its token. Connections belong to the process."""
 
     target: str
     token: str | None = field(repr=False)
     ca_file: str | None
     timeout: float
+    handle: str = field(default="", repr=False, compare=False)
+    """What stands for the token in a pickle. See `keyring`."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickled, (self.target, self.ca_file, self.timeout, self.handle)
 
     @property
     def is_remote(self) -> bool:
@@ -59,11 +70,17 @@ class Session:
         except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
             raise InvalidInput(f"bad argument: {error}") from None
         deadline = time.monotonic() + self.timeout
-        pause = _FIRST_PAUSE_SECONDS
+        pause, in_doubt = _FIRST_PAUSE_SECONDS, False
         while True:
             try:
                 return self._transport().send(request, data, deadline)
+            except Unauthorized as error:
+                if in_doubt and isinstance(request, Operation):
+                    message = f"one try got no answer, and the next was refused: {error}"
+                    raise Unavailable(message, request.op_id) from None
+                raise
             except Unavailable as error:
+                in_doubt |= not isinstance(error, Unreached)
                 if (left := deadline - time.monotonic()) <= pause:
                     message = f"no answer within {self.timeout:g} s: {error}"
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
@@ -71,18 +88,29 @@ class Session:
             pause = min(pause * 2, _LONGEST_PAUSE_SECONDS)
 
     def _transport(self) -> Transport:
-        key = os.getpid(), self.target, self.token, self.ca_file
-        return _transports.get(key) or _transports.setdefault(key, self._open())
+        token = self.token or (keyring.own_token(self.target, self.handle) if self.handle else None)
+        key = os.getpid(), self.target, token, self.ca_file
+        return _transports.get(key) or _transports.setdefault(key, self._open(token))
 
-    def _open(self) -> Transport:
+    def _open(self, token: str | None) -> Transport:
         # Imported here, so that a worker does not load the engine.
         if self.is_remote:
             from hedgerow.client.remote import Remote
 
-            return Remote(self.target.removeprefix(SCHEME), self.token, self.ca_file)
+            return Remote(self.target.removeprefix(SCHEME), token, self.ca_file)
         from hedgerow.client.embedded import Embedded
 
         return Embedded(self.target)
 
 
+def _unpickled(target: str, ca_file: str | None, timeout: float, handle: str) -> Session:
+    return Session(target, keyring.recall(target, handle), ca_file, timeout, handle)
+
+
+def _for_a_child(session: Session) -> tuple[Any, ...]:
+    """`multiprocessing` has a pickler of its own for its pipes. A pool may be older than the connection."""
+    return Session, astuple(session)
+
+
+ForkingPickler.register(Session, _for_a_child)
 _transports: dict[tuple[int, str, str | None, str | None], Transport] = {}

@@ -10,7 +10,7 @@ from typing import Any, Literal, TypeVar
 import pyarrow as pa
 
 from hedgerow import limits
-from hedgerow.client import changes, logs
+from hedgerow.client import changes, keyring, logs
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
@@ -45,7 +45,10 @@ def connect(
         raise InvalidInput(f"a token is text, not {type(token).__name__}")
     if target.startswith(SCHEME):
         token, ca_file = token or os.environ.get("HEDGEROW_TOKEN"), ca_file or os.environ.get("HEDGEROW_CA")
-        return Store(Session(target, token, _path("ca_file", ca_file) if ca_file else None, timeout))
+        ca_file = _path("ca_file", ca_file) if ca_file else None
+        return Store(
+            Session(target, token, ca_file, timeout, keyring.remember(target, token) if token else "")
+        )
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")
     if _LIKE_AN_ADDRESS.fullmatch(target) and not os.path.isdir(target):
@@ -92,9 +95,16 @@ class Store:
         """Every branch and pin, with its head, its age and whether it is merged."""
         return list(self._refs(with_state=True))
 
-    def delete_branch(self, name: str, force: bool = False, op_id: str | None = None) -> str:
-        """Delete a branch whose commits are all merged, or any branch with `force`. Returns its last head."""
-        deleted: RefOutcome = self.session.operate(messages.DeleteBranch(name, bool(force), **signed(op_id)))
+    def delete_branch(
+        self, name: str, force: bool = False, op_id: str | None = None, *, head: str | None = None
+    ) -> str:
+        """Delete a branch whose commits are all merged, or any branch with `force`. Returns its last head.
+
+        With `head`, a branch that is at any other commit is `NotFound`.
+        """
+        deleted: RefOutcome = self.session.operate(
+            messages.DeleteBranch(name, bool(force), head, **signed(op_id))
+        )
         return deleted.head
 
     def merge(
@@ -185,7 +195,7 @@ class Store:
         """Compute missing keys with `fn`, which takes a table of `columns` and returns one of `id` and the keys.
 
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
-        there at its start, or raises `EnrichmentFailed` with the samples on which `fn` kept failing.
+        there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         """
         from hedgerow.client.enriching.order import Order
         from hedgerow.client.enriching.worker import enrich

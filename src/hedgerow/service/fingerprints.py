@@ -12,7 +12,7 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
         "CreateRef",
         {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok"},
     ),
-    messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force"}),
+    messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
     messages.ImportRows: ("ImportRows", {"branch": "branch"}),
     messages.Attach: ("Attach", {"branch": "branch", "producer": "producer", "policy": "policy"}),
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),

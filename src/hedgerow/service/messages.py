@@ -36,6 +36,7 @@ class CreateRef(Operation, frozen=True):
 class DeleteBranch(Operation, frozen=True):
     name: str
     force: bool
+    head: str | None = None
 
     @property
     def access(self) -> Access:

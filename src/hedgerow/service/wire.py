@@ -98,6 +98,8 @@ def _is_compressed(message: pa.ipc.Message) -> bool:
 def _divide(body: bytes | bytearray | memoryview) -> tuple[memoryview, memoryview]:
     view = memoryview(body)
     end = _LENGTH_BYTES + int.from_bytes(view[:_LENGTH_BYTES], "little")
+    if end > len(view):
+        raise InvalidInput("the message cannot be read: it is cut short")
     return view[_LENGTH_BYTES:end], view[end + -end % 8 :]
 
 

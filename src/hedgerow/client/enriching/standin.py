@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 from contextlib import suppress
+from multiprocessing.reduction import ForkingPickler
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -53,7 +54,7 @@ def announce(session: "Session", heartbeat: "Sync", only_again: bool = False) ->
     with parent.lock:
         if not only_again or heartbeat.worker in parent.workers:
             parent.workers.add(heartbeat.worker)
-            parent.tell(heartbeat.worker, pickle.dumps((session, heartbeat)))
+            parent.tell(heartbeat.worker, bytes(ForkingPickler.dumps((session, heartbeat))))
 
 
 def withdraw(worker: str) -> None:

@@ -45,6 +45,10 @@ class Ending(NamedTuple):
     changes: dict[str, bytes | None]
 
 
+def is_untouched(ref: Ref, head: StoredCommit) -> bool:
+    return head.line != ref.line or head.depth == 0
+
+
 async def is_merged(engine: Engine, ref: Ref) -> bool:
     head = await engine.commits.get(ref.head)
     return head.depth == 0 or await _Search(engine, ref, head).holder() is not None

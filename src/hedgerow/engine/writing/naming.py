@@ -8,7 +8,7 @@ from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import Attempt, Stale
 from hedgerow.engine.writing import merged
-from hedgerow.errors import AlreadyExists, NotMerged
+from hedgerow.errors import AlreadyExists, NotFound, NotMerged
 from hedgerow.format import records
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.format.records import Ref, decode, encode
@@ -41,8 +41,10 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
     return await attempt.settle(RefOutcome(kind, name, head), {key: revision}, {key: encode(ref)})
 
 
-async def delete(attempt: Attempt, name: str, force: bool) -> Outcome:
+async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> Outcome:
     ref, revision = attempt.branch(name)
+    if head not in (None, ref.head):
+        raise NotFound(f"there is no branch {name!r} at {head!r:.80}: it is at {ref.head}")
     is_merged, guards, changes = await merged.ending(attempt, ref)
     if not (is_merged or force):
         if (await directory.read(attempt.engine, [name])).entries[name] != attempt.entries[name]:
@@ -62,7 +64,8 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
     async def describe(item: tuple[str, Ref]) -> RefInfo:
         name, ref = item
         is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
-        return RefInfo(name, ref.kind, ref.head, ref.updated, is_merged, ref.message)
+        is_untouched = is_merged and merged.is_untouched(ref, await engine.commits.get(ref.head))
+        return RefInfo(name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched)
 
     entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
     return await map_limited(

@@ -42,7 +42,7 @@ async def delete_branch(engine: Engine, request: messages.DeleteBranch) -> Outco
         engine,
         intent_of(request),
         [request.name],
-        lambda attempt: naming.delete(attempt, request.name, request.force),
+        lambda attempt: naming.delete(attempt, request.name, request.force, request.head),
     )
 
 

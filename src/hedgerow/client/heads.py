@@ -1,0 +1,50 @@
+"""The head of an HTTP reply."""
+
+from http import HTTPStatus
+
+import httptools
+
+MAX_BYTES = 1 << 16
+_END = b"\r\n\r\n"
+
+
+class ForeignReply(ConnectionError):
+    """What came is not a node's reply. A proxy may have made it, after passing the request on."""
+
+    def __init__(self, status: int | None = None) -> None:
+        super().__init__("it is not a hedgerow node" + (f", and answered HTTP {status}" if status else ""))
+
+
+class Head:
+    def __init__(self, text: bytes) -> None:
+        self.size = len(text)
+        self.body_size: int | None = None
+        self.keeps_alive = False
+        self._parser = httptools.HttpResponseParser(self)
+        try:
+            self._parser.feed_data(text)
+            self.status = self._parser.get_status_code()
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            raise ForeignReply from None
+        finally:
+            del self._parser  # It refers back to this.
+
+    @classmethod
+    def starting(cls, received: bytes) -> "Head | None":
+        """The first head in what has been received, or None if more must come."""
+        if (end := received.find(_END, 0, MAX_BYTES)) >= 0:
+            return cls(received[: end + len(_END)])
+        if len(received) > MAX_BYTES:
+            raise ForeignReply
+        return None
+
+    @property
+    def is_interim(self) -> bool:
+        return HTTPStatus.CONTINUE <= self.status < HTTPStatus.OK
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"content-length":
+            self.body_size = int(value)
+
+    def on_headers_complete(self) -> None:
+        self.keeps_alive = self._parser.should_keep_alive()
