@@ -46,6 +46,10 @@ class Unavailable(HedgerowError):
         self.op_id = op_id
 
 
+class Unreached(Unavailable):
+    """One try could not connect, and so sent nothing. The client retries it, and never raises this."""
+
+
 class EnrichmentFailed(HedgerowError):
     """`total` samples stay missing. `failures` gives the reason for each id, for the first 1,000."""
 

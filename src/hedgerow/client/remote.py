@@ -15,8 +15,7 @@ import pyarrow as pa
 from hedgerow import limits
 from hedgerow.client.connection import Address, Connection
 from hedgerow.client.heads import ForeignReply
-from hedgerow.client.session import Unreached
-from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
+from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.outcomes import Failure
 from hedgerow.request import Request

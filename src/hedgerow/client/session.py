@@ -11,7 +11,7 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.client import keyring
-from hedgerow.errors import InvalidInput, Unauthorized, Unavailable
+from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.outcomes import Failure
 from hedgerow.request import Request
 from hedgerow.service.messages import Operation
@@ -21,10 +21,6 @@ SCHEME = "hedgerow://"
 
 _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
-
-
-class Unreached(Unavailable):
-    """This try sent nothing."""
 
 
 class Transport(Protocol):
