@@ -5,7 +5,8 @@
 
 import os
 import tempfile
-from dataclasses import dataclass
+from contextlib import nullcontext
+from dataclasses import dataclass, field
 
 import pyarrow as pa
 import pytest
@@ -28,13 +29,26 @@ picks = st.integers(0, 1000)
 
 
 @dataclass(eq=False)
+class Line:
+    """One life of a branch or pin: the lines that it descends from, and the commits that were merged into it."""
+
+    origins: set
+    sources: set = field(default_factory=set)
+
+
+@dataclass(eq=False)
 class Point:
     """A commit, as the model knows it."""
 
     id: str
     content: Content
     parents: tuple = ()
+    line: Line | None = None
     digest: str = ""
+
+    def lines(self):
+        """Those along its first parents."""
+        return {self.line} | (self.parents[0].lines() if self.parents else set())
 
     def history(self):
         found, todo = {}, [self]
@@ -52,8 +66,7 @@ class Histories(RuleBasedStateMachine):
         self.folder = tempfile.TemporaryDirectory()
         self.store = hedgerow.connect(self.folder.name)
         self.heads, self.pins = {}, {}
-        self.unmerged = set()
-        """The branches with a commit of their own that no merge has read from them."""
+        self.lines = {}
         self.answers = []
 
     @initialize()
@@ -94,30 +107,50 @@ class Histories(RuleBasedStateMachine):
                 self.store.create_branch(name, source=source)
         else:
             self.store.create_branch(name, source=source)
-            self.heads[name] = point or Point(self.store.snapshot(name).id, Content())
+            self.lines[name] = line = self.line_from(source, point)
+            self.heads[name] = point or Point(self.store.snapshot(name).id, Content(), line=line)
 
-    @rule(name=st.sampled_from(BRANCHES[1:]))
+    def line_from(self, source, point):
+        parent = self.lines.get(source)
+        return Line((point.lines() if point else set()) | ({parent, *parent.origins} if parent else set()))
+
+    @rule(name=branch_names)
     def delete(self, name):
+        """The main branch stays for the other rules, so it is only asked whether it could go."""
         if name not in self.heads:
             return
-        point = self.heads.pop(name)
-        held = any(point.id in other.history() for other in (self.heads | self.pins).values())
-        try:
-            self.store.delete_branch(name)
-            assert held or name not in self.unmerged or self.ever_held(point)
-        except NotMerged:
-            assert name in self.unmerged or not held
-            self.store.delete_branch(name, force=True)
-        self.unmerged.discard(name)
+        point, line = self.heads[name], self.lines[name]
+        holders = [
+            self.lines[other]
+            for other, head in self.heads.items()
+            if other != name and point.id in head.history() and line not in self.lines[other].origins
+        ]
+        [is_merged] = (ref.merged for ref in self.store.refs() if ref.name == name)
+        if is_merged:
+            assert holders or not point.parents
+        else:
+            assert point.parents
+            assert not any(holder is point.line or point in holder.sources for holder in holders)
+        if name != "main":
+            with nullcontext() if is_merged else pytest.raises(NotMerged):
+                self.store.delete_branch(name)
+            if not is_merged:
+                self.store.delete_branch(name, force=True)
+            del self.heads[name], self.lines[name]
 
-    def ever_held(self, point):
-        return any(point.id in getattr(answer, "parents", ())[1:] for _, answer in self.answers)
+    @rule(names=st.permutations(BRANCHES), size=st.integers(2, 3))
+    def merge_in_a_ring_and_delete(self, names, size):
+        ring = [name for name in names if name in self.heads][:size]
+        for source, into in zip(ring, ring[1:] + ring[:1], strict=True):
+            self.merge_ref(source, self.heads[source], into, "source")
+        for name in ring:
+            self.delete(name)
 
     @rule(pick=picks)
     def pin(self, pick):
         name, (source, point) = f"pin{len(self.pins)}", self.source(pick)
         assert self.store.pin(source, name).id == point.id
-        self.pins[name] = point
+        self.pins[name], self.lines[name] = point, self.line_from(source, point)
 
     @rule(name=branch_names, ids=some_ids, variant=st.integers(0, 11))
     def import_rows(self, name, ids, variant):
@@ -185,7 +218,7 @@ class Histories(RuleBasedStateMachine):
             into, lambda op_id: self.store.merge(source, into, prefer, op_id), *expected, point
         ):
             assert 0 <= commit.unchanged <= (0 if taken_in else point.content.size() - commit.added)
-            self.unmerged.discard(source)
+            self.lines[into].sources.add(point)
 
     @rule(pick=picks)
     def replay(self, pick):
@@ -211,8 +244,7 @@ class Histories(RuleBasedStateMachine):
         assert isinstance(answer, hedgerow.Commit)
         assert set(answer.parents) == {head.id, *(point.id for point in merged)}
         assert (answer.parents[0], answer.added) == (head.id, content.added_since(head.content))
-        self.heads[name] = Point(answer.id, content, (head, *merged))
-        self.unmerged.add(name)
+        self.heads[name] = Point(answer.id, content, (head, *merged), self.lines[name])
         self.check(name, self.heads[name])
         return answer
 

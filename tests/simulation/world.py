@@ -18,7 +18,7 @@ import hedgerow.service.handlers  # noqa: F401
 from hedgerow.collect import archive, keys, ledger, logparts, parking
 from hedgerow.engine import batch, log, tables
 from hedgerow.engine.core import Engine
-from hedgerow.engine.writing import naming
+from hedgerow.engine.writing import merged, naming
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import SLOTS
 from hedgerow.index.shard import Shard
@@ -250,6 +250,7 @@ def simulate(seed, story, settings=()):
             (time, "time", lambda: START + loop.now),
             (batch, "datetime", clock),
             (naming, "datetime", clock),
+            (merged, "datetime", clock),
         ]:
             stack.enter_context(patch.object(target, name, value))
         with asyncio.Runner(loop_factory=lambda: loop) as runner:
