@@ -1,12 +1,18 @@
-"""Builds small corpus files."""
+"""Builds small corpus files, and imports them."""
 
 import gzip
 import io
 import json
 import tarfile
+from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import soundfile
+
+import hedgerow
+from hedgerow.corpus import import_corpus
 
 RATE = 8000
 
@@ -45,9 +51,39 @@ def tar(*members):
     return file.getvalue()
 
 
+def parquet(metadata=None, **columns):
+    file = io.BytesIO()
+    pq.write_table(pa.table(columns, metadata=metadata), file)
+    return file.getvalue()
+
+
 def write(folder, files):
     for name, data in files.items():
         data = data.encode() if isinstance(data, str) else data
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(gzip.compress(data) if name.endswith(".gz") else data)
     return folder
+
+
+class Lab:
+    """A folder of corpus files, and an embedded store to import them into."""
+
+    def __init__(self, root):
+        self.folder = root / "corpus"
+        self.target = str(root / "store")
+        self.store = hedgerow.connect(self.target)
+
+    def load(self, files, path="", into="main", **options):
+        """Writes the files, imports `path` among them, and returns the branch's rows by id."""
+        write(self.folder, files)
+        self.report = import_corpus(self.store, self.folder / path, into, **options)
+        return self.rows(into)
+
+    def rows(self, ref="main"):
+        return {row.pop("id"): row for row in self.store.snapshot(ref).scan().read_all().to_pylist()}
+
+    def left_out(self):
+        return sorted((Path(problem.file).name, problem.line) for problem in self.report.problems)
+
+    def complaints(self):
+        return "\n".join(map(str, self.report.problems))

@@ -1,14 +1,12 @@
 """The formats of NeMo, Kaldi, Lhotse, WebDataset and Hugging Face."""
 
 import gzip
-import io
 import json
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
-from corpora import RATE, decode, encode, jsonl, ramp, tar, wav
+from corpora import RATE, decode, encode, jsonl, parquet, ramp, tar, wav
 
 from hedgerow import InvalidInput
 
@@ -229,12 +227,6 @@ def test_keys_that_restart_in_each_shard_need_a_prefix(lab):
     assert list(lab.load(files, into="apart", id_prefix="{file}/")) == ["s0/0", "s1/0"]
 
 
-def parquet(metadata=None, **columns):
-    file = io.BytesIO()
-    pq.write_table(pa.table(columns, metadata=metadata), file)
-    return file.getvalue()
-
-
 def test_hugging_face_parquet(lab):
     features = {"info": {"features": {"label": {"_type": "ClassLabel", "names": ["no", "yes"]}}}}
     audio = [
@@ -248,8 +240,8 @@ def test_hugging_face_parquet(lab):
     assert lab.load({"data/train.parquet": data, "data/b.wav": "2"}) == {
         "a.wav": {"payload": b"1", "label": "yes", "audio_path": "a.wav"},
         "b.wav": {"payload": b"2", "label": None, "audio_path": "b.wav"},
+        "data/train/2": {"payload": b"3", "label": "no", "audio_path": None},
     }
-    assert lab.left_out() == [("train.parquet", 3)]
     assert lab.load({}, into="rows", audio=False)["a.wav"] == {"label": "yes", "audio_path": "a.wav"}
 
 

@@ -14,8 +14,10 @@ from hedgerow import Store
 from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
 from hedgerow.cli.output import echo_json, safe
+from hedgerow.cli.where import parse_where
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
 from hedgerow.corpus.formats import FORMATS
+from hedgerow.corpus.times import UNITS
 from hedgerow.corpus.types import FORCED_TYPES
 from hedgerow.corpus.writers import WRITERS
 
@@ -91,6 +93,18 @@ def _run(job: Callable[..., Report], summary: Callable[[Report], str], as_json: 
     "--audio-root", type=click.Path(exists=True, file_okay=False), help="Where relative paths start."
 )
 @click.option("--strip-path", default="", metavar="PREFIX", help="Take this off the front of audio paths.")
+@click.option("--skip", multiple=True, metavar="PATTERN", help="Leave out files and folders so named.")
+@click.option(
+    "--times",
+    type=click.Choice([*UNITS, "ignore"]),
+    help="A table's unit; or ignore, if clips are already cut.",
+)
+@click.option(
+    "--time-columns",
+    callback=lambda _, __, names: names and names.split(","),
+    metavar="START,END",
+    help="The columns that say where a segment is.",
+)
 @click.option("--whole-recordings", is_flag=True, help="Store a segment's whole recording, not its part.")
 @click.option("--run-commands", is_flag=True, help="Run the manifest's shell commands. Only if you trust it.")
 @click.option(
@@ -140,17 +154,26 @@ def attach(
 @click.option(
     "-c", "--column", "columns", multiple=True, help="Besides id and payload, only this. Can be repeated."
 )
+@click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
+@click.option("--text-column", metavar="NAME", help="The column or key that is the transcript.")
 @click.option("--shard-mib", type=click.IntRange(1), default=512, help="Size of each shard. Default: 512.")
 @store_option
 @json_option
 def export(
-    store: Store, ref: str, folder: str, format: str, columns: tuple[str, ...], shard_mib: int, as_json: bool
+    store: Store,
+    ref: str,
+    folder: str,
+    format: str,
+    where: str | None,
+    shard_mib: int,
+    as_json: bool,
+    **options: Any,
 ) -> None:
     """Write REF, with its audio, into a new or empty FOLDER."""
-    snapshot = store.snapshot(ref)
+    snapshot, filter = store.snapshot(ref), None if where is None else parse_where(where)
     _run(
         lambda **watchers: export_snapshot(
-            snapshot, folder, format, columns=columns, shard_bytes=shard_mib << 20, **watchers
+            snapshot, folder, format, where=filter, shard_bytes=shard_mib << 20, **options, **watchers
         ),
         lambda report: f"Exported {report.commit} to {folder} as {format}: {report.added:,} rows",
         as_json,

@@ -13,8 +13,10 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow.corpus.model import Audio, Chunk, Item, Problem, Reading, Row, Segment
+from hedgerow.corpus.json_values import from_json
+from hedgerow.corpus.model import Chunk, Item, Problem, Reading, Row
 from hedgerow.corpus.names import SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS
+from hedgerow.corpus.times import Timing
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
 from hedgerow.limits import MAX_COLUMNS, MAX_ID_BYTES
@@ -28,14 +30,13 @@ def chunks(
     items: Iterable[Item], path: Path, reading: Reading, untyped: bool, fixed: Mapping[str, pa.DataType]
 ) -> Iterator[Chunk | Problem]:
     """`untyped` says that the rows' values are the text of cells; `fixed` gives the format's own types."""
+    timing = Timing(reading)
     for group in _groups(items, reading.keys):
         if isinstance(group, Problem):
             yield group
             continue
         chunk = group if isinstance(group, Chunk) else _to_chunk(group, str(path), reading, untyped, fixed)
-        if reading.options.whole_recordings:
-            chunk = _uncut(chunk)
-        yield from _with_ids(_with_columns(chunk, reading), path, reading.options.id_prefix)
+        yield from _with_ids(_with_columns(timing(chunk), reading), path, reading.options.id_prefix)
 
 
 def _groups(items: Iterable[Item], by_keys: bool) -> Iterator[list[Row] | Chunk | Problem]:
@@ -77,6 +78,13 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
             column = pa.array(values, pa.string())
         elif forced in ("json", "text"):
             column = pa.array([_as_text(value, quote=forced == "json") for value in values], pa.string())
+        elif name in reading.exact:
+            try:
+                column = from_json(values, reading.exact[name])
+            except ValueError as error:
+                raise InvalidInput(
+                    f"{file}: column {name!r} is not the {reading.exact[name]} that was exported: {error}"
+                ) from None
         else:
             if name in TRANSCRIPT_COLUMNS or name in SPEAKER_COLUMNS:
                 values = [str(value) if type(value) in (int, float) else value for value in values]
@@ -147,15 +155,6 @@ def _to_array(
         f"{file}:{lines[culprit]}: column {name!r} has no one type: {shown} does not fit "
         f"with its other values; use --type {name}=json, text or skip"
     )
-
-
-def _uncut(chunk: Chunk) -> Chunk:
-    starts = [audio.start if isinstance(audio, Segment) else None for audio in chunk.audio]
-    recordings: list[Audio] = [
-        audio.recording if isinstance(audio, Segment) else audio for audio in chunk.audio
-    ]
-    table = chunk.table.append_column("payload_start", pa.array(starts, pa.float64()))
-    return replace(chunk, table=table, audio=recordings)
 
 
 def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:

@@ -14,8 +14,10 @@ import pyarrow as pa
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
+from hedgerow.corpus.ledger import Ledger
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
 from hedgerow.corpus.text import is_text
+from hedgerow.corpus.times import UNITS
 from hedgerow.corpus.types import FORCED_TYPES, Types
 from hedgerow.errors import InvalidInput
 
@@ -40,11 +42,13 @@ class Corpus:
         named = [paths] if isinstance(paths, str | os.PathLike) else paths
         self._reading = Reading(options, Path(), {}, keys=keys)
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
+        folders = [] if keys else [source.root for source in self._sources if source.in_folder]
+        self.ledger = Ledger(list(dict.fromkeys(folders)), self._reading)
         self._types = Types(options.types, existing)
         self._total = 0
         self.has_audio = False
         self._kept: list[Chunk | Problem] | None = []
-        size = 0
+        size, has_rows = 0, False
         for item in self._read(final=False):
             self._total += item.rows if isinstance(item, Problem) else len(item)
             size += ROW_BYTES if isinstance(item, Problem) else item.table.nbytes + ROW_BYTES * len(item)
@@ -54,10 +58,18 @@ class Corpus:
                 self._kept.append(item)
             if isinstance(item, Chunk):
                 self._types.observe(item)
+                has_rows = True
+                self.ledger.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
         if unknown := set(options.types) - self._reading.columns:
             known = ", ".join(sorted(self._reading.columns))
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
+        for name in set(options.time_columns or ()) - self._reading.columns:
+            raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
+        self.ledger.close(
+            self._read(final=False) if self._kept is None else self._kept,
+            silent=has_rows and not self.has_audio,
+        )
         if options.audio and not self.has_audio and not keys:
             self._reading.note("this corpus names no audio, so its rows have no payload")
 
@@ -68,20 +80,26 @@ class Corpus:
             format=", ".join(dict.fromkeys(source.format for source in self._sources)),
             total=self._total,
             columns={name: str(kind) for name, kind in self._types.settled.items()},
-            notes=[*self._reading.notes, *self._types.notes()],
+            notes=self.notes(),
         )
+
+    def notes(self) -> list[str]:
+        return [*self._reading.notes, *self._types.notes(), *self.ledger.notes()]
 
     def __iter__(self) -> Iterator[Chunk | Problem]:
         for item in self._read(final=True) if self._kept is None else self._kept:
+            self._reading.used.clear()
             yield item if isinstance(item, Problem) else self._types.conform(item)
 
     def _read(self, final: bool) -> Iterator[Chunk | Problem]:
-        for name, path, root in self._sources:
-            kind, reading = FORMATS[name], replace(self._reading, root=root, final=final)
+        for name, path, root, _ in self._sources:
+            kind, reading = FORMATS[name], replace(self._reading, root=root, final=final, exact={})
+            reading.used.append(path)
             try:
                 yield from chunks(kind.read(path, reading), path, reading, kind.untyped, kind.types)
             except (OSError, EOFError, UnicodeError, zlib.error, pa.ArrowException) as error:
                 raise InvalidInput(f"{path}: cannot be read: {error}") from error
+            self._types.exact.update(reading.exact)
 
 
 def _check(options: Options) -> None:
@@ -92,6 +110,12 @@ def _check(options: Options) -> None:
             raise InvalidInput(
                 f"unknown type {forced!r} for {name!r}; the types are {', '.join(FORCED_TYPES)}"
             )
+    if options.times not in (None, *UNITS, "ignore"):
+        raise InvalidInput(f"unknown unit {options.times!r} for times; use {', '.join(UNITS)} or ignore")
+    if options.time_columns and len(options.time_columns) != 2:
+        raise InvalidInput("the time columns are two names, of a start and of an end")
+    if isinstance(options.skip, str):
+        raise InvalidInput("skip is a list of patterns, not one")
     if not is_text(options.id_prefix):
         raise InvalidInput("the id prefix is not valid Unicode")
     try:

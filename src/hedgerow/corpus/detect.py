@@ -10,17 +10,34 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from hedgerow.corpus import text
-from hedgerow.corpus.formats import FORMATS, JSON, TABLES, TARS, delimited, kaldi, lhotse
-from hedgerow.corpus.formats.folder import listing, subfolders
+from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats import (
+    FORMATS,
+    JSON,
+    TABLES,
+    TARS,
+    delimited,
+    fairseq,
+    kaldi,
+    lhotse,
+    transcripts,
+)
+from hedgerow.corpus.formats.folder import held_out_lists, sidecars_among
 from hedgerow.corpus.formats.jsonl import first_keys
-from hedgerow.corpus.formats.roles import id_column, is_metadata, require_columns
-from hedgerow.corpus.model import Reading
-from hedgerow.corpus.names import SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS, find_column, is_audio_file
+from hedgerow.corpus.formats.roles import Columns, audio_column, id_column, is_metadata, require_columns
+from hedgerow.corpus.model import NotManifest, Reading, Row
+from hedgerow.corpus.names import (
+    SPEAKER_COLUMNS,
+    TEXT_COLUMNS,
+    TRANSCRIPT_COLUMNS,
+    find_column,
+    is_audio_file,
+)
 from hedgerow.errors import InvalidInput, NotFound
 
 _RANGE = re.compile(r"(?:\{|_OP_)(\d{1,6})\.\.(\d{1,6})(?:\}|_CL_)")
-_MANIFESTS = (*JSON, *TABLES, ".parquet", ".txt")
+_CHECKSUM = re.compile(r"[0-9a-f]{32,128} [ *]\S+$")
+_MANIFESTS = (*JSON, *TABLES, ".parquet", ".stm", ".txt")
 _OFTEN_NOT_MANIFESTS = (".txt", ".json")
 
 
@@ -28,6 +45,7 @@ class Source(NamedTuple):
     format: str
     path: Path
     root: Path
+    in_folder: bool  # the user named the root, so every file under it must be accounted for
 
 
 def find_sources(patterns: list[str], reading: Reading) -> list[Source]:
@@ -40,7 +58,7 @@ def find_sources(patterns: list[str], reading: Reading) -> list[Source]:
         root = path if path.is_dir() else path.parent
         here = replace(reading, root=root)
         found = _in_folder(path, here) if path.is_dir() else [_named_file(path, here)]
-        sources += [Source(kind, file, root) for kind, file in found]
+        sources += [Source(kind, file, root, path.is_dir()) for kind, file in found]
     return sources
 
 
@@ -55,7 +73,8 @@ def _expand(pattern: str) -> Iterator[str]:
 
 def _named_file(path: Path, reading: Reading) -> tuple[str, Path]:
     kind = reading.options.format
-    if kind == "kaldi" or (kind is None and path.name in kaldi.FILES and path.with_name("wav.scp").is_file()):
+    files = kaldi.files_of(path.parent) if path.name.lower().startswith(kaldi.FILES) else {}
+    if kind == "kaldi" or (kind is None and "wav.scp" in files and path in files.values()):
         return "kaldi", kaldi.utterance_list(path.parent)
     return _detect(path, reading) if kind in (None, "audiofolder") else kind, path
 
@@ -69,56 +88,71 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         raise InvalidInput(f"{root}: it holds {examples}; name the files to import, or use --format")
     if found:
         return found
-    if kind not in (None, "folder", "audiofolder") or reading.keys or not _has_audio(root):
+    if kind not in (None, "folder", "audiofolder") or reading.keys or not _has_audio(root, reading):
         raise InvalidInput(f"{root}: it holds no {f'{kind} files' if kind else 'manifest and no audio'}")
     return [("folder", root)]
 
 
-def _has_audio(folder: Path) -> bool:
-    files, folders = listing(folder)
-    return any(map(is_audio_file, files)) or any(map(_has_audio, subfolders(folder, folders)))
+def _has_audio(folder: Path, reading: Reading) -> bool:
+    return any(tree.clips_under(folder, reading.options))
 
 
 def _manifests(folder: Path, reading: Reading) -> Iterator[tuple[str, Path]]:
     """The manifests of a folder or, if it has none, of the folders below it."""
-    files, folders = listing(folder)
+    files, folders = tree.listing(folder, reading.options)
     if found := _manifests_among(folder, files, reading):
         yield from found
         return
-    below = {child: list(_manifests(child, reading)) for child in subfolders(folder, folders)}
-    for child, found in below.items():
-        if not found and any(below.values()):
-            reading.note(f"{child} has no manifest; only files that a manifest names were read from it")
-        yield from found
+    for child in tree.subfolders(folder, folders):
+        yield from _manifests(child, reading)
 
 
 def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[tuple[str, Path]]:
     kind = reading.options.format
-    if "wav.scp" in files and kind in (None, "kaldi"):
+    others = [name for name in files if not is_audio_file(name)]
+    if kind in (None, "kaldi") and any(
+        name.lower() in ("wav.scp", "wav.scp.txt", "wav.scp.gz") for name in others
+    ):
         return [("kaldi", kaldi.utterance_list(folder))]
     suffixes = _MANIFESTS if kind in (None, "audiofolder") else FORMATS[kind].suffixes
-    names = [name for name in files if name.lower().endswith(suffixes)]
+    names = [name for name in others if name.lower().endswith(suffixes)]
+    if names and kind is None:
+        names = sorted(set(names).difference(held_out_lists(folder, names, reading.options)))
     if names:
-        clips = {name.rpartition(".")[0] for name in files if is_audio_file(name)}
-        names = [name for name in names if name.rpartition(".")[0] not in clips]
-    paths = [folder / name for name in names if folder == reading.root or not name.endswith(".txt")]
-    lists = [folder / name for name in delimited.COMMON_VOICE_LISTS if name in names]
-    if lists and (kind or _detect(lists[0], reading)) == "common-voice":
-        for name in {"invalidated.tsv", "other.tsv"}.intersection(names):
-            reading.note(f"{folder / name} lists clips that were not validated; name it to import it")
+        names = sorted(set(names).difference(*sidecars_among(files).values()))
+    any_case = {name.lower(): folder / name for name in names}
+    lists = [any_case[name] for name in delimited.COMMON_VOICE_LISTS if name in any_case]
+    if lists and (kind or _kind_in_folder(lists[0], reading)) == "common-voice":
+        for path in filter(None, map(any_case.get, ("invalidated.tsv", "other.tsv"))):
+            reading.note(f"{path} lists clips that were not validated; name it to import them")
+            rows = delimited.read_common_voice(path, reading) if path.stat().st_size else ()
+            reading.used.extend([path, *(str(row.audio) for row in rows if isinstance(row, Row))])
         return [("common-voice", path) for path in lists]
+    paths = [folder / name for name in names]
     paths = list(filter(is_metadata, paths)) or ([] if kind == "audiofolder" else paths)
-    found = []
-    for path in paths:
-        try:
-            found.append((_detect(path, reading) if kind in (None, "audiofolder") else kind, path))
-        except InvalidInput as error:
-            if not path.name.lower().endswith(_OFTEN_NOT_MANIFESTS):
-                raise
-            reading.note(f"{path} is not a manifest, and was not read ({error})")
+    kinds = [_kind_in_folder(path, reading) if kind in (None, "audiofolder") else kind for path in paths]
+    found = [(each, path) for each, path in zip(kinds, paths, strict=True) if each]
     if not found and kind is None:  # beside a manifest, tars hold its audio
-        return [("webdataset", folder / name) for name in files if name.lower().endswith(TARS)]
+        return [("webdataset", folder / name) for name in others if name.lower().endswith(TARS)]
     return _lhotse_rows(found, reading)
+
+
+def _kind_in_folder(path: Path, reading: Reading) -> str | None:
+    """None for a file that is not a manifest. The ledger names it, and finds what that would lose."""
+    name = path.name.lower()
+    try:
+        kind = _detect(path, reading, in_folder=True)
+    except InvalidInput as error:
+        is_aside = (
+            isinstance(error, NotManifest) and not is_metadata(path) and _has_audio(reading.root, reading)
+        )
+        if not is_aside and not name.endswith(_OFTEN_NOT_MANIFESTS):
+            raise
+        reading.refused[path] = str(error)
+        return None
+    # Below the top, text files are mostly lists of what a manifest already has.
+    is_copy = name.endswith(".txt") and path.parent != reading.root and kind not in ("librispeech", "stm")
+    return None if is_copy else kind
 
 
 def _lhotse_rows(found: list[tuple[str, Path]], reading: Reading) -> list[tuple[str, Path]]:
@@ -128,12 +162,13 @@ def _lhotse_rows(found: list[tuple[str, Path]], reading: Reading) -> list[tuple[
     lists = {path: lhotse.kind_of(set(first_keys(path, reading))) for _, path in found}
     best = next((kind for kind in ("cuts", "supervisions", "recordings") if kind in lists.values()), None)
     for path, kind in lists.items():
-        if kind != best and (kind, best) != ("recordings", "supervisions"):
+        if kind and kind != best and (kind, best) != ("recordings", "supervisions"):
+            reading.used.append(path)
             reading.note(f"{path} was not read: the folder's {best} are the samples")
     return [(kind, path) for kind, path in found if lists[path] == best]
 
 
-def _detect(path: Path, reading: Reading) -> str:
+def _detect(path: Path, reading: Reading, in_folder: bool = False) -> str:
     with path.open("rb") as file:
         start = file.read(262)
     if start.startswith(b"PAR1") or path.suffix.lower() == ".parquet":
@@ -144,23 +179,50 @@ def _detect(path: Path, reading: Reading) -> str:
         return "folder"
     try:
         if text.first_character(path, reading.options) in ("{", "["):
-            return _detect_json(path, reading)
-        return _detect_delimited(path, reading)
+            return _detect_json(path, reading, in_folder)
+        return _detect_lines(path, reading) or _detect_delimited(path, reading, in_folder)
     except (OSError, EOFError, UnicodeError, zlib.error) as error:
         raise InvalidInput(f"{path}: cannot be read: {error}") from error
 
 
-def _detect_json(path: Path, reading: Reading) -> str:
-    keys = list(first_keys(path, reading))
-    if not reading.keys and lhotse.kind_of(set(keys)):
-        return "shar" if path.name.startswith("cuts.") and lhotse.shar_tar_of(path).is_file() else "lhotse"
+def _detect_json(path: Path, reading: Reading, in_folder: bool) -> str:
+    keys = first_keys(path, reading)
     if not reading.keys and "audio_filepath" in keys:
         return "nemo"
+    if not reading.keys and lhotse.kind_of(set(keys)):
+        return (
+            "shar"
+            if path.name.lower().startswith("cuts.") and lhotse.shar_tar_of(path).is_file()
+            else "lhotse"
+        )
     require_columns(keys, path, reading)
+    if in_folder:
+        _require_samples(keys, path, reading, always=text.is_keyed(path, reading.options))
     return "jsonl"
 
 
-def _detect_delimited(path: Path, reading: Reading) -> str:
+def _require_samples(columns: Columns, path: Path, reading: Reading, always: bool = False) -> None:
+    """A table with neither audio nor text, beside clips, is about their speakers or the like."""
+    if find_column(columns, TEXT_COLUMNS) or audio_column(columns, path, reading) or is_metadata(path):
+        return
+    if always or (reading.options.audio and _has_audio(reading.root, reading)):
+        raise NotManifest(f"{path}: no column names audio; if one does, use --audio-column")
+
+
+def _detect_lines(path: Path, reading: Reading) -> str | None:
+    if reading.keys or reading.options.header:
+        return None
+    lines = text.head(path, reading.options, 50)
+    if path.suffix.lower() == ".stm" or transcripts.is_stm(lines):
+        return "stm"
+    if _CHECKSUM.match(lines[0]):
+        raise NotManifest(f"{path}: it lists checksums")
+    if fairseq.is_manifest(lines):
+        return "fairseq"
+    return "librispeech" if transcripts.is_list(path, lines, reading) else None
+
+
+def _detect_delimited(path: Path, reading: Reading, in_folder: bool) -> str:
     dialect = text.sniff(path, reading.options)
     names, first = delimited.header_of(dialect, path, reading), dialect.first
     table = "tsv" if dialect.separator == "\t" else "csv"
@@ -169,14 +231,16 @@ def _detect_delimited(path: Path, reading: Reading) -> str:
     folded = set(delimited.folded(names))
     if {"client_id", "path"} <= folded and {"sentence", "up_votes"} & folded and "id" not in folded:
         return "common-voice"
-    if id_column(names, path, reading) is None and not reading.options.id_column:
+    if id_column(dict.fromkeys(names), path, reading) is None and not reading.options.id_column:
         if len(first) == len(delimited.FLEURS_COLUMNS) and is_audio_file(first[1]):
             return "fleurs"
         if is_audio_file(first[0]):
             return "list"
         has_header = find_column(names, TRANSCRIPT_COLUMNS + SPEAKER_COLUMNS)
         like_ljspeech = (
-            dialect.separator == "|" or path.with_name("wavs").is_dir() or re.match(r"LJ\d", first[0])
+            dialect.separator == "|"
+            or tree.named(path.parent, "wavs").is_dir()
+            or re.match(r"LJ\d", first[0])
         )
         if (
             like_ljspeech
@@ -186,5 +250,7 @@ def _detect_delimited(path: Path, reading: Reading) -> str:
             and first[1]
         ):
             return "ljspeech"
-    delimited.require_header(names, path, reading)
+    delimited.require_header(columns := delimited.first_values(dialect, names, path, reading), path, reading)
+    if in_folder:
+        _require_samples(columns, path, reading)
     return table

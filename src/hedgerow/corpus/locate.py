@@ -7,9 +7,11 @@ import re
 from functools import lru_cache
 from pathlib import Path
 
-from hedgerow.corpus.model import Command, Options, Recording, Unreadable
+from hedgerow.corpus.model import Command, Options, Recording, Span, Unreadable
 
 _URL = re.compile(r"[a-z][a-z0-9+]*://")
+_PLACEHOLDER = re.compile(r"^(\$[\w.]+|\$?\{\w+\})/+")  # SpeechBrain's $data_folder/ and {data_root}/
+_IN_ZIP = re.compile(r"(.+\.zip):(\d{1,18}):(\d{1,18})")  # fairseq's offset and size, in bytes
 
 
 def working_folders(manifest: Path) -> list[Path]:
@@ -40,6 +42,11 @@ class Locator:
             written = written.removeprefix(self._options.strip_path).lstrip("/")
         if ":" in written and _URL.match(written):
             return Unreadable(f"its audio is a URL, which is never fetched: {written}")
+        if ":" in written and (member := _IN_ZIP.fullmatch(written)):
+            archive = self(member[1])
+            return Span(archive, int(member[2]), int(member[3])) if isinstance(archive, str) else archive
+        if written.startswith(("$", "{")):
+            written = _PLACEHOLDER.sub("", written)
         if written.startswith("/"):
             return written
         return self._roots[0] + written if len(self._roots) == 1 else self._search(written)

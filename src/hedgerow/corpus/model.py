@@ -6,10 +6,12 @@ import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import pyarrow as pa
+
+from hedgerow.errors import InvalidInput
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -23,6 +25,9 @@ class Options:
     audio_column: str | None = None
     audio_root: str | os.PathLike[str] | None = None
     strip_path: str = ""
+    skip: Sequence[str] = ()
+    times: str | None = None
+    time_columns: Sequence[str] | None = None
     whole_recordings: bool = False
     run_commands: bool = False
     types: Mapping[str, str] = field(default_factory=dict)
@@ -47,6 +52,18 @@ class Problem(msgspec.Struct, frozen=True):
 
 class BadRow(Exception):
     """One row cannot be used. Whoever knows its file and line turns this into a `Problem`."""
+
+
+def as_id(value: object) -> str:
+    if isinstance(value, list) and len(value) == 1:
+        value = value[0]
+    if isinstance(value, str) or type(value) is int:
+        return str(value)
+    raise BadRow("it has no id" if value is None else f"its id is not text: {value!r:.80}")
+
+
+class NotManifest(InvalidInput):
+    """A file can be read, but does not list samples. In a folder, it may be about something else."""
 
 
 class Span(msgspec.Struct, frozen=True):
@@ -79,9 +96,41 @@ class Segment(msgspec.Struct, frozen=True):
     start: float
     duration: float | None
     channels: tuple[int, ...] | None = None
+    maybe_cut: bool = False  # the file may be this part alone, and the times say where it came from
+    in_columns: bool = True  # the row's `duration`, or else its `end`, says in seconds where it stops
 
 
-Audio = Recording | Segment | None
+class Head(msgspec.Struct, frozen=True, gc=False):
+    """The first seconds of a recording. They are nearly always all of it."""
+
+    recording: Recording
+    duration: float
+
+
+class Time(NamedTuple):
+    value: float
+    unit: str | None  # None if neither the value nor its column's name says
+
+
+class Timed(msgspec.Struct, frozen=True):
+    """Times as a table writes them. They become a `Segment` once their unit is settled."""
+
+    recording: Recording
+    start: Time
+    end: Time | None
+    duration: Time | None
+    plain: bool = False  # the last two are from columns of those very names
+    usual_unit: str | None = None  # of the toolkit whose columns these are
+
+    def bounds(self) -> list[Time]:
+        return [time for time in (self.start, self.end or self.duration) if time]
+
+
+Audio = Recording | Segment | Head | Timed | None
+
+
+def recording_of(audio: Audio) -> Recording | None:
+    return audio.recording if isinstance(audio, (Head, Segment, Timed)) else audio
 
 
 class Row(msgspec.Struct, gc=False):
@@ -128,6 +177,10 @@ class Reading:
     columns: set[str] = field(default_factory=set)  # every name seen so far, as the files write it
     nested_keys: set[tuple[str, ...]] = field(default_factory=set)  # the path to each key inside a column
     passed_over: set[Path] = field(default_factory=set)
+    used: list[str | Path] = field(default_factory=list)  # files read besides rows' audio, for the ledger
+    refused: dict[Path, str] = field(default_factory=dict)  # why a file was not taken for a manifest
+    clips_near: dict[Path, dict[str, list[str]]] = field(default_factory=dict)  # a cache: paths by stem
+    exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
 
     def wants_audio_in(self, file: Path) -> bool:
         """Whether to read audio that is packed in a file. A first pass leaves it, and notes that it did."""

@@ -23,6 +23,8 @@ AUDIO_COLUMNS = (
 TRANSCRIPT_COLUMNS = (
     *("text", "sentence", "transcript", "transcription", "normalized_text", "raw_transcription", "txt"),
 )
+# Other toolkits' names for a transcript, which hold other things too often to be typed as one.
+TEXT_COLUMNS = (*TRANSCRIPT_COLUMNS, "wrd", "words", "raw_text", "src_text", "tgt_text")
 SPEAKER_COLUMNS = ("speaker", "speaker_id", "client_id", "spk", "spk_id")
 SECONDS_COLUMNS = ("duration", "offset", "start", "end")
 AUDIO_SUFFIXES = (
@@ -40,6 +42,11 @@ def is_text_column(name: str) -> bool:
     """Whether a column of a CSV file stays text even if every cell looks like a number."""
     name = re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower()
     return name in TRANSCRIPT_COLUMNS or name in AUDIO_COLUMNS or _TEXT_WORDS.search(name) is not None
+
+
+def words_of(name: str) -> list[str]:
+    """`startTime` and `Start time (s)` both begin with "start" and "time"."""
+    return re.findall(r"[^\W_]+", re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower())
 
 
 def is_audio_file(name: str) -> bool:

@@ -17,7 +17,19 @@ import pyarrow as pa
 
 from hedgerow.corpus import sound
 from hedgerow.corpus._files import read_files
-from hedgerow.corpus.model import Audio, BadRow, Chunk, Command, Problem, Recording, Segment, Span, Unreadable
+from hedgerow.corpus.model import (
+    Audio,
+    BadRow,
+    Chunk,
+    Command,
+    Head,
+    Problem,
+    Recording,
+    Segment,
+    Span,
+    Timed,
+    Unreadable,
+)
 from hedgerow.threads import Pool
 
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
@@ -98,8 +110,10 @@ def _load_piece(chunk: Chunk) -> _Piece:
 
 def _read_plain_files(audio: list[Audio]) -> pa.Array | None:
     """The usual case, quickly: the first rows' payloads, if each is a whole file with nothing wrong."""
+    heads = type(audio[0]) is Head and set(map(type, audio)) == {Head}
+    files = [head.recording for head in audio] if heads else audio  # type: ignore[union-attr]
     try:
-        paths = os.fsencode("\0".join(audio) + "\0")  # type: ignore[arg-type]
+        paths = os.fsencode("\0".join(files) + "\0")  # type: ignore[arg-type]
     except TypeError:
         return None
     data, offsets = pa.allocate_buffer(PIECE_BYTES), np.zeros(len(audio) + 1, np.int32)
@@ -109,17 +123,46 @@ def _read_plain_files(audio: list[Audio]) -> pa.Array | None:
     used = data[: offsets[count]]
     if used.size < PIECE_BYTES // 2:
         used = pa.py_buffer(used.to_pybytes())  # a slice would hold on to the whole buffer
-    return pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
+    payloads = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
+    if heads:
+        stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
+        lengths, view = sound.lengths(payloads), memoryview(used)
+        unmeasured = offsets[:count][np.isnan(lengths)].tolist()
+        if (lengths > stated + sound.ROUNDING_S).any() or any(
+            sound.suffix_of(view[at : at + 64]) for at in unmeasured
+        ):
+            return None
+    return payloads
+
+
+def shape_of(recording: Recording) -> sound.Shape | None:
+    """None if it cannot be read or decoded, which is reported when its row is loaded."""
+    try:
+        return sound.shape_of(_source(recording))
+    except BadRow:
+        return None
+
+
+def _source(recording: Recording) -> str | bytes:
+    """The path of a file that can be read, which need not all be, or else the audio's bytes."""
+    if not isinstance(recording, str):
+        return _read(recording)
+    _file_size(recording)
+    return recording
 
 
 def _load(audio: Audio) -> bytes | None:
+    assert not isinstance(audio, Timed)
+    if isinstance(audio, Head):
+        source = _source(audio.recording)
+        shape = shape_of(source)
+        if not shape or shape.seconds <= audio.duration + sound.ROUNDING_S:
+            return _read(source)
+        audio = Segment(source, 0.0, audio.duration)
     if not isinstance(audio, Segment):
         return None if audio is None else _read(audio)
-    if isinstance(audio.recording, str):
-        _file_size(audio.recording)
-        return sound.cut(audio.recording, audio) or _read(audio.recording)
-    data = _read(audio.recording)
-    return sound.cut(data, audio) or data
+    source = _source(audio.recording)
+    return sound.cut(source, audio) or _read(source)
 
 
 def _read(recording: Recording) -> bytes:

@@ -3,16 +3,23 @@
 from __future__ import annotations
 
 import io
+import os
 import re
 import struct
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
+from hedgerow.corpus._lengths import measure
 from hedgerow.corpus.model import BadRow, Segment
 
 WHOLE_WITHIN_S = 0.01  # manifests round their times
+ROUNDING_S = 0.1  # how far a stated duration may be from a measured one: decoders pad differently
 OVERSHOOT_S = 0.5  # how far a segment may run past its recording, as in Kaldi
+# An MP3 frame keeps up to 511 bytes in the frames before it, so decoding must start this much earlier.
+MP3_LEAD_FRAMES = 90 * 576
 
 _MAGIC = {
     "wav": rb"(RIFF|RF64)....WAVE",
@@ -38,57 +45,125 @@ class Shape(NamedTuple):
         return self.frames / self.rate
 
 
-def suffix_of(data: bytes) -> str | None:
+def suffix_of(data: bytes | memoryview) -> str | None:
     """The usual file suffix of this audio, or None if it is not a kind that we know."""
     match = _KINDS.match(data)
     return match.lastgroup if match else None
 
 
-def _open(source: str | bytes) -> Any:
+def lengths(payloads: pa.Array) -> np.ndarray:
+    """The seconds of each payload, quickly, or NaN for the rarer kinds of audio and for what is none."""
+    _, offsets, data = payloads.buffers()
+    ends = np.frombuffer(offsets, np.int32, len(payloads) + 1, 4 * payloads.offset)
+    found = np.zeros((len(payloads), 2), np.int64)
+    measure(data or b"", ends.astype(np.int64), found)
+    seconds = np.full(len(found), np.nan)
+    np.divide(found[:, 0], found[:, 1], out=seconds, where=found[:, 1] > 0)
+    return seconds
+
+
+def _counted_frames(data: Any) -> int:
+    found = np.zeros(2, np.int64)
+    measure(data, np.array([0, len(data)], np.int64), found)
+    return int(found[0])
+
+
+@lru_cache(256)
+def _counted_frames_of_file(path: str, *_version: int) -> int:
+    return _counted_frames(np.memmap(path, mode="r"))
+
+
+class _Overstated:
+    """A file that claims to be longer than it is. libsndfile reads no MP3 past the length that it estimates."""
+
+    def __init__(self, data: Any) -> None:
+        self._data, self._at = memoryview(data), 0
+
+    def seek(self, offset: int, whence: int = 0) -> int:
+        self._at = offset + (0, self._at, 64 * len(self._data))[whence]  # bit rates span less than that
+        return self._at
+
+    def tell(self) -> int:
+        return self._at
+
+    def read(self, size: int) -> bytes:
+        data = bytes(self._data[self._at : self._at + size])
+        if self._at > len(self._data):  # where the decoder looks for a tag
+            data = bytes(size)
+        self._at += len(data)
+        return data
+
+
+def _open(source: str | bytes) -> tuple[Any, Shape]:
     import soundfile  # loads libsndfile, which most imports never need
 
     try:
-        return soundfile.SoundFile(io.BytesIO(source) if isinstance(source, bytes) else source)
-    except (soundfile.SoundFileError, TypeError) as error:
+        file = soundfile.SoundFile(io.BytesIO(source) if isinstance(source, bytes) else os.fsencode(source))
+        frames = file.frames
+        if file.subtype == "MPEG_LAYER_III":
+            if isinstance(source, bytes):
+                frames = _counted_frames(source) or frames
+            else:
+                info = os.stat(source)
+                frames = _counted_frames_of_file(source, info.st_size, info.st_mtime_ns) or frames
+            if frames > file.frames:
+                file.close()
+                data = source if isinstance(source, bytes) else np.memmap(source, mode="r")
+                file = soundfile.SoundFile(_Overstated(data))
+    except (soundfile.SoundFileError, TypeError, OSError) as error:
         raise BadRow(f"its audio cannot be decoded ({getattr(error, 'error_string', error)})") from None
+    return file, Shape(file.samplerate, frames, file.channels)
 
 
-def shape_of(data: bytes) -> Shape:
-    with _open(data) as file:
-        return Shape(file.samplerate, file.frames, file.channels)
+def shape_of(source: str | bytes) -> Shape:
+    file, shape = _open(source)
+    file.close()
+    return shape
+
+
+def is_cut_already(start: float, duration: float | None, length: float) -> bool:
+    """Whether a file is as long as a segment that starts too late to lie within it."""
+    return start > WHOLE_WITHIN_S and abs(length - (duration or 0)) <= min(ROUNDING_S, start / 10)
 
 
 def cut(source: str | bytes, segment: Segment) -> bytes | None:
-    """The segment of a file or of its bytes, as WAV, or None if the segment is the whole recording."""
+    """The segment of a file or of its bytes, as WAV, or None if the segment is the whole file."""
     try:
-        file = _open(source)
+        file, shape = _open(source)
     except BadRow as error:
         raise BadRow(f"{error}, so it cannot be cut; --whole-recordings stores it uncut") from None
     with file:
-        length = file.frames / file.samplerate
-        end = length if segment.duration is None else segment.start + segment.duration
-        if segment.start >= length or end > length + OVERSHOOT_S:
-            raise BadRow(f"it runs from {segment.start:g} to {end:g} s, but its recording lasts {length:g} s")
-        channels = list(segment.channels or range(file.channels))
-        if max(channels) >= file.channels:
-            raise BadRow(f"it needs channel {max(channels)}, but its recording has {file.channels}")
-        if segment.start == 0 and end >= length - WHOLE_WITHIN_S and len(channels) == file.channels:
+        start, length = segment.start, shape.seconds
+        end = length if segment.duration is None else start + segment.duration
+        misfit = f"it runs from {start:g} to {end:g} s, but its recording lasts {length:g} s"
+        if is_cut_already(start, segment.duration, length):
+            if segment.maybe_cut:
+                return None
+            raise BadRow(f"{misfit}; if the files are already cut, use --times ignore")
+        if start >= length or end > length + OVERSHOOT_S:
+            raise BadRow(misfit)
+        every = list(range(shape.channels))
+        channels = list(segment.channels or every)
+        if max(channels) >= shape.channels:
+            raise BadRow(f"it needs channel {max(channels)}, but its recording has {shape.channels}")
+        if start == 0 and end >= length - WHOLE_WITHIN_S and channels == every:
             return None
-        first = round(segment.start * file.samplerate)
-        frames = min(round((end - segment.start) * file.samplerate), file.frames - first)
+        first = round(start * shape.rate)
+        frames = min(round((end - start) * shape.rate), shape.frames - first)
+        lead = min(first, MP3_LEAD_FRAMES) if file.format == "MP3" else 0
         try:
-            file.seek(first)
-            samples = _read_samples(file, frames)
+            file.seek(first - lead)
+            samples = _read_samples(file, lead + frames)[lead:]  # in one read: soundfile seeks after each
         except RuntimeError as error:
             raise BadRow(f"its recording is damaged ({error})") from None
-        if len(samples) == 0 or len(samples) < frames - OVERSHOOT_S * file.samplerate:
+        if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
             raise BadRow("its recording holds no audio at that time")
-        return _wav(samples[:, channels], file.samplerate)
+        return _wav(samples[:, channels], shape.rate)
 
 
 def _read_samples(file: Any, frames: int) -> Any:
     """Keeps every bit of lossless audio. Lossy audio becomes 16-bit."""
-    if file.subtype in ("MPEG_LAYER_III", "VORBIS", "OPUS"):
+    if file.subtype in ("VORBIS", "OPUS") or file.format == "MP3":
         samples = file.read(frames, "float32", always_2d=True)
         return np.clip(np.rint(samples * 32768), -32768, 32767).astype("<i2")
     wide = {"PCM_24": "int32", "PCM_32": "int32", "FLOAT": "float32", "DOUBLE": "float64"}

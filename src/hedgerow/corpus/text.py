@@ -27,6 +27,7 @@ _ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
+_KEY = re.compile(r'("(?:[^"\\]|\\.)*+")\s*:\s*')
 
 
 @contextmanager
@@ -66,10 +67,10 @@ def _raw_lines(path: Path, options: Options) -> Iterator[str]:
             yield line.removeprefix(_BOM) or "\n"  # files joined end to end each bring their own mark
 
 
-def lines(path: Path, options: Options) -> Iterator[tuple[int, str] | Problem]:
-    """The lines that are not blank, split on LF alone, without a byte-order mark or line ending."""
+def lines(path: Path, options: Options, blank: bool = False) -> Iterator[tuple[int, str] | Problem]:
+    """The lines, split on LF alone, without a byte-order mark or line ending. `blank` keeps blank ones."""
     for number, line in enumerate(_raw_lines(path, options), 1):
-        if line.isspace():
+        if line.isspace() and not blank:
             continue
         if "\0" in line or not is_text(line):
             yield Problem(str(path), number, _not_text(line, options))
@@ -101,13 +102,27 @@ class Json(msgspec.Struct, gc=False):
 
 
 def json_objects(path: Path, options: Options) -> Iterator[Json | Problem]:
-    """The objects of a JSON Lines file, or of a file that holds one array, whatever its name."""
-    values = _array_elements if first_character(path, options) == "[" else _json_lines
+    """The objects of JSON Lines, of one array, or of one object that is keyed by id, whatever the name."""
+    values = _elements if first_character(path, options) == "[" or is_keyed(path, options) else _json_lines
     for item in values(path, options):
         if isinstance(item, Problem) or isinstance(item.value, dict):
             yield item
         else:
             yield Problem(str(path), item.line, "not a JSON object")
+
+
+def is_keyed(path: Path, options: Options) -> bool:
+    """Whether the file is one JSON object of objects, as SpeechBrain writes."""
+    with _open(path, options) as file:
+        text = file.read(1 << 16).removeprefix(_BOM).strip()
+    key = _KEY.match(text[1:].lstrip()) if text.startswith("{") else None
+    if not key or not key.string.startswith("{", key.end()):
+        return False
+    try:
+        value, end = json.JSONDecoder().raw_decode(text)
+    except (ValueError, RecursionError):  # it is long, or broken
+        return "\n{" not in text and key[1].strip('"').lower() not in ("audio", "wav")
+    return end == len(text) and all(isinstance(each, dict) for each in value.values())
 
 
 def parse_json(text: str) -> Any:
@@ -147,30 +162,38 @@ def _json_lines(path: Path, options: Options) -> Iterator[Json | Problem]:
             yield Problem(str(path), item[0], f"not one JSON object on one line: {error}")
 
 
-def _array_elements(path: Path, options: Options) -> Iterator[Json | Problem]:
+def _elements(path: Path, options: Options) -> Iterator[Json | Problem]:
     decoder = json.JSONDecoder()
     with _open(path, options) as file:
         text = file.read(1 << 20)
-        at = text.index("[") + 1
+        keyed = text.removeprefix(_BOM).lstrip().startswith("{")
+        kind, at = ("object", text.index("{") + 1) if keyed else ("array", text.index("[") + 1)
         line = 1 + text.count("\n", 0, at)
         while True:
             start = _BETWEEN_ELEMENTS.match(text, at).end()  # type: ignore[union-attr]
             line += text.count("\n", at, start)
-            if text.startswith("]", start):
+            if text.startswith("}" if keyed else "]", start):
                 if (text[start + 1 :] + file.read(4096)).strip():
-                    raise InvalidInput(f"{path}:{line}: more text follows the JSON array")
+                    raise InvalidInput(f"{path}:{line}: more text follows the JSON {kind}")
                 return
             try:
-                value, at = decoder.raw_decode(text, start)
+                if keyed and not (key := _KEY.match(text, start)):
+                    raise ValueError("an id was expected")
+                value, at = decoder.raw_decode(text, key.end() if keyed and key else start)
+                if keyed and key and isinstance(value, dict):
+                    value = {"source_id" if name == "id" else name: each for name, each in value.items()}
+                    value = {"id": json.loads(key[1])} | value
             except (ValueError, RecursionError) as error:
                 more = file.read(max(1 << 20, len(text) - start))
                 if not more or len(text) - start > MAX_RECORD_CHARS:
                     cause = getattr(error, "msg", error)
-                    raise InvalidInput(f"{path}:{line}: the JSON array is broken here: {cause}") from None
+                    raise InvalidInput(f"{path}:{line}: the JSON {kind} is broken here: {cause}") from None
                 text, at = text[start:] + more, 0
                 continue
             try:
-                yield Json(line, _checked(value, text[start:at]), at - start)
+                yield Json(
+                    line, _checked(value, f"{{{text[start:at]}}}" if keyed else text[start:at]), at - start
+                )
             except UnicodeError:
                 yield Problem(str(path), line, _not_text(text[start:at], options))
             except ValueError as error:
@@ -184,35 +207,59 @@ class Dialect:
     quoted: bool
     first: list[str]  # the first row's cells, less the empty ones that a separator at its end leaves
     width: int  # with those
+    spaced: bool = False  # a space follows each separator, and is no part of the next cell
 
 
 def sniff(path: Path, options: Options) -> Dialect:
     """Finds the separator. As corpora are written, commas and semicolons imply quoting, and others do not."""
+    csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_CHARS))
     sample = head(path, options, 50)
-    bare = re.sub(r'(?:^|(?<=[,;]))"(?:[^"]|"")*"(?=[,;]|$)', "", sample[0])
+    bare = re.sub(r'(?:^|(?<=[,;])) ?"(?:[^"]|"")*"(?=[,;]|$)', "", sample[0])
     present = [mark for mark in "\t|;," if mark in bare] or [","]
     # A mark that only occurs inside transcripts gives rows of uneven width.
-    dialects = [_dialect(sample[0], mark, options) for mark in present]
+    dialects = [_dialect(sample, mark, options) for mark in present]
     return next((dialect for dialect in dialects if _is_even(sample, dialect)), dialects[0])
 
 
-def _dialect(first: str, separator: str, options: Options) -> Dialect:
-    quoted = options.quoting
+def _dialect(sample: list[str], separator: str, options: Options) -> Dialect:
+    first, quoted = sample[0], options.quoting
     if quoted is None:
         quoted = separator in ",;" or re.match(f'"[^"]*"{re.escape(separator)}', first) is not None
-    cells = _split(first.replace("\r", ""), separator, quoted)
+    # One cell of a row that starts with a space may be a transcript that does.
+    spaced = separator in ",;" and (
+        _is_spaced(first, separator, 1) or (len(sample) > 1 and _is_spaced(sample[1], separator, 2))
+    )
+    cells = _split(first.replace("\r", ""), separator, quoted, spaced)
     width = len(cells)
     while len(cells) > 2 and not cells[-1]:
         cells.pop()
-    return Dialect(separator, quoted, cells, width)
+    return Dialect(separator, quoted, cells, width, spaced)
 
 
-def _split(line: str, separator: str, quoted: bool) -> list[str]:
-    return next(csv.reader([line], delimiter=separator)) if quoted else line.split(separator)
+def _is_spaced(line: str, separator: str, least: int) -> bool:
+    cells = [cell for cell in _QUOTED_CELL.sub("x", line).split(separator)[1:] if cell]
+    return len(cells) >= least and all(cell[0] == " " for cell in cells)
+
+
+def _split(line: str, separator: str, quoted: bool, spaced: bool) -> list[str]:
+    if quoted:
+        return next(csv.reader([line], delimiter=separator, skipinitialspace=spaced))
+    return [cell.lstrip(" ") for cell in line.split(separator)] if spaced else line.split(separator)
+
+
+def first_rows(path: Path, dialect: Dialect, options: Options) -> list[list[str]]:
+    """Enough to tell what the columns hold."""
+    return _rows(head(path, options, 50), dialect)
+
+
+def _rows(sample: list[str], dialect: Dialect) -> list[list[str]]:
+    return [
+        _split(line.replace("\r", ""), dialect.separator, dialect.quoted, dialect.spaced) for line in sample
+    ]
 
 
 def _is_even(sample: list[str], dialect: Dialect) -> bool:
-    widths = [len(_split(line.replace("\r", ""), dialect.separator, dialect.quoted)) for line in sample]
+    widths = list(map(len, _rows(sample, dialect)))
     return dialect.separator == "\t" or 2 * widths.count(dialect.width) > len(widths)
 
 
@@ -229,20 +276,26 @@ def has_csv_quoting(path: Path, separator: str, options: Options) -> bool:
 
 def cells(path: Path, dialect: Dialect, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:
     """The rows that are not blank, each with the number of its first line."""
-    return (_quoted_cells if dialect.quoted else _plain_cells)(path, dialect.separator, reading)
+    return (_quoted_cells if dialect.quoted else _plain_cells)(path, dialect, reading)
 
 
-def _plain_cells(path: Path, separator: str, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:
+def _plain_cells(path: Path, dialect: Dialect, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:
     for item in lines(path, reading.options):
         if isinstance(item, Problem):
             yield item
-        elif any(row := item[1].split(separator)):
+        elif any(row := _split(item[1], dialect.separator, False, dialect.spaced)):
             yield item[0], row
 
 
-def _quoted_cells(path: Path, separator: str, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_RECORD_CHARS))
-    reader = csv.reader(_raw_lines(path, reading.options), delimiter=separator, strict=True)
+def _quoted_cells(
+    path: Path, dialect: Dialect, reading: Reading
+) -> Iterator[tuple[int, list[str]] | Problem]:
+    reader = csv.reader(
+        _raw_lines(path, reading.options),
+        delimiter=dialect.separator,
+        strict=True,
+        skipinitialspace=dialect.spaced,
+    )
     while True:
         line = reader.line_num + 1
         try:

@@ -59,8 +59,10 @@ def _cast(column: pa.ChunkedArray, name: str, kind: pa.DataType, chunk: Chunk) -
 
 def _cast_in_range(column: pa.ChunkedArray, kind: pa.DataType) -> pa.ChunkedArray:
     """Arrow's cast refuses an integer that is out of range, but makes a float infinite."""
+    if column.type == kind:  # even this cast breaks a list of nulls
+        return column
     result = column.cast(kind)
-    if column.type != kind and (after := _infinities(result)):
+    if after := _infinities(result):
         if column.type == pa.string():
             column = pc.if_else(pc.match_substring_regex(column, _CELL_KINDS["nan"]), column, None).cast(kind)
         if after > _infinities(column):
@@ -99,6 +101,7 @@ class Types:
         self._forced = forced
         self._existing = existing
         self._seen: dict[str, _Seen] = {}
+        self.exact: set[str] = set()  # columns whose type an export states
         self.settled: dict[str, pa.DataType] = {}
 
     def observe(self, chunk: Chunk) -> None:
@@ -149,7 +152,7 @@ class Types:
             if (
                 name in SECONDS_COLUMNS
                 and pa.types.is_integer(kind)
-                and name not in {*self._forced, *self._existing}
+                and name not in {*self._forced, *self._existing, *self.exact}
             ):
                 kind = pa.float64()
             self.settled[name] = theirs if _fits(kind, theirs) else kind

@@ -7,33 +7,38 @@ import io
 import json
 import re
 import tarfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from itertools import chain, groupby
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import pyarrow as pa
 
-from hedgerow.corpus import sound
+from hedgerow.corpus import sound, stamp
+from hedgerow.corpus.json_values import to_json
+from hedgerow.corpus.manifests import NEMO_KEYS, Manifest, Sample, lhotse_cut, nemo_line
 from hedgerow.corpus.model import BadRow, Problem, Tally
-from hedgerow.corpus.names import TRANSCRIPT_COLUMNS
+from hedgerow.corpus.names import TEXT_COLUMNS
+from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
 
 CLIPS_PER_FOLDER = 1000
 ROW_GROUP_BYTES = 32 << 20
 
 Batches = Iterator[pa.RecordBatch]
-Sample = dict[str, Any]
 
 
+@dataclass
 class Output:
     """The export's folder. Shards and manifests are named last, so a killed run never looks complete."""
 
-    def __init__(self, folder: Path, shard_bytes: int, tally: Tally) -> None:
-        self.folder, self.shard_bytes, self.tally = folder, shard_bytes, tally
-        self._names: list[str] = []
-        self._clips = 0
+    folder: Path
+    shard_bytes: int
+    tally: Tally
+    text_column: str | None
+    _names: list[str] = field(default_factory=list)
+    _clips: int = 0
 
     def file(self, name: str) -> Path:
         self._names.append(name)
@@ -71,12 +76,15 @@ def _runs(batches: Batches, size: int) -> Iterator[tuple[int, Batches]]:
 
 
 def _samples(batches: Batches) -> Iterator[Sample]:
-    return chain.from_iterable(batch.to_pylist() for batch in batches)
+    for batch in batches:
+        names = batch.schema.names
+        columns = [batch[name].to_pylist() if name == "payload" else to_json(batch[name]) for name in names]
+        yield from (dict(zip(names, row, strict=True)) for row in zip(*columns, strict=True))
 
 
 def _json(value: object) -> bytes:
-    """Bytes become base64 and times ISO 8601. NaN stays NaN, as Python's own readers expect."""
-    return json.dumps(value, ensure_ascii=False, default=msgspec.to_builtins).encode()
+    """NaN stays NaN, as Python's own readers expect."""
+    return json.dumps(value, ensure_ascii=False).encode()
 
 
 def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
@@ -84,18 +92,24 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
 
     first = next(batches, pa.record_batch([pa.nulls(0, t) for t in schema.types], schema=schema))
     payloads = first["payload"].drop_null() if "payload" in schema.names else []
-    as_audio = len(payloads) > 0 and "audio" not in schema.names and sound.suffix_of(payloads[0].as_py())
+    as_audio = len(payloads) > 0 and sound.suffix_of(payloads[0].as_py())
+    text = output.text_column if output.text_column != "text" else None
+    marks = Stamp.of(schema, ["audio"] * bool(as_audio) + ["text"] * bool(text))
+    metadata = {"hedgerow": marks.encode()}
+    if as_audio:
+        metadata["huggingface"] = _json({"info": {"features": {"audio": {"_type": "Audio"}}}})
 
     def convert(table: pa.Table) -> pa.Table:
-        if not as_audio:
-            return table
-        data = table["payload"].combine_chunks()
-        audio = pa.StructArray.from_arrays(
-            [data, pa.nulls(len(data), pa.string())], ["bytes", "path"], mask=data.is_null()
-        )
-        features = json.dumps({"info": {"features": {"audio": {"_type": "Audio"}}}})
-        table = table.set_column(schema.names.index("payload"), "audio", audio)
-        return table.replace_schema_metadata({"huggingface": features})
+        table = table.rename_columns(list(map(marks.written, schema.names)))
+        if text:
+            table = table.append_column("text", table[marks.written(text)])
+        if as_audio:
+            data = table["payload"].combine_chunks()
+            audio = pa.StructArray.from_arrays(
+                [data, pa.nulls(len(data), pa.string())], ["bytes", "path"], mask=data.is_null()
+            )
+            table = table.set_column(schema.names.index("payload"), "audio", audio)
+        return table.replace_schema_metadata(metadata)
 
     try:
         for number, shard in _runs(chain([first], batches), output.shard_bytes):
@@ -110,12 +124,15 @@ def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
         raise InvalidInput(f"Parquet cannot hold a column; choose others with --column: {error}") from None
 
 
-def _write_webdataset(_: pa.Schema, batches: Batches, output: Output) -> None:
+def _write_webdataset(schema: pa.Schema, batches: Batches, output: Output) -> None:
+    header = {"comment": Stamp.of(schema, ()).encode().decode()}  # which every tar reader passes over
     for number, shard in _runs(batches, output.shard_bytes):
-        with tarfile.open(output.file(f"shard-{number:05}.tar"), "w") as tar:
+        with tarfile.open(output.file(f"shard-{number:05}.tar"), "w", pax_headers=header) as tar:
             for sample in _samples(shard):
                 payload = sample.pop("payload", None)
                 members = {} if payload is None else {sound.suffix_of(payload) or "payload": payload}
+                if output.text_column and sample[output.text_column] is not None:
+                    members["txt"] = sample[output.text_column].encode()
                 key = re.sub(r"^_|[^\w=+@,-]", _percent_escape, sample["id"])
                 for suffix, data in (members | {"json": _json(sample)}).items():
                     info = tarfile.TarInfo(f"{key}.{suffix}")
@@ -127,99 +144,49 @@ def _percent_escape(match: re.Match[str]) -> str:
     return "".join(f"%{byte:02X}" for byte in match[0].encode())
 
 
-def _write_lines(file: Any, batches: Batches, output: Output, describe: Callable[..., Sample]) -> None:
+def _write_lines(
+    file: Any, batches: Batches, output: Output, manifest: Manifest, describe: Callable[..., Sample]
+) -> None:
     for sample in _samples(batches):
+        name, payload = sample["id"], sample.pop("payload")
         try:
-            if (payload := sample.pop("payload")) is None:
+            if payload is None:
                 raise BadRow("it has no payload")
-            present = {name: value for name, value in sample.items() if value is not None}
-            file.write(_json(describe(present, payload, output)) + b"\n")
+            present = {column: value for column, value in sample.items() if value is not None}
+            file.write(_json(describe(present, payload, manifest)) + b"\n")
         except BadRow as error:
-            output.tally.leave_out(Problem(str(output.folder), 0, str(error), sample["id"]))
+            output.tally.leave_out(Problem(str(output.folder), 0, str(error), name))
 
 
-def _transcript(sample: Sample) -> str | None:
-    return next((sample[name] for name in TRANSCRIPT_COLUMNS if isinstance(sample.get(name), str)), None)
+def _texts(schema: pa.Schema, output: Output) -> Sequence[str]:
+    if output.text_column:
+        return [output.text_column]
+    names = [field.name for field in schema if field.type == pa.string()]
+    return [name for wanted in TEXT_COLUMNS for name in names if name.lower() == wanted]
 
 
-def _span(sample: Sample, seconds: float) -> tuple[float, float]:
-    """Where the sample is within its payload, which is all of it unless recordings were imported uncut."""
-    if (start := sample.pop("payload_start", None)) is None:
-        return 0.0, seconds
-    end = min(sample.get("end", seconds) if "duration" not in sample else start + sample["duration"], seconds)
-    if end <= start:
-        raise BadRow(f"it starts at {start:g} s, and its audio lasts {seconds:g} s")
-    return start, round(end - start, 9)
+def _write_nemo(schema: pa.Schema, batches: Batches, output: Output) -> None:
+    texts = _texts(schema, output)
+    marks = Stamp.of(schema, NEMO_KEYS if texts == ["text"] else (*NEMO_KEYS, "text"))
+    beside, path = map(output.file, (stamp.file_name("manifest.jsonl"), "manifest.jsonl"))
+    with path.open("wb") as file:
+        _write_lines(
+            file, batches, output, Manifest(marks, texts, bool(output.text_column), output.clip), nemo_line
+        )
+    beside.write_bytes(marks.encode(path))
 
 
-def _nemo_line(sample: Sample, payload: bytes, output: Output) -> Sample:
-    try:
-        seconds = sound.shape_of(payload).seconds
-    except BadRow:
-        if not isinstance(sample.get("duration"), float) or sound.suffix_of(payload) is None:
-            raise
-        seconds = sample.get("payload_start", 0.0) + sample["duration"]
-    offset = {"offset": sample["payload_start"]} if "payload_start" in sample else {}
-    line = offset | {"duration": _span(sample, seconds)[1]}
-    sample.pop("duration", None)
-    if (transcript := _transcript(sample)) is not None:
-        line["text"] = transcript
-    # These describe the corpus that the sample came from, and NeMo would apply them to the new files.
-    moved = ("audio_filepath", "offset", "shard_id", "text_filepath")
-    rest = {f"source_{name}" if name in moved else name: value for name, value in sample.items()}
-    return {"audio_filepath": output.clip(sample["id"], payload)} | rest | line
+def _write_lhotse(schema: pa.Schema, batches: Batches, output: Output) -> None:
+    def save(sample: str, data: bytes) -> str:
+        return f"{output.folder}/{output.clip(sample, data)}"
 
-
-def _lhotse_cut(sample: Sample, payload: bytes, output: Output) -> Sample:
-    shape, name = sound.shape_of(payload), sample.pop("id")
-    start, duration = _span(sample, shape.seconds)
-    channels = list(range(shape.channels))
-    place = {"recording_id": name, "channel": channels if shape.channels > 1 else 0}
-    if _is_lhotse(supervisions := sample.get("supervisions", False)):
-        del sample["supervisions"]
-        supervisions = [_supervision(one) | place for one in supervisions]
-    else:
-        whole = {"id": name, "start": 0.0, "duration": duration, "text": _transcript(sample)}
-        whole["speaker"] = sample.get("speaker", sample.get("speaker_id", sample.get("client_id")))
-        whole["language"] = sample.get("language", sample.get("lang", sample.get("locale")))
-        supervisions = [_supervision(whole | {"gender": sample.get("gender")}) | place]
-    source = {"type": "file", "channels": channels, "source": f"{output.folder}/{output.clip(name, payload)}"}
-    recording = {"id": name, "sources": [source], "sampling_rate": shape.rate, "num_samples": shape.frames}
-    return {
-        "id": name,
-        "start": start,
-        "duration": duration,
-        "channel": place["channel"],
-        "supervisions": supervisions,
-        "recording": recording | {"duration": shape.seconds, "channel_ids": channels},
-        # Lhotse takes some dicts among custom fields for manifests, so nested objects go as JSON text.
-        "custom": {
-            key: _json(value).decode() if isinstance(value, dict) else value for key, value in sample.items()
-        },
-        "type": "MultiCut" if shape.channels > 1 else "MonoCut",
-    }
-
-
-def _is_lhotse(supervisions: object) -> bool:
-    return isinstance(supervisions, list) and all(
-        isinstance(one, dict) and {"recording_id", "alignment", "custom"} <= one.keys()
-        for one in supervisions
+    manifest = Manifest(
+        Stamp.of(schema, ["supervisions"]), _texts(schema, output), bool(output.text_column), save
     )
-
-
-def _supervision(columns: Sample) -> Sample:
-    present = ((name, value) for name, value in columns.items() if value is not None)
-    return {name: json.loads(value) if name in ("alignment", "custom") else value for name, value in present}
-
-
-def _write_nemo(_: pa.Schema, batches: Batches, output: Output) -> None:
-    with output.file("manifest.jsonl").open("wb") as file:
-        _write_lines(file, batches, output, _nemo_line)
-
-
-def _write_lhotse(_: pa.Schema, batches: Batches, output: Output) -> None:
-    with gzip.GzipFile(output.file("cuts.jsonl.gz"), "wb", compresslevel=4, mtime=0) as file:
-        _write_lines(file, batches, output, _lhotse_cut)
+    beside, path = map(output.file, (stamp.file_name("cuts.jsonl.gz"), "cuts.jsonl.gz"))
+    with gzip.GzipFile(path, "wb", compresslevel=4, mtime=0) as file:
+        _write_lines(file, batches, output, manifest, lhotse_cut)
+    beside.write_bytes(manifest.stamp.encode(path))
 
 
 WRITERS: dict[str, Callable[[pa.Schema, Batches, Output], None]] = {

@@ -72,6 +72,11 @@ def import_corpus(
             pending.append((batch, pool.submit(_write_rows, branch, _concat(batch), message)))
         while pending:
             finish(*pending.popleft())
+    # The clips of rows that were left out are unread too, and are not counted twice.
+    for problem in corpus.ledger.lost(is_error=settings.audio and not report.left_out):
+        report.total += 1
+        tally.leave_out(problem)
+    report.notes = corpus.notes()
     if report.commit:  # the last batch need not have landed last
         report.commit = store.snapshot(into).id
     return report

@@ -7,7 +7,18 @@ from dataclasses import dataclass, field
 
 import pyarrow as pa
 
-from hedgerow.corpus.formats import delimited, folder, jsonl, kaldi, lhotse, nemo, parquet, webdataset
+from hedgerow.corpus.formats import (
+    delimited,
+    fairseq,
+    folder,
+    jsonl,
+    kaldi,
+    lhotse,
+    nemo,
+    parquet,
+    transcripts,
+    webdataset,
+)
 from hedgerow.corpus.model import Reader
 
 
@@ -33,6 +44,9 @@ FORMATS = {
     "parquet": Format(parquet.read, (".parquet",)),
     "fleurs": Format(delimited.read_fleurs, TABLES, untyped=True),
     "ljspeech": Format(delimited.read_ljspeech, TABLES, untyped=True),
+    "librispeech": Format(transcripts.read_list, (".trans.txt", ".trans.tsv")),
+    "stm": Format(transcripts.read_stm, (".stm",), types=lhotse.TYPES | {"label": pa.string()}),
+    "fairseq": Format(fairseq.read, (".tsv",)),
     "list": Format(delimited.read_list, (*TABLES, ".txt"), untyped=True),
     "csv": Format(delimited.read_table, TABLES, untyped=True),
     "tsv": Format(delimited.read_table, TABLES, untyped=True),

@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import os
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
+from difflib import SequenceMatcher
 from pathlib import Path
 
-from hedgerow.corpus import text
-from hedgerow.corpus.formats.roles import Roles, id_column, require_columns
+from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, id_column, require_columns
 from hedgerow.corpus.locate import Locator, working_folders
-from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Row
+from hedgerow.corpus.model import BadRow, Item, NotManifest, Problem, Reading, Row
 from hedgerow.corpus.names import AUDIO_SUFFIXES
 from hedgerow.errors import InvalidInput
 
@@ -26,14 +28,21 @@ FLEURS_COLUMNS = (
     "gender",
 )
 
+_THREE_CELLS = ("", "", "")  # which are told apart by what they hold
+
 MakeRow = Callable[[dict[str, str], int], Row]
 
 
 def header_of(dialect: text.Dialect, path: Path, reading: Reading) -> list[str]:
     """A header whose id column has capitals, as in `ID` or `Path`, is read in lower case throughout."""
     names = [name.strip() for name in reading.options.header or dialect.first]
-    key = id_column(names, path, reading)
+    key = id_column(dict.fromkeys(names), path, reading)
     return folded(names) if key and key != key.lower() else names
+
+
+def first_values(dialect: text.Dialect, names: list[str], path: Path, reading: Reading) -> Columns:
+    rows = text.first_rows(path, dialect, reading.options)[0 if reading.options.header else 1 :]
+    return columns_of(names, [dict(zip(names, row, strict=False)) for row in rows])
 
 
 def folded(names: list[str]) -> list[str]:
@@ -94,11 +103,11 @@ def _rows(
             yield Problem(str(path), line, str(error))
 
 
-def require_header(names: list[str], path: Path, reading: Reading) -> None:
+def require_header(columns: Columns, path: Path, reading: Reading) -> None:
     try:
-        require_columns(names, path, reading)
-    except InvalidInput as error:
-        raise InvalidInput(
+        require_columns(columns, path, reading)
+    except NotManifest as error:
+        raise NotManifest(
             f"{error}. The header must be the first line; if there is none, use --header"
         ) from None
 
@@ -106,8 +115,8 @@ def require_header(names: list[str], path: Path, reading: Reading) -> None:
 def read_table(path: Path, reading: Reading) -> Iterator[Item]:
     dialect = text.sniff(path, reading.options)
     names = header_of(dialect, path, reading)
-    require_header(names, path, reading)
-    roles = Roles(names, path, reading, Locator([path.parent], reading.options))
+    require_header(columns := first_values(dialect, names, path, reading), path, reading)
+    roles = Roles(columns, path, reading, Locator([path.parent], reading.options))
     return _rows(
         path,
         reading,
@@ -123,7 +132,7 @@ def read_common_voice(path: Path, reading: Reading) -> Iterator[Item]:
     names = folded(header_of(dialect, path, reading))
     if "path" not in names:
         raise InvalidInput(f"{path}: not a list of Common Voice clips: its header has no 'path'")
-    locate = Locator([path.parent / "clips"], reading.options)
+    locate = Locator([tree.named(path.parent, "clips")], reading.options)
 
     def make(record: dict[str, str], line: int) -> Row:
         clip = record["path"]
@@ -140,6 +149,8 @@ def _headerless(
     dialect = text.sniff(path, reading.options)
     fitting = (n for size in (len(dialect.first), dialect.width) for n in layouts if len(n) == size)
     names = reading.options.header or next(fitting, ())
+    if names is _THREE_CELLS:
+        names = _second_and_third(text.first_rows(path, dialect, reading.options), needed)
     if needed not in names:
         raise InvalidInput(
             f"{path}: its first line has {len(dialect.first)} cells, split on {dialect.separator!r}, "
@@ -148,8 +159,27 @@ def _headerless(
     return _rows(path, reading, _with_quoting(dialect, path, reading), names, make, header=False)
 
 
+def _second_and_third(rows: list[list[str]], first: str) -> Sequence[str]:
+    """LJSpeech has a text and the same text normalised. Piper and VITS have a speaker in the place of one."""
+    pairs = [(row[1], row[2]) for row in rows if len(row) >= 3]
+    alike = sum(
+        not b or SequenceMatcher(None, a[:200].lower(), b[:200].lower()).ratio() >= 0.5 for a, b in pairs
+    )
+    if 2 * alike > len(pairs) or re.match(r"LJ\d", rows[0][0]):
+        return first, "text", "normalized_text"
+    columns = list(zip(*pairs, strict=True))
+    kinds = [len(set(column)) for column in columns]
+    words = [sum(len(cell.split()) for cell in column) / len(pairs) for column in columns]
+    is_speaker = [words[n] <= words[1 - n] and words[n] < 3 and kinds[n] < kinds[1 - n] for n in (0, 1)]
+    if any(is_speaker):
+        return (first, "speaker", "text") if is_speaker[0] else (first, "text", "speaker")
+    return (first, "text", "normalized_text") if min(words) >= 3 else ()
+
+
 def read_fleurs(path: Path, reading: Reading) -> Iterator[Item]:
-    locate = Locator([path.parent / "audio" / path.name.partition(".")[0]], reading.options)
+    locate = Locator(
+        [tree.named(tree.named(path.parent, "audio"), path.name.partition(".")[0])], reading.options
+    )
 
     def make(record: dict[str, str], line: int) -> Row:
         return Row(os.path.splitext(record["file_name"])[0], record, locate(record["file_name"]), line)
@@ -158,21 +188,28 @@ def read_fleurs(path: Path, reading: Reading) -> Iterator[Item]:
 
 
 def read_ljspeech(path: Path, reading: Reading) -> Iterator[Item]:
-    locate = Locator([path.parent / "wavs"], reading.options)
+    folder = tree.named(path.parent, "wavs", "wav")
+    folder = Path(reading.options.audio_root or (folder if folder.is_dir() else path.parent))
+    locate = Locator([folder], reading.options)
+    clips = tree.clips_under(folder, reading.options) if folder.is_dir() else ()
+    present = {clip[clip.rindex(".") :] for clip in clips}  # in whatever case
+    suffixes = sorted(present, key=lambda suffix: (AUDIO_SUFFIXES.index(suffix.lower()), suffix))
 
     def make(record: dict[str, str], line: int) -> Row:
         sample = record.pop("id")
-        files = (locate(sample + suffix) for suffix in AUDIO_SUFFIXES)
-        found = next((file for file in files if isinstance(file, str) and os.path.exists(file)), None)
-        return Row(sample, record, found or locate(f"{sample}.wav"), line)
+        if len(suffixes) == 1:
+            return Row(sample, record, locate(sample + suffixes[0]), line)
+        files = (locate(sample + suffix) for suffix in suffixes)
+        file = next((file for file in files if isinstance(file, str) and os.path.exists(file)), None)
+        return Row(sample, record, file or locate(f"{sample}.wav"), line)
 
-    return _headerless(path, reading, [("id", "text"), ("id", "text", "normalized_text")], "id", make)
+    return _headerless(path, reading, [("id", "text"), _THREE_CELLS], "id", make)
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:
-    locate = Locator(working_folders(path), reading.options)
+    locate = Locator([*working_folders(path), tree.named(path.parent, "wavs", "wav")], reading.options)
 
     def make(record: dict[str, str], line: int) -> Row:
         return Row(record["path"], record, locate(record["path"]), line)
 
-    return _headerless(path, reading, [("path",), ("path", "text")], "path", make)
+    return _headerless(path, reading, [("path",), ("path", "text"), _THREE_CELLS], "path", make)

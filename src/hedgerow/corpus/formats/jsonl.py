@@ -2,13 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text
-from hedgerow.corpus.formats.roles import Roles, require_columns
+from hedgerow.corpus.formats.roles import Roles, columns_of, require_columns
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Row, Unreadable
 from hedgerow.errors import InvalidInput
@@ -29,29 +29,26 @@ def rows_of(path: Path, reading: Reading, make: Callable[[dict[str, Any], int], 
             yield row
 
 
-def first_keys(path: Path, reading: Reading) -> Iterable[str]:
-    """The keys of the first objects, enough to tell what a file is even if some lines are broken."""
-    keys: dict[str, None] = {}
+def first_keys(path: Path, reading: Reading) -> dict[str, Any]:
+    """The columns of the first objects, enough to tell what a file is even if some lines are broken."""
     items = [item for item, _ in zip(text.json_objects(path, reading.options), range(20), strict=False)]
-    for item in items:
-        if not isinstance(item, Problem):
-            keys |= dict.fromkeys(item.value)
-    if items and all(isinstance(item, Problem) for item in items):
+    records = [item.value for item in items if not isinstance(item, Problem)]
+    if items and not records:
         raise InvalidInput(str(items[0]))
-    return keys
+    return columns_of(dict.fromkeys(key for record in records for key in record), records)
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:
-    usual = list(first_keys(path, reading))
+    usual = first_keys(path, reading)
     require_columns(usual, path, reading)
     locate = Locator([path.parent], reading.options)
     # The first lines fix the id and audio columns, so that a later line that lacks one is reported.
     first = Roles(usual, path, reading, locate)
-    required = [name for name in (first.id, first.audio) if name]
+    required = [name for name in (first.id, first.audio, *(first.times.names if first.times else ())) if name]
 
     @lru_cache(256)
     def roles_for(names: tuple[str, ...]) -> Roles:
-        return Roles([*names, *required], path, reading, locate)
+        return Roles({name: usual.get(name) for name in (*names, *required)}, path, reading, locate)
 
     def make(record: dict[str, Any], line: int) -> Row:
         roles = roles_for(tuple(record))

@@ -8,8 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus import text
-from hedgerow.corpus.formats.roles import as_seconds
+from hedgerow.corpus import text, tree
 from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import (
@@ -23,6 +22,7 @@ from hedgerow.corpus.model import (
     Segment,
     Span,
 )
+from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 
 FILES = ("wav.scp", "segments", "text", "utt2spk", "utt2lang", "utt2dur", "spk2gender")
@@ -34,16 +34,17 @@ _ARCHIVE_OFFSET = re.compile(r"(.+):(\d{1,18})")
 
 def read(utterances: Path, reading: Reading) -> Iterator[Item]:
     """Takes the directory's `utterance_list`."""
-    folder = utterances.parent
-    if not (folder / "wav.scp").is_file():
-        raise InvalidInput(f"{folder}: not a Kaldi data directory: it has no wav.scp")
+    files = files_of(utterances.parent)
+    if "wav.scp" not in files:
+        raise InvalidInput(f"{utterances.parent}: not a Kaldi data directory: it has no wav.scp")
+    reading.used.extend(files.values())
     locate = Locator(working_folders(utterances), reading.options)
     with ExitStack() as stack:
         tables = {}
-        for file in (
-            folder / name for name in FILES if (folder / name).is_file() and name != utterances.name
-        ):
-            tables[file.name] = table = stack.enter_context(Lookup())
+        for name, file in files.items():
+            if file == utterances:
+                continue
+            tables[name] = table = stack.enter_context(Lookup())
             for entry in _entries(file, reading):
                 if isinstance(entry, Problem):
                     table.add(_BROKEN, True)
@@ -61,13 +62,20 @@ def read(utterances: Path, reading: Reading) -> Iterator[Item]:
                 yield _row(key, rest, line, tables, locate)
             except BadRow as error:
                 yield Problem(str(utterances), line, str(error), key)
-        for entry in _entries(folder / "text", reading) if "text" in tables else ():
+        for entry in _entries(files["text"], reading) if "text" in tables else ():
             if not isinstance(entry, Problem) and not seen.get(entry[1]):
-                yield Problem(str(folder / "text"), entry[0], f"it is not in {utterances.name}", entry[1])
+                yield Problem(str(files["text"]), entry[0], f"it is not in {utterances.name}", entry[1])
+
+
+def files_of(folder: Path) -> dict[str, Path]:
+    """By their usual names. An editor may have changed the case, or added .txt."""
+    found = {name: tree.named(folder, name, f"{name}.txt", f"{name}.gz") for name in FILES}
+    return {name: file for name, file in found.items() if file.is_file()}
 
 
 def utterance_list(folder: Path) -> Path:
-    return folder / ("segments" if (folder / "segments").is_file() else "wav.scp")
+    files = files_of(folder)
+    return files.get("segments") or files.get("wav.scp") or folder / "wav.scp"
 
 
 def _entries(path: Path, reading: Reading) -> Iterator[tuple[int, str, str] | Problem]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -10,14 +11,15 @@ from typing import Any, TypeVar
 import msgspec
 import pyarrow as pa
 
-from hedgerow.corpus import text
+from hedgerow.corpus import text, tree
 from hedgerow.corpus.formats.jsonl import first_keys, rows_of
-from hedgerow.corpus.formats.roles import as_seconds
 from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Segment, Unreadable
 from hedgerow.corpus.sound import WHOLE_WITHIN_S
+from hedgerow.corpus.stamp import Stamp
+from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 
 _TEXT = ("text", "speaker", "language", "gender")
@@ -87,18 +89,22 @@ def kind_of(keys: set[str]) -> str | None:
 
 
 def recordings_of(supervisions: Path) -> Path:
-    return supervisions.with_name(supervisions.name.replace("supervisions", "recordings"))
+    return tree.named(supervisions.parent, re.sub("(?i)supervisions", "recordings", supervisions.name))
 
 
 def shar_tar_of(cuts: Path) -> Path:
-    return cuts.with_name(f"recording.{cuts.name.removeprefix('cuts.').partition('.')[0]}.tar")
+    return tree.named(
+        cuts.parent, f"recording.{cuts.name.lower().removeprefix('cuts.').partition('.')[0]}.tar"
+    )
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     locate = Locator(working_folders(path), reading.options)
-    kind = kind_of(set(first_keys(path, reading)))
+    kind, stamp = kind_of(set(first_keys(path, reading))), Stamp.beside(path, reading)
+    here = Locator([path.parent], reading.options)
     with Lookup() as recordings:
         if kind == "supervisions" and path != (beside := recordings_of(path)) and beside.is_file():
+            reading.used.append(beside)
             for item in text.json_objects(beside, reading.options):
                 if isinstance(item, Problem):
                     yield item
@@ -108,6 +114,11 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                     )
 
         def make(record: dict[str, Any], line: int) -> Row:
+            if (
+                stamp and "audio_filepath" not in record
+            ):  # its paths are absolute, but its folder may have moved
+                clip = "/".join(record["recording"]["sources"][0]["source"].split("/")[-3:])
+                return stamp.row(record["id"], record["custom"], here(clip), line, reading)
             if kind == "recordings":
                 record = {"id": record.get("id"), "duration": record.get("duration"), "recording": record}
             if kind != "supervisions":
@@ -126,6 +137,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
 
 def read_shar(path: Path, reading: Reading) -> Iterator[Item]:
     with Tar(shar_tar_of(path)) as tar:
+        reading.used.append(tar.path)
         members = tar.members()
         pairs = zip(members, members, strict=False)
 

@@ -10,13 +10,14 @@ from typing import Any
 
 from hedgerow.corpus import text
 from hedgerow.corpus.formats.jsonl import rows_of
-from hedgerow.corpus.formats.roles import as_id, as_seconds, segment_id
+from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
 from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import (
     Audio,
     BadRow,
+    Head,
     Item,
     Problem,
     Reading,
@@ -25,15 +26,21 @@ from hedgerow.corpus.model import (
     Segment,
     Span,
     Unreadable,
+    as_id,
 )
+from hedgerow.corpus.stamp import Stamp
+from hedgerow.corpus.times import as_seconds
 
 _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     locate = Locator([path.parent], reading.options)
+    stamp = Stamp.beside(path, reading)
 
     def make(record: dict[str, Any], line: int) -> Row:
+        if stamp and "audio_filepath" in record:
+            return stamp.row(record["id"], record, locate(record["audio_filepath"]), line, reading)
         written = record.get("audio_filepath")
         files: list[Any] = written if isinstance(written, list) else [written]
         if not files or not all(isinstance(file, str) and file for file in files):
@@ -50,8 +57,11 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             sample = segment_id(sample, offset, duration)
         if offset is not None or (tarred and _SLICE_SUFFIX.search(sample)):
             audio = Segment(recording, offset or 0.0, duration or None)
+        elif duration:
+            audio = Head(recording, duration)
         if record.get("text") is None and record.get("text_filepath"):
-            record["text"] = _read_text(locate(record["text_filepath"]))
+            record["text"] = _read_text(file := locate(record["text_filepath"]))
+            reading.used.append(str(file))
         if "_skipme" in record:  # a flag on some lines, a reason on others
             record["_skipme"] = str(record["_skipme"]) if record["_skipme"] else None
             if record["_skipme"]:
@@ -86,11 +96,15 @@ class _Shards:
                     self._tars.setdefault(str(int(number[0])), []).append(tar)
         self._members = members
         self._indexed: dict[str, Problem | None] = {}  # each shard's damage
+        self._named: set[str] = set()
         self._reading = reading
         self.exist = bool(self._tars)
 
     def find(self, shard: str, written: str) -> Recording:
         tars = self._tars.get(shard, [])
+        if shard not in self._named:
+            self._named.add(shard)
+            self._reading.used.extend(tars)
         if len(tars) != 1 or not self._reading.wants_audio_in(tars[0]):
             return Unreadable(f"{len(tars)} tars are numbered {shard}, and its audio needs one")
         if shard not in self._indexed:

@@ -11,9 +11,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
-from hedgerow.corpus.formats.roles import Roles, require_columns
+from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
+from hedgerow.corpus.json_values import from_json, to_json
 from hedgerow.corpus.locate import Locator
-from hedgerow.corpus.model import BadRow, Chunk, Item, Problem, Reading
+from hedgerow.corpus.model import BadRow, Chunk, Item, Problem, Reading, Unreadable
+from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
 
 
@@ -22,22 +24,87 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
 
     with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True) as file:
         schema = file.schema_arrow
+        stamp = Stamp.decode((schema.metadata or {}).get(b"hedgerow"))
+        if stamp and _is_as_exported(schema, stamp, reading):
+            yield from _exported(file, stamp, path, reading)
+            return
         names = [name for name in schema.names if not name.startswith("__index_level_")]
-        require_columns(names, path, reading)
-        roles = Roles(names, path, reading, Locator([path.parent], reading.options))
+        require_columns(first_values := _first_values(file, names), path, reading)
+        roles = Roles(first_values, path, reading, Locator([path.parent], reading.options))
         embedded = _embedded_audio(schema, roles, reading)
         if embedded and not reading.wants_audio_in(path):  # leave the bytes on disk
             place = names.index(str(roles.audio))
             kind = schema.field(roles.audio).type
             names[place : place + 1] = [f"{roles.audio}.path"] if _has_field(kind, "path") else []
-        groups = map(file.metadata.row_group, range(file.num_row_groups))
-        row_bytes = max((group.total_byte_size // max(1, group.num_rows) for group in groups), default=0)
-        batch_rows = max(1, min(CHUNK_ROWS, CHUNK_BYTES // max(1, row_bytes)))
-        labels, first = _class_labels(schema), 1
-        for batch in file.iter_batches(batch_rows, columns=names, use_threads=False):
+            names = names or [str(roles.audio)]  # there is nothing else to count its rows by
+        labels = _class_labels(schema)
+        for lines, batch in _batches(file, names):
             columns = {name: _plain(batch[name], labels.get(name)) for name in batch.schema.names}
-            yield from _chunk(columns, range(first, first + len(batch)), str(path), roles, embedded)
-            first += len(batch)
+            yield from _chunk(columns, lines, path, roles, embedded)
+
+
+def _batches(file: Any, names: list[str]) -> Iterator[tuple[range, pa.RecordBatch]]:
+    groups = map(file.metadata.row_group, range(file.num_row_groups))
+    row_bytes = max((group.total_byte_size // max(1, group.num_rows) for group in groups), default=0)
+    batch_rows, first = max(1, min(CHUNK_ROWS, CHUNK_BYTES // max(1, row_bytes))), 1
+    for batch in file.iter_batches(batch_rows, columns=names, use_threads=False):
+        yield range(first, first := first + len(batch)), batch
+
+
+def _is_as_exported(schema: pa.Schema, stamp: Stamp, reading: Reading) -> bool:
+    """Other programs keep the metadata when they add or drop columns."""
+    options, written = reading.options, {"id", *map(stamp.written, stamp.types)}
+    chosen = (
+        reading.keys or options.id_column not in (None, "id") or options.audio_column or options.time_columns
+    )
+    return not chosen and written <= set(schema.names) <= written | {"audio", "payload", "text"}
+
+
+def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator[Chunk]:
+    reading.exact.update(stamp.types)
+    names = ["id", *map(stamp.written, stamp.types)]
+    audio = next(
+        (name for name in ("payload", "audio") if name in file.schema_arrow.names and name not in names), None
+    )
+    wanted = [audio] if audio and reading.wants_audio_in(path) else []
+    for lines, batch in _batches(file, names + wanted):
+        columns = {name: _as_exported(batch[stamp.written(name)], kind) for name, kind in stamp.types.items()}
+        payloads: list[Any] = [audio and Unreadable("it was not read")] * len(batch)
+        if wanted:
+            payloads = (
+                batch[audio] if audio == "payload" else pc.struct_field(batch[audio], "bytes")
+            ).to_pylist()
+        yield Chunk(
+            pa.table({"id": batch["id"].cast(pa.string())} | columns), payloads, str(path), list(lines)
+        )
+
+
+def _as_exported(column: pa.Array, kind: pa.DataType) -> pa.Array:
+    """Parquet has no times in seconds. Arrow's own cast breaks nested columns that have a null type."""
+    return column if column.type == kind else from_json(to_json(column), kind)
+
+
+def holds_audio(path: str) -> bool:
+    import pyarrow.parquet as pq
+
+    schema = pq.read_schema(path)
+    return any(_has_field(field.type, "bytes") or field.name == "payload" for field in schema)
+
+
+def _first_values(file: Any, names: list[str]) -> Columns:
+    """Enough to tell which column is the audio, without reading any."""
+    schema = file.schema_arrow
+    texts = [name for name in names if schema.field(name).type in (pa.string(), pa.large_string())]
+    first = next(file.iter_batches(20, columns=texts, use_threads=False), None) if texts else None
+    columns = columns_of(names, first.to_pylist() if first else [])
+    features = _features(schema)
+    for name in names:
+        if (
+            _has_field(schema.field(name).type, "bytes")
+            and features.get(name, {}).get("_type", "Audio") == "Audio"
+        ):
+            columns[name] = {"bytes": None}
+    return columns
 
 
 def _has_field(kind: pa.DataType, name: str) -> bool:
@@ -53,20 +120,24 @@ def _embedded_audio(schema: pa.Schema, roles: Roles, reading: Reading) -> bool:
     values = kind.value_type if pa.types.is_list(kind) or pa.types.is_large_list(kind) else kind
     if _has_field(kind, "array") or pa.types.is_floating(values) or pa.types.is_integer(values):
         reading.note(f"{roles.audio!r} holds decoded samples, not a file's bytes, so it stays a column")
-        roles.audio = roles.start = None
+        roles.audio = roles.times = None
     return False
 
 
-def _class_labels(schema: pa.Schema) -> dict[str, list[str]]:
+def _features(schema: pa.Schema) -> dict[str, dict[str, Any]]:
     try:
         features = json.loads(schema.metadata[b"huggingface"])["info"]["features"]
-        return {
-            name: list(map(str, feature["names"]))
-            for name, feature in features.items()
-            if isinstance(feature, dict) and feature.get("_type") == "ClassLabel"
-        }
+        return {name: feature for name, feature in features.items() if isinstance(feature, dict)}
     except (TypeError, KeyError, ValueError, AttributeError):
         return {}
+
+
+def _class_labels(schema: pa.Schema) -> dict[str, list[str]]:
+    return {
+        name: list(map(str, feature["names"]))
+        for name, feature in _features(schema).items()
+        if feature.get("_type") == "ClassLabel" and isinstance(feature.get("names"), list)
+    }
 
 
 def _plain(column: pa.Array, labels: list[str] | None) -> pa.Array:
@@ -78,10 +149,10 @@ def _plain(column: pa.Array, labels: list[str] | None) -> pa.Array:
 
 
 def _chunk(
-    columns: dict[str, pa.Array], lines: range, file: str, roles: Roles, embedded: bool
+    columns: dict[str, pa.Array], lines: range, path: Path, roles: Roles, embedded: bool
 ) -> Iterator[Item]:
     recordings: list[Any] = [None] * len(lines)
-    kept = dict(columns)
+    kept, file = dict(columns), str(path)
     if embedded and roles.audio:
         data = kept.pop(roles.audio, pa.nulls(len(lines)))
         columns[roles.audio] = pa.nulls(len(lines))
@@ -92,6 +163,10 @@ def _chunk(
         if pa.types.is_struct(data.type):
             data = pc.struct_field(data, "bytes") if _has_field(data.type, "bytes") else pa.nulls(len(lines))
         recordings = data.to_pylist()
+        if roles.id == roles.audio:  # with no path either, its place is all that names a row
+            places = pa.array([f"{roles.folder}{path.stem}/{line - 1}" for line in lines])
+            paths = columns[roles.audio].cast(pa.string())
+            columns[roles.audio] = pc.if_else(pc.not_equal(paths, "").fill_null(False), paths, places)
     ids = columns[str(roles.id)]
     if _has_field(ids.type, "path"):
         columns[str(roles.id)] = pc.struct_field(ids, "path")
@@ -101,7 +176,7 @@ def _chunk(
         )
     if roles.id != roles.audio and not pa.types.is_struct(ids.type):
         del kept[str(roles.id)]
-    needed = {roles.id, roles.audio, *([roles.start, "duration", "end"] if roles.start else [])}
+    needed = {roles.id, roles.audio, *(roles.times.names if roles.times else [])}
     records = pa.table({name: column for name, column in columns.items() if name in needed}).to_pylist()
     rows = []
     for record, line, recording in zip(records, lines, recordings, strict=True):

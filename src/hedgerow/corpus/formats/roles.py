@@ -2,32 +2,20 @@
 
 from __future__ import annotations
 
-import math
-from collections.abc import Collection
+import os
+import re
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus.locate import Locator
-from hedgerow.corpus.model import Audio, BadRow, Reading, Recording, Row, Segment, Unreadable
-from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, find_column
+from hedgerow.corpus.model import Audio, BadRow, NotManifest, Reading, Recording, Row, Time, Timed, as_id
+from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, find_column, is_audio_file
+from hedgerow.corpus.times import TimeColumns, as_seconds
 from hedgerow.errors import InvalidInput
 
-
-def as_id(value: object) -> str:
-    if isinstance(value, list) and len(value) == 1:
-        value = value[0]
-    if isinstance(value, str) or type(value) is int:
-        return str(value)
-    raise BadRow("it has no id" if value is None else f"its id is not text: {value!r:.80}")
-
-
-def as_seconds(value: Any, name: str) -> float:
-    try:
-        if not isinstance(value, bool) and math.isfinite(seconds := float(value)) and seconds >= 0:
-            return seconds
-    except (TypeError, ValueError, OverflowError):
-        pass
-    raise BadRow(f"its {name} is not a number of seconds: {value!r:.80}")
+Columns = Mapping[str, Any]  # each name, with a value from the first rows, or None
+_SPEECHBRAIN_OPTION = re.compile(r"\b(start|stop):(\d+)")
 
 
 def segment_id(name: str, start: float, duration: float | None) -> str:
@@ -39,66 +27,114 @@ def is_metadata(path: Path) -> bool:
     return path.name.lower() in ("metadata.csv", "metadata.jsonl", "metadata.parquet")
 
 
-def audio_column(names: Collection[str], reading: Reading) -> str | None:
+def columns_of(names: Collection[str], records: Collection[Mapping[str, Any]]) -> dict[str, Any]:
+    values = {name: [record[name] for record in records if record.get(name)] for name in names}
+    return {name: next(filter(_names_audio, each), each and each[0]) or None for name, each in values.items()}
+
+
+def _file_in(value: Any) -> Any:
+    """Hugging Face and SpeechBrain put the path inside an object."""
+    if isinstance(value, dict):
+        return next((value[key] for key in ("path", "file", "files") if key in value), None)
+    return value
+
+
+def _names_audio(value: Any) -> bool:
+    if isinstance(value, dict) and "bytes" in value:
+        return True
+    return isinstance(file := _file_in(value), str) and is_audio_file(file.rstrip())
+
+
+def audio_column(columns: Columns, path: Path, reading: Reading) -> str | None:
+    """The column with a usual name, unless another plainly holds audio files and it does not."""
     if reading.keys:
         return None
     if reading.options.audio_column:
-        return find_column(names, [reading.options.audio_column])
-    return find_column(names, [*AUDIO_COLUMNS, *(name for name in names if name.endswith("_file_name"))])
+        return find_column(columns, [reading.options.audio_column])
+    usual = find_column(columns, [*AUDIO_COLUMNS, *(name for name in columns if name.endswith("_file_name"))])
+    holding = [name for name, value in columns.items() if _names_audio(value)]
+    if (key := find_column(holding, ID_COLUMNS)) and (
+        usual or len(holding) > 1 or not _is_beside(columns[key], path)
+    ):
+        holding.remove(key)
+    if usual and (usual in holding or not holding or not isinstance(columns[usual], str)):
+        return usual
+    if usual and (_is_beside(columns[usual], path) or columns[usual].rstrip().endswith("|")):
+        return usual
+    chosen = find_column(holding, AUDIO_COLUMNS)
+    if not chosen and len(holding) > 1 and reading.options.audio:
+        raise InvalidInput(
+            f"{path}: {' and '.join(map(repr, holding))} all name audio; choose with --audio-column"
+        )
+    return chosen or next(iter(holding), None)
 
 
-def id_column(names: Collection[str], path: Path, reading: Reading) -> str | None:
+def _is_beside(value: Any, path: Path) -> bool:
+    is_text = isinstance(value, str) and value.lower().endswith(
+        (".txt", ".lab", ".json", ".mid", ".textgrid")
+    )
+    return isinstance(value, str) and not is_text and os.path.isfile(os.path.join(path.parent, value))
+
+
+def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     """The id, or else the column that names the audio file."""
     if reading.options.id_column:
-        return find_column(names, [reading.options.id_column])
+        return find_column(columns, [reading.options.id_column])
     preferred = ["file_name"] if is_metadata(path) else []
-    return find_column(names, [*preferred, *ID_COLUMNS, *AUDIO_COLUMNS[1:]]) or audio_column(names, reading)
+    found = find_column(columns, [*preferred, *ID_COLUMNS, *AUDIO_COLUMNS[1:]])
+    return found or audio_column(columns, path, reading)
 
 
-def require_columns(names: Collection[str], path: Path, reading: Reading) -> None:
-    listed = ", ".join(f"{name!r:.40}" for name in list(names)[:20])
+def require_columns(columns: Columns, path: Path, reading: Reading) -> None:
+    listed = ", ".join(f"{name!r:.40}" for name in list(columns)[:20])
     wanted = reading.options
-    if id_column(names, path, reading) is None:
+    if id_column(columns, path, reading) is None:
         cause = f"no column {wanted.id_column!r}" if wanted.id_column else "no id column"
-        raise InvalidInput(f"{path}: there is {cause} among {listed}; name it with --id-column")
-    if wanted.audio_column and audio_column(names, reading) is None:
-        raise InvalidInput(f"{path}: there is no column {wanted.audio_column!r} among {listed}")
+        raise NotManifest(f"{path}: there is {cause} among {listed}; name it with --id-column")
+    if wanted.audio_column and audio_column(columns, path, reading) is None:
+        raise NotManifest(f"{path}: there is no column {wanted.audio_column!r} among {listed}")
 
 
 class Roles:
-    """Makes rows from the records of one file that have the columns `names`."""
+    """Makes rows from the records of one file that have these columns."""
 
-    def __init__(self, names: Collection[str], path: Path, reading: Reading, locate: Locator) -> None:
-        self.id = id_column(names, path, reading)
-        self.audio = audio_column(names, reading)
+    def __init__(self, columns: Columns, path: Path, reading: Reading, locate: Locator) -> None:
+        self.id = id_column(columns, path, reading)
+        self.audio = audio_column(columns, path, reading)
         self.locate = locate
-        self.start = next((name for name in ("offset", "start") if name in names and self.audio), None)
+        times = TimeColumns(columns if self.audio else (), reading)
+        self.times = times if times.start else None
+        self._options = f"{self.audio}_opts" if f"{self.audio}_opts" in columns else None
         # Audio folders repeat their file names from one split to the next.
         folder = path.parent.relative_to(reading.root).as_posix()
-        self._folder = f"{folder}/" if is_metadata(path) and self.id == self.audio and folder != "." else ""
+        self.folder = "" if folder == "." else f"{folder}/"
+        self._prefix = self.folder if is_metadata(path) and self.id == self.audio else ""
 
     def row(self, record: dict[str, Any], line: int, recording: Recording | None = None) -> Row:
         """Takes the id out of the record. `recording` stands in for the file that it names."""
         if self.id is None:
             raise BadRow("it has no id")
-        sample = as_id(record[self.id] if self.id == self.audio != "id" else record.pop(self.id))
+        sample = as_id(_file_in(record[self.id]) if self.id == self.audio != "id" else record.pop(self.id))
         audio: Audio = recording
-        if recording is None and self.audio:
-            audio = recording = self.locate(record.get(self.audio, sample))
-        if self.start and record[self.start] not in (None, ""):
-            start, duration = self._span(record, self.start)
-            audio = Segment(recording or Unreadable("its audio is empty (0 bytes)"), start, duration)
-            if self.id == self.audio and sample:
-                sample = segment_id(sample, start, duration)
-        return Row(sample and self._folder + sample, record, audio, line)
+        if self.audio:
+            written = record.get(self.audio, sample)
+            audio = recording = self.locate(_file_in(written)) if recording is None else recording
+            if self._options and (given := _SPEECHBRAIN_OPTION.findall(str(record.get(self._options)))):
+                audio = _in_samples(recording, dict(given))
+            elif isinstance(written, dict) and "path" not in written and written.keys() & {"start", "stop"}:
+                audio = _in_samples(recording, written)
+            elif self.times:
+                audio = self.times.audio(record, recording)
+        if isinstance(audio, Timed) and self.id == self.audio and sample:
+            start, stated = audio.start.value, audio.duration
+            duration = stated.value if stated else audio.end and round(audio.end.value - start, 9)
+            sample = segment_id(sample, start, duration)
+        return Row(sample and self._prefix + sample, record, audio, line)
 
-    @staticmethod
-    def _span(record: dict[str, Any], start_column: str) -> tuple[float, float | None]:
-        start = as_seconds(record[start_column], start_column)
-        if record.get("duration") not in (None, ""):
-            return start, as_seconds(record["duration"], "duration")
-        if record.get("end") not in (None, ""):
-            return start, as_seconds(
-                round(as_seconds(record["end"], "end") - start, 9), "end minus its start"
-            )
-        return start, None
+
+def _in_samples(recording: Recording, times: Mapping[str, Any]) -> Timed:
+    """As SpeechBrain reads them: no `stop`, or one equal to `start`, is the end of the file."""
+    start, stop = (as_seconds(times.get(name) or 0, name) for name in ("start", "stop"))
+    return Timed(
+        recording, Time(start, "samples"), None if stop in (0, start) else Time(stop, "samples"), None
+    )

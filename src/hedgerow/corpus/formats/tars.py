@@ -66,6 +66,7 @@ class Tar:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.damage: Problem | None = None  # known once `members` is exhausted
+        self.comment: str | None = None  # known once `members` has begun
         self._file: IO[bytes] = path.open("rb")
         self.compressed = os.pread(self._file.fileno(), 2, 0) == b"\x1f\x8b"
         if self.compressed:
@@ -93,6 +94,7 @@ class Tar:
             )
         except _DAMAGE as error:
             raise InvalidInput(f"{self.path}: not a tar file: {error}") from None
+        self.comment = tar.pax_headers.get("comment")
         try:
             while (info := tar.next()) and 0 <= info.size < 2**63:  # a negative size leads back for ever
                 tar.members.clear()  # type: ignore[attr-defined]  # it would keep every header

@@ -8,15 +8,15 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text
-from hedgerow.corpus.formats.roles import as_id
 from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Unreadable
+from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Unreadable, as_id
 from hedgerow.corpus.names import is_audio_file
+from hedgerow.corpus.stamp import Stamp
 
 _NAME = re.compile(r"((?:.*/)?[^./]+)\.([^/]+)", re.S)
 _NOT_DATA = re.compile(r"__[^/]*__($|/)|(.*/)?\.[^/]*$", re.S)  # metadata, and hidden files such as ._a.wav
-_TEXT_FIELDS = ("txt", "text", "transcript", "cls", "lab")
+_TEXT_FIELDS = ("txt", "text", "normalized_text", "transcript", "cls", "lab")
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:
@@ -36,6 +36,8 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                 scattered = scattered or key != previous
         if key is None and not tar.damage:
             reading.note(f"{path}: the tar holds no samples")
+        if stamp := Stamp.decode(tar.comment):
+            reading.exact.update(stamp.types)
         for number, (sample, entries) in enumerate(samples.items(), 1):
             try:
                 if tar.damage and (scattered or sample == key):
@@ -43,7 +45,11 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                 fields = {field: Member(*member) for field, *member in entries}
                 if len(fields) < len(entries):
                     raise BadRow("the tar holds one of its members twice")
-                yield _row(sample, fields, number, tar, reading, has_audio)
+                if stamp and "json" in fields:
+                    yield _exported(stamp, fields, number, tar, reading)
+                    continue
+                for name, own in _samples_in(sample, fields, reading).items():
+                    yield _row(name, own, number, tar, reading, has_audio)
             except BadRow as error:
                 yield Problem(str(path), number, str(error), sample)
         if tar.damage:
@@ -53,6 +59,22 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
 def _is_payload(field: str, reading: Reading) -> bool:
     chosen = reading.options.audio_column
     return field == chosen.lower() if chosen else field == "payload" or is_audio_file(f".{field}")
+
+
+def _samples_in(key: str, fields: dict[str, Member], reading: Reading) -> dict[str, dict[str, Member]]:
+    """Where all the members go on alike after the first dot, as `a_0.5.wav` and `a_0.5.txt`, it is the id's."""
+    stems = [field.rpartition(".")[0] for field in fields if "." in field and is_audio_file(field)]
+    if not stems or reading.options.audio_column:
+        return {key: fields}
+    samples: dict[str, dict[str, Member]] = {}
+    for field, member in fields.items():
+        stem = max((stem for stem in stems if field.startswith(f"{stem}.")), key=len, default=None)
+        if stem is None:
+            return {key: fields}
+        samples.setdefault(member.name[: len(key) + 1 + len(stem)], {})[field[len(stem) + 1 :]] = member
+    if len(fields) == 1:
+        reading.note("a member's name has several dots, and its id stops at the first, as in WebDataset")
+    return samples if all(len(own) > 1 for own in samples.values()) else {key: fields}
 
 
 def _row(
@@ -73,6 +95,21 @@ def _row(
         del record["id"]
     size = sum(member.size for member in fields.values()) + (len(audio) if isinstance(audio, bytes) else 0)
     return Row(key, record, audio, number, size)
+
+
+def _exported(stamp: Stamp, fields: dict[str, Member], number: int, tar: Tar, reading: Reading) -> Row:
+    fields.pop("txt", None)  # a copy of a column
+    audio = next(
+        (tar.recording(fields.pop(field), reading) for field in list(fields) if _is_payload(field, reading)),
+        None,
+    )
+    record: dict[str, Any] = {}
+    for field, member in fields.items():
+        add_field(record, field, tar.read(member))
+    row = stamp.row(record.pop("id", None), record, audio, number, reading)
+    row.fields |= record
+    row.size = fields["json"].size + (len(audio) if isinstance(audio, bytes) else 0)
+    return row
 
 
 def add_field(record: dict[str, Any], field: str, data: bytes) -> None:

@@ -1,0 +1,7 @@
+from typing import Any
+
+def measure(data: Any, offsets: Any, out: Any, /) -> None:
+    """Fills `out` with two int64s for each file between the int64 `offsets`: its frames and its rate.
+
+    Both are 0 unless it is plain WAV, FLAC, MP3, Vorbis or Opus.
+    """

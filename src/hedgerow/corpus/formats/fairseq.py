@@ -1,0 +1,55 @@
+"""fairseq's wav2vec manifests: a root folder, then a path and its samples on each line."""
+
+from __future__ import annotations
+
+import os
+import re
+from collections.abc import Iterator
+from itertools import zip_longest
+from pathlib import Path
+from typing import Any
+
+from hedgerow.corpus import text, tree
+from hedgerow.corpus.locate import Locator, working_folders
+from hedgerow.corpus.model import Item, Problem, Reading, Row
+from hedgerow.corpus.names import is_audio_file
+from hedgerow.errors import InvalidInput
+
+# Files beside the manifest, whose line n belongs to its clip n.
+LABELS = {".wrd": "text", ".ltr": "letters", ".phn": "phones", ".km": "units"}
+_ENTRY = re.compile(r"([^\t]+)\t *(\d{1,15})\s*")
+
+
+def is_manifest(lines: list[str]) -> bool:
+    root, *rest = lines
+    entry = _ENTRY.fullmatch(rest[0]) if rest else None
+    return "\t" not in root.strip() and not is_audio_file(root) and bool(entry and is_audio_file(entry[1]))
+
+
+def read(path: Path, reading: Reading) -> Iterator[Item]:
+    options = reading.options
+    root = "" if options.audio_root and not options.strip_path else text.head(path, options, 1)[0].strip()
+    locate = Locator(working_folders(path), options)
+    beside = {name: tree.named(path.parent, path.stem + suffix) for suffix, name in LABELS.items()}
+    labels = {name: file for name, file in beside.items() if file.is_file()}
+    reading.used.extend(labels.values())
+    entries = text.lines(path, options)
+    next(entries)
+    columns = [text.lines(file, options, blank=True) for file in labels.values()]
+    lines: Iterator[tuple[Any, ...]] = zip_longest(entries, *columns)
+    for item, *said in lines:
+        if item is None and all(each is None or (isinstance(each, tuple) and not each[1]) for each in said):
+            continue
+        if item is None or None in said:
+            names = ", ".join(file.name for file in labels.values())
+            raise InvalidInput(
+                f"{path}: its clips and the lines of {names} differ in number, so cannot be paired"
+            )
+        if problem := next((each for each in (item, *said) if isinstance(each, Problem)), None):
+            yield problem
+        elif entry := _ENTRY.fullmatch(item[1]):
+            record = {"path": entry[1], "num_samples": int(entry[2])}
+            record |= {name: line[1] for name, line in zip(labels, said, strict=True)}
+            yield Row(entry[1], record, locate(os.path.join(root, entry[1])), item[0])
+        else:
+            yield Problem(str(path), item[0], "it is not a path, a tab and a number of samples")

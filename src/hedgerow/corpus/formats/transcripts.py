@@ -1,0 +1,124 @@
+"""Transcripts that name their audio by its stem: the lists of LibriSpeech and LibriTTS, and NIST's STM."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats.roles import segment_id
+from hedgerow.corpus.lookup import Lookup
+from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Recording, Row, Segment, Unreadable
+from hedgerow.corpus.names import is_audio_file
+from hedgerow.corpus.times import as_seconds
+
+_ENTRY = re.compile(r"[ \t]*([^ \t]+)(?:\t| +|$)(.*)", re.S)
+_LIST_NAME = re.compile(r"(?i)trans|text|prompt")
+_STM = re.compile(
+    r"\s*(\S+)\s+(\S+)\s+(\S+)\s+(-?[\d.]+)\s+(-?[\d.]+)(?:\s+<(?!(?i:unk|sil|noise)>)([^>\s]*)>)?(?:\s+(.*))?",
+    re.S,
+)
+_NOT_SPEECH = "ignore_time_segment_in_scoring"
+
+
+def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
+    """Whether these first lines each give the stem of a clip, in the file's folder or below, and its words."""
+    entries = [match for line in lines if (match := _ENTRY.fullmatch(line))]
+    if not entries or is_audio_file(entries[0][1]) or re.search("[|,;]", entries[0][1]):
+        return False
+    keys = {entry[1] for entry in entries}
+    if _LIST_NAME.search(path.name):
+        if any(re.fullmatch(r"\d+([-_]\d+){2,}", key) for key in keys if key == entries[0][1]):
+            return True  # LibriSpeech's ids, even if the audio is not here
+        clips = tree.clips_under(path.parent, reading.options)
+    elif 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries):
+        clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0])
+    else:
+        return False
+    is_header = entries[0][1].lower() in ("id", "key", "utt_id", "file", "path", "name")
+    return not is_header and any(tree.stem(clip) in keys for clip in clips)
+
+
+def read_list(path: Path, reading: Reading) -> Iterator[Item]:
+    folder = Path(reading.options.audio_root or path.parent)
+    with Lookup() as clips:
+        for clip in filter(text.is_text, tree.clips_under(folder, reading.options)):
+            if not clips.add(tree.stem(clip), [clip]):
+                clips.put(tree.stem(clip), [*clips.get(tree.stem(clip)), clip])
+        for item in text.lines(path, reading.options):
+            if isinstance(item, Problem):
+                yield item
+            elif entry := _ENTRY.fullmatch(item[1]):
+                key, cells = entry[1], entry[2].split("\t")
+                if len(cells) > 2:
+                    yield Problem(
+                        str(path), item[0], "it has more cells than a text and a normalised text", key
+                    )
+                    continue
+                record = dict(zip(("text", "normalized_text"), cells, strict=False))
+                if ids := re.fullmatch(r"(\d+)[-_](\d+)[-_][\d_]+", key):
+                    record |= {"speaker": ids[1], "chapter_id": ids[2]}
+                yield Row(key, record, _only(clips.get(key) or [], key, folder), item[0], len(item[1]))
+
+
+def _only(files: list[str], key: str, folder: Path) -> Recording:
+    if len(files) > 1:
+        return Unreadable(f"its audio could be {' or '.join(files)}; choose with --audio-root or --skip")
+    return files[0] if files else Unreadable(f"audio file not found: none is named {key} under {folder}")
+
+
+def is_stm(lines: list[str]) -> bool:
+    said = [line for line in lines if not line.startswith(";;")]
+    matches = [match for line in said if (match := _STM.fullmatch(line))]
+    return 2 * sum(len(match[2]) <= 2 and "." in match[4] + match[5] for match in matches) > len(said)
+
+
+def read_stm(path: Path, reading: Reading) -> Iterator[Item]:
+    def lines() -> Iterator[tuple[int, str] | Problem]:
+        found = text.lines(path, reading.options)
+        return (item for item in found if isinstance(item, Problem) or not item[1].lstrip().startswith(";;"))
+
+    from_zero = any(item[1].split()[1:2] == ["0"] for item in lines() if not isinstance(item, Problem))
+    channels = {"A": 0, "B": 1} | {str(number + (not from_zero)): number for number in range(64)}
+    for item in lines():
+        try:
+            if isinstance(item, Problem):
+                yield item
+            elif not (match := _STM.fullmatch(item[1])):
+                raise BadRow("an STM line is a recording, a channel, a speaker, a start, an end and words")
+            elif (match[7] or "").strip().lower() == _NOT_SPEECH:
+                reading.note(f"lines marked {_NOT_SPEECH} are gaps, not samples")
+            else:
+                yield _segment(match, channels.get(match[2].upper()), item[0], path, reading)
+        except BadRow as error:
+            yield Problem(str(path), item[0], str(error))  # type: ignore[index]
+
+
+def _segment(match: re.Match[str], channel: int | None, line: int, path: Path, reading: Reading) -> Row:
+    name, start, end = match[1], as_seconds(match[4], "start"), as_seconds(match[5], "end")
+    if (duration := round(end - start, 9)) <= 0:
+        raise BadRow(f"it ends at {end:g} s, which is not after its start")
+    record = {"text": match[7] or "", "speaker": match[3], "label": match[6], "recording_id": name}
+    record |= {"start": start, "end": end, "duration": duration}
+    picked = None if channel is None else (channel,)
+    audio = Segment(_recording(tree.stem(name), path, reading), start, duration, picked)
+    sample = segment_id(f"{name}-{match[2]}", start, duration)
+    return Row(sample, record | {"channel": picked and list(picked)}, audio, line, len(match[0]))
+
+
+def _recording(name: str, stm: Path, reading: Reading) -> Recording:
+    """It is beside the STM file, or in a folder beside it or beside its own, as TED-LIUM's sph/ is."""
+    options, here = reading.options, stm.absolute().parent
+    for folder in [Path(options.audio_root)] if options.audio_root else [here, here.parent]:
+        if folder not in reading.clips_near:
+            clips = reading.clips_near[folder] = {}
+            for place in [folder, *tree.subfolders(folder, tree.listing(folder, options)[1])]:
+                try:
+                    for file in filter(is_audio_file, tree.listing(place, options)[0]):
+                        clips.setdefault(tree.stem(file), []).append(str(place / file))
+                except PermissionError:
+                    continue
+        if files := reading.clips_near[folder].get(name):
+            return _only(files, name, folder)
+    return _only([], name, folder)

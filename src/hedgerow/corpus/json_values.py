@@ -1,0 +1,120 @@
+"""Arrow values of any type as JSON holds them, and back, with nothing lost."""
+
+from __future__ import annotations
+
+import base64
+from collections.abc import Callable
+from decimal import Decimal
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from pyarrow import types
+
+from hedgerow.values.logical import bare_type
+
+_DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
+_Convert = Callable[[Any], Any]
+
+
+def to_json(column: pa.Array) -> list[Any]:
+    """Bytes become base64, times ISO 8601, decimals text, maps lists of pairs and tensors nested lists."""
+    kind = column.type
+    if isinstance(kind, pa.FixedShapeTensorType):
+        return _each(
+            lambda flat: np.array(flat, object).reshape(kind.shape).tolist(), to_json(column.storage)
+        )
+    if isinstance(kind, pa.BaseExtensionType):
+        return to_json(column.storage)
+    if _reader(kind) is None:
+        return list(column.to_pylist())
+    if not types.is_nested(kind):
+        if types.is_temporal(kind) and not types.is_interval(kind):  # Python's own have no nanoseconds
+            column = column.view(pa.int32() if kind.bit_width == 32 else pa.int64())
+        return _each(_leaf(kind)[0], column.to_pylist())
+    present = column.is_valid().to_pylist()
+    return [value if valid else None for value, valid in zip(_nested(column), present, strict=True)]
+
+
+def _nested(column: pa.Array) -> list[Any]:
+    kind = column.type
+    if types.is_struct(kind):
+        rows = zip(*map(to_json, column.flatten()), strict=True)
+        return [dict(zip(kind.names, row, strict=True)) for row in rows]
+    if types.is_fixed_size_list(kind):
+        ends = [(column.offset + row) * kind.list_size for row in range(len(column) + 1)]
+    else:
+        ends = column.offsets.to_pylist() if len(column) else [0]
+    items = to_json(column.values[ends[0] : ends[-1]])
+    if types.is_map(kind):
+        items = [list(pair.values()) for pair in items]
+    return [items[start - ends[0] : end - ends[0]] for start, end in pairwise(ends)]
+
+
+def from_json(values: list[Any], kind: pa.DataType) -> pa.Array:
+    """Raises ValueError."""
+    try:
+        plain = pa.array(_each(_reader(kind), values), bare_type(kind))
+        return plain if plain.type == kind else plain.view(kind)
+    except (TypeError, LookupError, AttributeError, ArithmeticError) as error:
+        raise ValueError(error) from None
+
+
+def _each(convert: _Convert | None, values: list[Any]) -> list[Any]:
+    return [_one(convert, value) for value in values] if convert else values
+
+
+def _one(convert: _Convert | None, value: Any) -> Any:
+    return convert(value) if convert and value is not None else value
+
+
+def _reader(kind: pa.DataType) -> _Convert | None:
+    """From one JSON value to what Arrow takes for it. None if they are the same."""
+    if isinstance(kind, pa.BaseExtensionType):
+        flat = _reader(kind.storage_type)
+        is_tensor = isinstance(kind, pa.FixedShapeTensorType)
+        return lambda value: _one(flat, np.array(value, object).ravel().tolist() if is_tensor else value)
+    if types.is_map(kind):
+        key, item = _reader(kind.key_type), _reader(kind.item_type)
+        return lambda pairs: [(_one(key, a), _one(item, b)) for a, b in pairs]
+    if types.is_struct(kind):
+        fields = {field.name: _reader(field.type) for field in kind}
+        if not any(fields.values()):
+            return None
+        return lambda record: {name: _one(read, record.get(name)) for name, read in fields.items()}
+    if types.is_nested(kind):
+        read = _reader(kind.value_type)
+        return (lambda values: _each(read, values)) if read else None
+    return _leaf(kind)[1]
+
+
+def _leaf(kind: pa.DataType) -> tuple[_Convert | None, _Convert | None]:
+    """How a value is written, and how it is read."""
+    if types.is_binary(kind) or types.is_fixed_size_binary(kind):
+        return lambda data: base64.b64encode(data).decode(), base64.b64decode
+    if types.is_decimal(kind):
+        return str, Decimal
+    if types.is_interval(kind):
+        return list, tuple
+    if types.is_duration(kind):
+        digits = _DIGITS[kind.unit]
+        return (
+            lambda count: f"{'-' * (count < 0)}PT{Decimal(abs(count)).scaleb(-digits).normalize():f}S",
+            lambda text: int(Decimal(text.replace("PT", "").removesuffix("S")).scaleb(digits)),
+        )
+    return _instants(kind) if types.is_temporal(kind) else (None, None)
+
+
+def _instants(kind: pa.DataType) -> tuple[_Convert, _Convert]:
+    unit: Any = "D" if types.is_date32(kind) else getattr(kind, "unit", "ms")
+    before = "1970-01-01T" if types.is_time(kind) else ""
+    after = "Z" if getattr(kind, "tz", None) else ""
+
+    def write(count: int) -> str:
+        whole, _, fraction = str(np.datetime64(count, unit)).removeprefix(before).partition(".")
+        if types.is_date(kind):
+            return whole.partition("T")[0]
+        return whole + (f".{fraction}" if fraction.strip("0") else "") + after
+
+    return write, lambda text: int(np.datetime64(before + text.removesuffix("Z"), unit).astype(np.int64))

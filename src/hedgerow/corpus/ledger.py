@@ -1,0 +1,202 @@
+"""Accounts for every file under the folders that are imported: it was read, or it is named as unread."""
+
+from __future__ import annotations
+
+import os
+import re
+import tarfile
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from itertools import compress, islice
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow.corpus import sound, tree
+from hedgerow.corpus.formats import TARS, parquet
+from hedgerow.corpus.lookup import Lookup
+from hedgerow.corpus.model import Audio, Chunk, Command, Problem, Reading, Span, recording_of
+from hedgerow.corpus.names import TEXT_COLUMNS, is_audio_file
+from hedgerow.errors import InvalidInput
+
+NAMES_SHOWN = 20  # for each suffix; the rest are counted
+TEXTS_OPENED = 200  # for each suffix, to see whether they hold transcripts
+
+_NO_TRANSCRIPTS = re.compile(
+    r"(?i)(readme|licen[cs]e|(utt|spk|reco)2).*|.*\.(scp|rttm|uem|ya?ml|py|sh|log|m3u)"
+)
+_BETWEEN_WORDS = re.compile(r"""[\s,;|"'()\[\]{}:]+""")
+
+
+class Ledger:
+    """Give it the first pass's chunks, and then `close` it. It keeps 8 bytes for each file that was read."""
+
+    def __init__(self, folders: list[Path], reading: Reading) -> None:
+        self._folders, self._reading = folders, reading
+        self._real = lru_cache(4096)(os.path.realpath)
+        self._read = [np.empty(0, np.int64)]
+        self._links: set[str] | None = None  # the targets of links that were read
+        self._clips = Lookup()
+        self._others: dict[str, list[str]] = defaultdict(list)
+        self._counts = Counter[str]()
+
+    def enter(self, audio: Iterable[Audio] = ()) -> None:
+        """Records the files of this audio, and those that the reader has used since the last call."""
+        used = self._reading.used
+        if self._folders:
+            paths = [row if type(row) is str else recording_of(row) for row in audio]
+            files = [path for path in paths if type(path) is str]
+            for other in paths if len(files) < len(paths) else ():
+                if isinstance(other, Span | Command):
+                    files += [other.path] if isinstance(other, Span) else other.text.split()
+            self._read.append(self._keys([*files, *map(str, used)]))
+        used.clear()
+
+    def _keys(self, paths: list[str]) -> np.ndarray:
+        real = self._real
+        parts = (path.rpartition("/") for path in paths if "\0" not in path)
+        return np.array([hash((real(folder), name)) for folder, _, name in parts], np.int64)
+
+    def close(self, chunks: Iterable[Chunk | Problem], silent: bool) -> None:
+        """Raises if rows would land without the audio or the transcripts that lie beside them.
+
+        `silent` says that there are rows, and that none has audio.
+        """
+        self.enter()
+        read = np.concatenate([[np.iinfo(np.int64).max], *self._read])
+        read.sort()
+        for folder in self._folders:
+            for path in self._unread(folder, read):
+                if _holds_clips(path):
+                    if self._is_linked(path, read):
+                        continue
+                    self._clips.add(os.fsencode(path).decode(errors="replace"), None)
+                else:
+                    self._list(path)
+        if self._reading.options.audio and silent and (first := next(self._clips.items(), None)):
+            raise InvalidInput(
+                f"{first[0]} is audio, but no row names any; say which column does with --audio-column, "
+                "or use --no-audio"
+            )
+        if text := self._transcripts(chunks):
+            cause = self._reading.refused.get(Path(text), "its layout is not one that is read")
+            raise InvalidInput(
+                f"{text} seems to hold text for clips that would be imported without any ({cause}); import a "
+                f"manifest that has both, or leave it out with --skip '*{Path(text).suffix or Path(text).name}'"
+            )
+
+    def _unread(self, folder: Path, read: np.ndarray) -> Iterator[str]:
+        files, folders = tree.entries(folder, self._reading.options)
+        real = self._real(str(folder))
+        keys = np.array([hash((real, name)) for name in files], np.int64)
+        missed = np.flatnonzero(~_among(keys, read))
+        names = [files[place] for place in missed.tolist()] + [
+            f"{name}/" for name in folders if name[0] == "."
+        ]
+        yield from (os.path.join(folder, name) for name in sorted(names))
+        for child in tree.subfolders(folder, sorted(name for name in folders if name[0] != ".")):
+            yield from self._unread(child, read)
+
+    def _is_linked(self, path: str, read: np.ndarray) -> bool:
+        """Whether the file was read under another name."""
+        if self._links is None:
+            clips = (clip for top in self._folders for clip in tree.clips_under(top, self._reading.options))
+            links = [clip for clip in clips if os.path.islink(clip)]
+            self._links = set(map(os.path.realpath, compress(links, _among(self._keys(links), read))))
+        real = os.path.realpath(path)
+        return real in self._links or bool(_among(self._keys([real]), read)[0])
+
+    def _list(self, path: str) -> None:
+        suffix = os.path.splitext(path)[1].lower()
+        self._counts[suffix] += 1
+        if self._counts[suffix] <= TEXTS_OPENED:
+            self._others[suffix].append(path)
+
+    def _transcripts(self, chunks: Iterable[Chunk | Problem]) -> str | None:
+        """An unread text that is named after a clip with no transcript, or has such clips on most lines."""
+        lines = {path: said for paths in self._others.values() for path in paths if (said := _lines(path))}
+        if not lines or not any(len(each) for each in lines.values()):
+            return None
+        titles = {path: {Path(path).stem, Path(path).name.partition(".")[0]} for path in lines}
+        wanted = set[str]().union(*titles.values(), *(line for said in lines.values() for line in said))
+        bare = {name for chunk in chunks for name in _without_text(chunk) if name in wanted}
+        for path, said in lines.items():
+            about = sum(bool(line & bare) and any(map(str.isalpha, line - bare)) for line in said)
+            if titles[path] & bare or (about and 2 * about >= len(said)):
+                return path
+        return None
+
+    def lost(self, is_error: bool) -> Iterator[Problem]:
+        """The unread clips. If they are no error, they join the other files in `notes`."""
+        with self._clips:
+            for path, _ in self._clips.items():
+                if is_error:
+                    cause = (
+                        "it holds audio that no manifest names; name the manifests to import, or use --skip"
+                    )
+                    yield Problem(path, 0, cause)
+                else:
+                    self._list(path)
+
+    def notes(self) -> Iterator[str]:
+        for suffix, paths in self._others.items():
+            more = self._counts[suffix] - NAMES_SHOWN
+            rest = f", and {more:,} more named *{suffix}" if more > 0 else ""
+            yield f"not read: {', '.join(paths[:NAMES_SHOWN])}{rest}"
+
+
+def _among(keys: np.ndarray, read: np.ndarray) -> np.ndarray:
+    """`read` is sorted, and ends with the greatest key that there can be."""
+    return np.equal(read[np.searchsorted(read, keys)], keys)  # type: ignore[no-any-return]
+
+
+def _start(path: str, size: int) -> bytes:
+    try:
+        if os.path.isfile(path):
+            with open(path, "rb") as file:
+                return file.read(size)
+    except OSError:
+        pass
+    return b""
+
+
+def _holds_clips(path: str) -> bool:
+    name = os.path.basename(path).lower()
+    if (is_audio_file(name) and name[0] != ".") or sound.suffix_of(_start(path, 64)):
+        return True
+    try:
+        if name.endswith(TARS) and os.path.isfile(path):
+            with tarfile.open(path, "r|*") as tar:
+                return any(is_audio_file(member.name) for member in islice(tar, NAMES_SHOWN))
+        return name.endswith(".parquet") and os.path.isfile(path) and parquet.holds_audio(path)
+    except (OSError, EOFError, ValueError, zlib.error, tarfile.TarError, pa.ArrowException):
+        return True  # it cannot be shown to hold none
+
+
+def _lines(path: str) -> list[set[str]]:
+    """The words on each of the first lines, if this is text that could be transcripts."""
+    if (name := os.path.basename(path))[:1] in "." or _NO_TRANSCRIPTS.fullmatch(name):
+        return []
+    data = _start(path, 4096)
+    wide = data.startswith((b"\xff\xfe", b"\xfe\xff"))
+    text = data.decode("utf-16" if wide else "utf-8-sig", "replace")
+    lines = [] if "\0" in text else filter(str.strip, text.splitlines()[:50])
+    return [set(map(tree.stem, _BETWEEN_WORDS.split(line))) - {""} for line in lines]
+
+
+def _without_text(chunk: Chunk | Problem) -> Iterator[str]:
+    """The ids and the files' stems of the rows that have audio and no transcript."""
+    if isinstance(chunk, Problem):
+        return
+    bare = np.ones(len(chunk), bool)
+    for name in chunk.table.column_names:
+        if name.lower() in TEXT_COLUMNS:
+            bare &= chunk.table[name].is_null().to_numpy()
+    ids = chunk.table["id"].to_pylist() if bare.any() else []
+    for row in np.flatnonzero(bare).tolist():
+        if (recording := recording_of(chunk.audio[row])) is not None:
+            yield ids[row]
+            yield tree.stem(recording if isinstance(recording, str) else ids[row])

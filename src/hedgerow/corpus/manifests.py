@@ -1,0 +1,133 @@
+"""One sample as a line of a NeMo or Lhotse manifest."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from hedgerow.corpus import sound
+from hedgerow.corpus.model import BadRow
+from hedgerow.corpus.names import SPEAKER_COLUMNS, find_column
+from hedgerow.corpus.stamp import Stamp
+from hedgerow.corpus.times import as_seconds
+
+Sample = dict[str, Any]
+
+# The columns that say where a sample is within a recording that was imported whole.
+PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels", "duration", "end")
+# NeMo would apply these to the new files, and so would an import of a manifest that was edited.
+NEMO_KEYS = ("audio_filepath", "offset", "duration", "shard_id", "text_filepath", *PLACE_COLUMNS[:3])
+
+
+@dataclass(frozen=True)
+class Manifest:
+    stamp: Stamp
+    texts: Sequence[str]  # the columns that may hold the transcript, best first
+    text_chosen: bool  # by the user
+    save: Callable[[str, bytes], str]  # a sample's audio; gives the path to write
+
+    def transcript(self, sample: Sample) -> str | None:
+        return next((sample[name] for name in self.texts if name in sample), None)
+
+    def columns(self, sample: Sample) -> Sample:
+        return {self.stamp.written(name): value for name, value in sample.items()}
+
+
+def _span(sample: Sample, seconds: float) -> tuple[float, float]:
+    """Where the sample is within its payload, which is all of it unless recordings were imported uncut."""
+    if "payload_start" not in sample:
+        return 0.0, seconds
+    start, end = as_seconds(sample["payload_start"], "payload_start"), seconds
+    if duration := sample.get("payload_duration") or sample.get("duration"):
+        end = min(start + as_seconds(duration, "duration"), seconds)
+    elif sample.get("end") not in (None, -1):
+        end = min(as_seconds(sample["end"], "end"), seconds)
+    if end <= start:
+        raise BadRow(f"it starts at {start:g} s, and its audio lasts {seconds:g} s")
+    return start, round(end - start, 9)
+
+
+def nemo_line(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
+    try:
+        shape = sound.shape_of(payload)
+    except BadRow:
+        duration = sample.get("payload_duration", sample.get("duration"))
+        if not isinstance(duration, float) or sound.suffix_of(payload) is None:
+            raise
+        seconds = sample.get("payload_start", 0.0) + duration
+    else:
+        seconds, every = shape.seconds, list(range(shape.channels))
+        if sample.get("payload_channels", every) != every:
+            raise BadRow("it is some of its recording's channels, which a NeMo manifest cannot say")
+    start, duration = _span(sample, seconds)
+    line: Sample = ({"offset": start} if "payload_start" in sample else {}) | {"duration": duration}
+    if (transcript := manifest.transcript(sample)) is not None:
+        line["text"] = transcript
+    return {"audio_filepath": manifest.save(sample["id"], payload)} | manifest.columns(sample) | line
+
+
+def lhotse_cut(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
+    shape, name = sound.shape_of(payload), sample.pop("id")
+    start, duration = _span(sample, shape.seconds)
+    every = list(range(shape.channels))
+    channels = sample.get("payload_channels", every)
+    source = {"type": "file", "channels": every, "source": manifest.save(name, payload)}
+    recording = {"id": name, "sources": [source], "sampling_rate": shape.rate, "num_samples": shape.frames}
+    return {
+        "id": name,
+        "start": start,
+        "duration": duration,
+        "channel": channels if len(channels) > 1 else channels[0],
+        "supervisions": _supervisions(sample, name, duration, channels, manifest),
+        "recording": recording | {"duration": shape.seconds, "channel_ids": every},
+        # Lhotse takes some dicts among custom fields for manifests, so nested objects go as JSON text.
+        "custom": {
+            key: json.dumps(value, ensure_ascii=False) if isinstance(value, dict) else value
+            for key, value in manifest.columns(sample).items()
+        },
+        "type": "MultiCut" if len(channels) > 1 else "MonoCut",
+    }
+
+
+def _supervisions(
+    sample: Sample, name: str, duration: float, channels: list[int], manifest: Manifest
+) -> list[Sample]:
+    """Those that it was imported with, on the channels that they now have; or else one for all of it."""
+    said: Any = sample.get("supervisions")
+    if manifest.text_chosen or not (said == [] or _is_lhotse(said)):
+        whole = {"id": name, "start": 0.0, "duration": duration, "text": manifest.transcript(sample)}
+        fields = {
+            "speaker": SPEAKER_COLUMNS,
+            "language": ("language", "lang", "locale"),
+            "gender": ("gender",),
+        }
+        columns = {field: find_column(sample, names) for field, names in fields.items()}
+        said = [whole | {field: str(sample[column]) for field, column in columns.items() if column}]
+    before = sample.get("channel")
+    moved = (
+        dict(zip(before, channels, strict=False))
+        if _is_lhotse(sample.get("supervisions")) and isinstance(before, list)
+        else {}
+    )
+    supervisions = []
+    for one in said:
+        own = [moved[channel] for channel in one.get("channel") or () if channel in moved] or channels
+        one = one | {"recording_id": name, "channel": own if len(own) > 1 else own[0]}
+        present = ((key, value) for key, value in one.items() if value is not None)
+        supervisions.append(
+            {key: json.loads(value) if key in ("alignment", "custom") else value for key, value in present}
+        )
+    return supervisions
+
+
+def _is_lhotse(supervisions: object) -> bool:
+    return (
+        isinstance(supervisions, list)
+        and bool(supervisions)
+        and all(
+            isinstance(one, dict) and {"recording_id", "alignment", "custom"} <= one.keys()
+            for one in supervisions
+        )
+    )

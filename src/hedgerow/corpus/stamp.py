@@ -1,0 +1,93 @@
+"""What an export says of itself, so that importing it gives the same columns, with the same types and audio."""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pyarrow as pa
+import xxhash
+
+from hedgerow.corpus import text
+from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id
+
+
+class _Stored(msgspec.Struct):
+    hedgerow_schema: bytes
+    renamed: dict[str, str]
+    digest: str
+
+
+class Stamp:
+    """The columns besides `id` and `payload`, and the names under which some had to be written."""
+
+    def __init__(self, schema: pa.Schema, renamed: dict[str, str]) -> None:
+        self.types = {field.name: field.type for field in schema if field.name not in ("id", "payload")}
+        self.renamed = renamed
+
+    @classmethod
+    def of(cls, schema: pa.Schema, taken: Collection[str]) -> Stamp:
+        """Columns whose names the format has `taken` are written as source_NAME."""
+        renamed: dict[str, str] = {}
+        for name in filter(taken.__contains__, schema.names):
+            free = f"source_{name}"
+            while free in schema.names or free in renamed.values():
+                free = f"source_{free}"
+            renamed[name] = free
+        return cls(schema, renamed)
+
+    def written(self, name: str) -> str:
+        return self.renamed.get(name, name)
+
+    def encode(self, manifest: Path | None = None) -> bytes:
+        schema = pa.schema(self.types).serialize().to_pybytes()
+        return msgspec.json.encode(_Stored(schema, self.renamed, _digest(manifest)))
+
+    @classmethod
+    def decode(cls, data: bytes | str | None, manifest: Path | None = None) -> Stamp | None:
+        """None if it is no stamp, or the manifest was edited since: that is then read like any other."""
+        try:
+            stored = msgspec.json.decode(data or b"", type=_Stored)
+            schema = pa.ipc.read_schema(pa.py_buffer(stored.hedgerow_schema))
+            return cls(schema, stored.renamed) if stored.digest == _digest(manifest) else None
+        except (msgspec.DecodeError, ValueError, OSError, pa.ArrowException):
+            return None
+
+    @classmethod
+    def beside(cls, manifest: Path, reading: Reading) -> Stamp | None:
+        if not (file := manifest.with_name(file_name(manifest.name))).is_file():
+            return None
+        if stamp := cls.decode(file.read_bytes(), manifest):
+            reading.used.append(file)
+            reading.exact.update(stamp.types)
+        return stamp
+
+    def row(self, sample: object, record: dict[str, Any], audio: Audio, line: int, reading: Reading) -> Row:
+        """Takes the columns out of a JSON record. Their values are decoded by `reading.exact` later."""
+        fields = {name: record.pop(self.written(name), None) for name in self.types}
+        for name, value in fields.items():
+            if isinstance(value, str) and pa.types.is_struct(self.types[name]):  # as Lhotse needs it
+                try:
+                    fields[name] = text.parse_json(value)
+                except ValueError as error:
+                    raise BadRow(f"its {name} is not JSON: {error}") from None
+        if reading.options.id_column not in (None, "id"):
+            sample = fields.pop(str(reading.options.id_column), None)
+        return Row(as_id(sample), fields, audio, line)
+
+
+def file_name(manifest: str) -> str:
+    """A manifest has no room for its stamp, which goes in a hidden file."""
+    return f".{manifest}.hedgerow"
+
+
+def _digest(manifest: Path | None) -> str:
+    if manifest is None:
+        return ""
+    digest = xxhash.xxh3_128()
+    with manifest.open("rb") as file:
+        while block := file.read(1 << 20):
+            digest.update(block)
+    return digest.hexdigest()

@@ -1,0 +1,277 @@
+"""Which part of its recording a row means: the columns that say so, and the unit that they count in."""
+
+from __future__ import annotations
+
+import math
+import re
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import replace
+from datetime import date, timedelta
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import msgspec
+import pyarrow as pa
+
+from hedgerow.corpus import sound
+from hedgerow.corpus.model import (
+    Audio,
+    BadRow,
+    Chunk,
+    Head,
+    Reading,
+    Recording,
+    Segment,
+    Time,
+    Timed,
+    Unreadable,
+    recording_of,
+)
+from hedgerow.corpus.names import words_of
+from hedgerow.corpus.payloads import shape_of
+
+UNITS = ("seconds", "ms", "samples")
+ROWS_TRIED = 64  # against their audio, to settle a manifest's unit
+SHORTEST_S = 0.05  # a unit that leaves less than this of a clip is the wrong one
+
+_ROLE_WORDS = {
+    "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin"),
+    "end": ("end", "stop", "finish", "to", "until", "tmax", "xmax"),
+    "duration": ("duration", "dur", "length", "len"),
+}
+_UNIT_WORDS = {
+    **dict.fromkeys(("s", "sec", "secs", "second", "seconds"), "seconds"),
+    **dict.fromkeys(("ms", "msec", "millis", "milliseconds"), "ms"),
+    **dict.fromkeys(("sample", "samples"), "samples"),
+}
+_FILLERS = {
+    *("time", "timestamp", "ts", "t", "in", "at", "pos", "position", "frame", "frames"),
+    *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio", "speech"),
+}
+_CLOCK = re.compile(r"\s*(?:(\d{1,4}):)?(\d{1,4}):(\d\d(?:[.,]\d{1,9})?)\s*")
+_DATE = re.compile(r"\s*\d{4}-\d\d-\d\d")
+
+
+class _Column(NamedTuple):
+    name: str
+    unit: str | None
+    rest: tuple[str, ...]  # the name's other words, which a start shares with its end
+
+
+def as_seconds(value: Any, name: str) -> float:
+    try:
+        if not isinstance(value, bool) and math.isfinite(seconds := float(value)) and seconds >= 0:
+            return seconds
+    except (TypeError, ValueError, OverflowError):
+        pass
+    raise BadRow(f"its {name} is not a number of seconds: {value!r:.80}")
+
+
+def _column(name: str) -> _Column:
+    words = words_of(re.sub(r"(?i)(?<=[a-z])(time|sec)$", r"_\1", name) if name[-4:] != "msec" else name)
+    unit = next((_UNIT_WORDS[word] for word in words if word in _UNIT_WORDS), None)
+    return _Column(name, unit, tuple(words))
+
+
+def _columns(names: Collection[str], meanings: tuple[str, ...]) -> list[_Column]:
+    """The columns whose name is one of these words, perhaps with a unit and fillers. The plainest is first."""
+    found = []
+    for column in map(_column, names):
+        core = [word for word in column.rest if word not in _FILLERS and word not in _UNIT_WORDS]
+        if core[1:] == ["offset"]:  # start_offset, end_offset
+            core.pop()
+        if len(core) == 1 and core[0] in meanings:
+            rest = tuple(word for word in column.rest if word != core[0])
+            found.append((len(rest), meanings.index(core[0]), column._replace(rest=rest)))
+    return [column for *_, column in sorted(found, key=lambda each: each[:2])]
+
+
+class TimeColumns:
+    """The start, end and duration among a table's columns."""
+
+    def __init__(self, names: Collection[str], reading: Reading) -> None:
+        options = reading.options
+        starts, ends, durations = (_columns(names, words) for words in _ROLE_WORDS.values())
+        if any("onset" in column.name.lower() for column in starts):  # then an offset is where a sound ends
+            ends += (offsets := _columns(names, ("offset",)))
+            starts = [column for column in starts if column.name not in {each.name for each in offsets}]
+        if options.time_columns:
+            starts, ends = ([_column(name)] if name in names else [] for name in options.time_columns)
+            durations = []
+            if _columns([column.name for column in ends], _ROLE_WORDS["duration"]):
+                ends, durations = [], ends
+        # An export of whole recordings says for itself where its samples are.
+        self.start = (
+            None if options.times == "ignore" or "payload_start" in names else next(iter(starts), None)
+        )
+        self.end = min(ends, key=lambda end: not self.start or end.rest != self.start.rest, default=None)
+        self.duration = next(iter(durations), None)
+        self.names = [column.name for column in (self.start, self.end, self.duration) if column]
+        self._speechbrain = {"wav", "duration", "start", "stop"} <= set(names)
+        self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
+        if self.start and len(starts) > 1:
+            reading.note(f"clips are cut by {self.start.name!r}, not {starts[1].name!r}; see --time-columns")
+
+    def audio(self, record: dict[str, Any], recording: Recording) -> Timed | Recording:
+        if not self.start or not (start := _time(record, self.start)):
+            if self.start and _time(record, self.end):
+                raise BadRow(f"it has an end and no {self.start.name}")
+            return recording
+        end, duration = _time(record, self.end, open_end=True), _time(record, self.duration)
+        if end and self._speechbrain and end.value == start.value:
+            end = duration = None
+        if end and end.unit == start.unit and end.value <= start.value:
+            raise BadRow(f"it ends at {end.value:g}, which is not after its start")
+        if self._open:
+            recording = Unreadable(
+                f"it has a {self.start.name} and no end or duration; name its end with --time-columns, "
+                "or use --times seconds to take the rest of the file, or --times ignore to take it all"
+            )
+        plain = set(self.names[1:]) <= {"end", "duration"} and not any(
+            time and time.unit for time in (end, duration)
+        )
+        return Timed(recording, start, end, duration, plain, "samples" if self._speechbrain else None)
+
+
+def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False) -> Time | None:
+    value = record.get(column.name) if column else None
+    if not column or value in (None, "") or isinstance(value, date):  # a date is no place in a recording
+        return None
+    if open_end and value in (-1, "-1", "-1.0"):
+        return None
+    if isinstance(value, timedelta):
+        return Time(as_seconds(value.total_seconds(), column.name), "seconds")
+    if isinstance(value, str) and (clock := _CLOCK.fullmatch(value)):
+        seconds = 3600 * int(clock[1] or 0) + 60 * int(clock[2]) + float(clock[3].replace(",", "."))
+        return Time(round(seconds, 9), "seconds")
+    if isinstance(value, str) and _DATE.match(value):
+        return None
+    return Time(as_seconds(value, column.name), column.unit)
+
+
+class Timing:
+    """Turns the times in one manifest's chunks into segments. A manifest has one unit, as a column has one type."""
+
+    def __init__(self, reading: Reading) -> None:
+        self._reading = reading
+        self._unit: str | Unreadable | None = reading.options.times
+        self._shape = lru_cache(8)(shape_of if reading.options.audio else lambda _: None)
+
+    def __call__(self, chunk: Chunk) -> Chunk:
+        kinds = set(map(type, chunk.audio))
+        if self._reading.options.times == "ignore":
+            chunk = replace(chunk, audio=list(map(recording_of, chunk.audio)))
+        elif kinds & {Timed, Segment}:
+            self._unit = self._unit or self._settle([row for row in chunk.audio if isinstance(row, Timed)])
+            uses = Counter(map(recording_of, set(chunk.audio)))
+            chunk = replace(
+                chunk, audio=[self._segment(row, uses[recording_of(row)] > 1) for row in chunk.audio]
+            )
+        return self._uncut(chunk) if self._reading.options.whole_recordings else chunk
+
+    def _settle(self, rows: list[Timed]) -> str | Unreadable | None:
+        """The unit under which most rows lie within their audio. Seconds, unless the audio says otherwise."""
+        if not rows:
+            return None
+        fits, proofs = Counter[str](), Counter[str]()
+        whole = all(time.unit or time.value.is_integer() for row in rows for time in row.bounds())
+        for row in rows[:: math.ceil(len(rows) / ROWS_TRIED)]:
+            if all(time.unit for time in row.bounds()) or not (shape := self._shape(row.recording)):
+                continue
+            for unit in UNITS if whole else UNITS[:2]:
+                start, duration = _span(row, unit, shape.rate)
+                duration = shape.seconds - start if duration is None else duration
+                is_cut = sound.is_cut_already(start, duration, shape.seconds)
+                if duration >= SHORTEST_S and (
+                    is_cut or start + duration <= shape.seconds + sound.OVERSHOOT_S
+                ):
+                    fits[unit] += 1
+                    stated = row.end and row.duration and _seconds(row.duration, "seconds", shape.rate)
+                    proofs[unit] += is_cut or bool(stated and abs(stated - duration) <= 0.05 * duration)
+        score = fits + proofs
+        best = [unit for unit in UNITS if score[unit] == max(score.values(), default=0)]
+        if "seconds" in best or 2 * fits["seconds"] > fits[best[0]]:
+            return "seconds"
+        if rows[0].usual_unit in best:
+            best = [rows[0].usual_unit]
+        if best == ["samples"] or (best == ["ms"] and proofs["ms"]):
+            self._reading.note(f"times were read as {best[0]}, since they do not fit their audio as seconds")
+            return best[0]
+        return Unreadable(
+            f"its times are not seconds, and could be {' or '.join(best)}; say which with --times"
+        )
+
+    def _segment(self, row: Audio, shared: bool) -> Audio:
+        """A file that other rows take other parts of is a whole recording, never one clip."""
+        if isinstance(row, Head) and shared:
+            row = Segment(row.recording, 0.0, row.duration) if not self._is_all(row) else row
+        if not isinstance(row, Timed):
+            return row
+        if not isinstance(unit := self._unit, str):
+            return unit
+        rate = 1
+        if any((time.unit or unit) == "samples" for time in (*row.bounds(), row.duration) if time):
+            if not (shape := self._shape(row.recording)):
+                return Segment(row.recording, 0.0, None)  # reading it will say what is wrong
+            rate = shape.rate
+        start, duration = _span(row, unit, rate)
+        plain = row.plain and all((time.unit or unit) == "seconds" for time in row.bounds())
+        if row.end and row.duration and duration is not None:
+            stated = [_seconds(row.duration, each, rate) for each in ("seconds", unit)]
+            if plain and abs(stated[0] - duration) <= sound.WHOLE_WITHIN_S:
+                duration = stated[0]
+            elif not _is_among(duration, stated):  # it may be the recording's
+                if (shape := self._shape(row.recording)) and not _is_among(shape.seconds, stated):
+                    cause = f"it lasts {duration:g} s by its start and end, but its duration is {stated[0]:g}"
+                    return Unreadable(f"{cause}; to go by the start and end, name them with --time-columns")
+                plain = False
+        if duration is not None and duration <= 0:
+            return Unreadable("it does not end after its start")
+        return Segment(row.recording, start, duration, maybe_cut=not shared, in_columns=plain)
+
+    def _is_all(self, head: Head) -> bool:
+        shape = self._shape(head.recording)
+        return bool(shape and shape.seconds <= head.duration + sound.ROUNDING_S)
+
+    def _uncut(self, chunk: Chunk) -> Chunk:
+        """Keeps each recording whole, and says in columns where the sample is in it."""
+        table, parts = chunk.table, list(map(self._part, chunk.audio))
+        columns = {
+            "payload_start": pa.array([part and part.start for part in parts], pa.float64()),
+            "payload_duration": pa.array(
+                [part.duration if part and not part.in_columns else None for part in parts], pa.float64()
+            ),
+            "payload_channels": pa.array([part and part.channels for part in parts], pa.list_(pa.int64())),
+        }
+        for name, column in columns.items():
+            if name not in table.column_names and (
+                name == "payload_start" or column.null_count < len(column)
+            ):
+                table = table.append_column(name, column)
+        return replace(chunk, table=table, audio=list(map(recording_of, chunk.audio)))
+
+    def _part(self, row: Audio) -> Segment | None:
+        if isinstance(row, Head) and self._shape(row.recording) and not self._is_all(row):
+            return Segment(row.recording, 0.0, row.duration)
+        if not isinstance(row, Segment):
+            return None
+        shape = self._shape(row.recording) if row.maybe_cut else None
+        if shape and sound.is_cut_already(row.start, row.duration, shape.seconds):
+            return msgspec.structs.replace(row, start=0.0, in_columns=False)
+        return row
+
+
+def _is_among(seconds: float, others: list[float]) -> bool:
+    return any(abs(seconds - other) <= sound.ROUNDING_S for other in others)
+
+
+def _seconds(time: Time, unit: str, rate: int) -> float:
+    return time.value / {"seconds": 1, "ms": 1000, "samples": rate}[time.unit or unit]
+
+
+def _span(row: Timed, unit: str, rate: int) -> tuple[float, float | None]:
+    start = _seconds(row.start, unit, rate)
+    if row.end:
+        return start, round(_seconds(row.end, row.start.unit or unit, rate) - start, 9)
+    return start, _seconds(row.duration, unit, rate) if row.duration else None

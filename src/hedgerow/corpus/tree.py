@@ -1,0 +1,58 @@
+"""Lists a corpus's folders, and finds files in them whatever their letter case."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from fnmatch import fnmatch
+from pathlib import Path
+
+from hedgerow.corpus.model import Options
+from hedgerow.corpus.names import is_audio_file
+
+
+def entries(folder: str | Path, options: Options) -> tuple[list[str], list[str]]:
+    """The names of a folder's files and of its folders, less those that the user skips."""
+    files: list[str] = []
+    folders: list[str] = []
+    with os.scandir(folder) as found:
+        for entry in found:
+            (folders if entry.is_dir() else files).append(entry.name)
+    for pattern in options.skip:
+        files, folders = ([name for name in each if not fnmatch(name, pattern)] for each in (files, folders))
+    return files, folders
+
+
+def listing(folder: str | Path, options: Options) -> tuple[list[str], list[str]]:
+    """The same, sorted, and without the hidden ones."""
+    files, folders = (sorted([name for name in each if name[0] != "."]) for each in entries(folder, options))
+    return files, folders
+
+
+def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
+    """Follows links, except those that lead back up."""
+    for child in (folder / name for name in names):
+        if not child.is_symlink() or not any(child.samefile(above) for above in child.absolute().parents):
+            yield child
+
+
+def clips_under(folder: Path, options: Options) -> Iterator[str]:
+    files, folders = listing(folder, options)
+    base = os.path.join(folder, "")
+    yield from (base + name for name in files if is_audio_file(name))
+    for child in subfolders(folder, folders):
+        yield from clips_under(child, options)
+
+
+def stem(path: str) -> str:
+    """A file's name, less any audio suffix."""
+    name = path.rpartition("/")[2]
+    return name.rpartition(".")[0] if is_audio_file(name) else name
+
+
+def named(folder: Path, *names: str) -> Path:
+    """The entry that has the first of these names, in any case. If none has, where the first would be."""
+    if os.path.exists(folder / names[0]) or not folder.is_dir():
+        return folder / names[0]
+    present = {name.lower(): name for name in sorted(os.listdir(folder))}
+    return folder / next((present[name.lower()] for name in names if name.lower() in present), names[0])
