@@ -72,6 +72,7 @@ class S3(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     credentials: str = "s3.toml"
     """The file of keys. This path and `ca` start from the secrets folder."""
     ca: str | None = None
+    proxy: Annotated[str, msgspec.Meta(pattern="^https?://[^/]")] | None = None
 
 
 class Cluster(msgspec.Struct, frozen=True):

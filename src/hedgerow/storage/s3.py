@@ -4,10 +4,10 @@ The server must make a write durable and visible before it acknowledges it. A li
 the collection of garbage.
 """
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -28,6 +28,10 @@ SINGLE_PUT_BYTES = 256 << 20
 PART_BYTES = 32 << 20
 DELETE_BATCH = 1000
 RETRY_SECONDS = 10
+SILENT_SECONDS = 30.0
+"""Any call but an upload fails once the server has sent nothing for this long."""
+UPLOAD_SECONDS = {256 << 10: 120.0, 16 << 20: 1200.0, float("inf"): 4 * 3600.0}
+"""The time allowed for uploads up to each size. A server is silent throughout one, and obstore reports no progress."""
 
 
 class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
@@ -37,14 +41,21 @@ class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
 
 class S3Objects:
     def __init__(
-        self, endpoint: str, bucket: str, prefix: str, region: str, credentials: Path, ca: Path | None = None
+        self,
+        endpoint: str,
+        bucket: str,
+        prefix: str,
+        region: str,
+        credentials: Path,
+        ca: Path | None = None,
+        proxy: str | None = None,
     ) -> None:
         options: ClientConfig = {
             "allow_http": endpoint.startswith("http://"),
             "connect_timeout": timedelta(seconds=2),
-            "read_timeout": timedelta(seconds=30),
-            "timeout": timedelta(minutes=5),
         }
+        if proxy:
+            options["proxy_url"] = proxy
         try:
             keys = msgspec.toml.decode(credentials.read_bytes(), type=_Credentials)
             if ca:
@@ -61,23 +72,37 @@ class S3Objects:
             "expires_at": None,
         }
         self._label = f"bucket {bucket} at {endpoint}"
-        connect = partial(
-            S3Store,
-            bucket,
-            prefix=prefix or None,
-            # Both spellings, and a provider, so that nothing in the environment redirects us.
-            config={"endpoint": endpoint, "aws_endpoint_url_s3": endpoint, "region": region},
-            credential_provider=lambda: credential,
-            client_options=options,
-            retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=RETRY_SECONDS)},
-        )
-        self._store = connect()
-        self._one_by_one = connect(disable_bulk_delete=True)
+
+        def connect(limits: "ClientConfig", disable_bulk_delete: bool = False) -> S3Store:
+            with _ignoring_environment():
+                return S3Store(
+                    bucket,
+                    prefix=prefix or None,
+                    config={
+                        "endpoint": endpoint,
+                        "region": region,
+                        "disable_bulk_delete": disable_bulk_delete,
+                    },
+                    credential_provider=lambda: credential,
+                    client_options=options | limits,
+                    retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=RETRY_SECONDS)},
+                )
+
+        usual: ClientConfig = {
+            "read_timeout": timedelta(seconds=SILENT_SECONDS),
+            "timeout": timedelta(seconds=max(UPLOAD_SECONDS.values())),
+        }
+        self._store = connect(usual)
+        self._one_by_one = connect(usual, disable_bulk_delete=True)
+        self._uploaders = {
+            most: connect({"timeout": timedelta(seconds=seconds)}) for most, seconds in UPLOAD_SECONDS.items()
+        }
 
     async def put(self, name: str, data: Bytes) -> None:
         with self._failing_as_unavailable():
             in_parts = len(data) > SINGLE_PUT_BYTES
-            await self._store.put_async(_key(name), data, use_multipart=in_parts, chunk_size=PART_BYTES)
+            store = next(store for most, store in self._uploaders.items() if len(data) <= most)
+            await store.put_async(_key(name), data, use_multipart=in_parts, chunk_size=PART_BYTES)
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
         with self._failing_as_unavailable():
@@ -133,6 +158,17 @@ class S3Objects:
         except (BaseError, OSError) as error:
             reason = str(error).partition("\n\nDebug source")[0]
             raise Unavailable(f"{self._label} failed: {reason}") from None
+
+
+@contextmanager
+def _ignoring_environment() -> Iterator[None]:
+    """A new client would let these redirect its calls or leave them unsigned, and has no option against that."""
+    names = [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]
+    hidden = {name: os.environ.pop(name) for name in names}
+    try:
+        yield
+    finally:
+        os.environ.update(hidden)
 
 
 def _key(name: str) -> str:

@@ -34,7 +34,9 @@ def open_bucket(cluster: Cluster) -> Objects | None:
     except ImportError:
         raise InvalidInput("[s3] in the cluster file needs `pip install 'hedgerow[s3]'`") from None
     ca = Path(cluster.secrets, s3.ca) if s3.ca else None
-    return S3Objects(s3.endpoint, s3.bucket, s3.prefix, s3.region, Path(cluster.secrets, s3.credentials), ca)
+    return S3Objects(
+        s3.endpoint, s3.bucket, s3.prefix, s3.region, Path(cluster.secrets, s3.credentials), ca, s3.proxy
+    )
 
 
 class ReplicatedObjects:

@@ -1,0 +1,114 @@
+"""What the S3 client sends, and to whom, as seen by servers on loopback."""
+
+import asyncio
+import contextlib
+import os
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage.objects import object_name
+
+s3 = pytest.importorskip("hedgerow.storage.s3")
+
+DATA = b"some bytes"
+NAME = object_name(1, DATA)
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_PUT(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.heard.append((self.path, self.headers))
+        time.sleep(self.server.delay)
+        with contextlib.suppress(OSError):
+            self.wfile.write(
+                b'HTTP/1.1 200 OK\r\nETag: "1"\r\nContent-Length: 0\r\nConnection: close\r\n\r\n'
+            )
+
+    do_GET = do_PUT
+
+
+@contextlib.contextmanager
+def listening():
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.heard, server.delay, server.url = [], 0, f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def bucket():
+    with listening() as server:
+        yield server
+
+
+@pytest.fixture
+def other():
+    with listening() as server:
+        yield server
+
+
+@pytest.fixture
+def connect(tmp_path, bucket):
+    (keys := tmp_path / "s3.toml").write_text('access_key_id = "ours"\nsecret_access_key = "hush"')
+    return lambda **more: s3.S3Objects(bucket.url, "samples", "lab", "here", keys, **more)
+
+
+@pytest.mark.parametrize(
+    "variables",
+    [
+        {"http_proxy": "OTHER"},
+        {"HTTP_PROXY": "OTHER"},
+        {"ALL_PROXY": "OTHER"},
+        {"AWS_PROXY_URL": "OTHER"},
+        {"AWS_ENDPOINT_URL": "OTHER", "AWS_ENDPOINT_URL_S3": "OTHER"},
+        {"AWS_SKIP_SIGNATURE": "true"},
+        {"AWS_UNSIGNED_PAYLOAD": "true"},
+        {"AWS_VIRTUAL_HOSTED_STYLE_REQUEST": "true"},
+        {"AWS_SERVER_SIDE_ENCRYPTION": "aws:kms", "AWS_REQUEST_PAYER": "true"},
+        {"AWS_ACCESS_KEY_ID": "theirs", "AWS_SECRET_ACCESS_KEY": "x", "AWS_SESSION_TOKEN": "y"},
+    ],
+    ids=",".join,
+)
+def test_the_environment_changes_nothing(connect, bucket, other, monkeypatch, variables):
+    for name in "no_proxy", "NO_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    for name, value in variables.items():
+        monkeypatch.setenv(name, value.replace("OTHER", other.url))
+    asyncio.run(connect().put(NAME, DATA))
+    [(path, headers)] = bucket.heard
+    assert path == f"/samples/lab/00000001/{NAME}"
+    assert "Credential=ours/" in headers["Authorization"]
+    assert len(headers["x-amz-content-sha256"]) == 64
+    assert {name for name in headers if name.startswith("x-amz")} == {"x-amz-date", "x-amz-content-sha256"}
+    assert not other.heard
+    assert variables.keys() <= os.environ.keys()
+
+
+def test_a_proxy_that_the_cluster_file_names_is_used(connect, bucket, other):
+    asyncio.run(connect(proxy=other.url).put(NAME, DATA))
+    assert [path for path, _ in other.heard] == [f"{bucket.url}/samples/lab/00000001/{NAME}"]
+    assert not bucket.heard
+
+
+def test_an_upload_outlasts_the_silence_that_ends_a_read(connect, bucket, monkeypatch):
+    monkeypatch.setattr(s3, "SILENT_SECONDS", 0.1)
+    monkeypatch.setattr(s3, "RETRY_SECONDS", 0)
+    objects, bucket.delay = connect(), 1
+    asyncio.run(objects.put(NAME, DATA))
+    assert len(bucket.heard) == 1
+    with pytest.raises(Unavailable, match=r"timed out|error sending"):
+        asyncio.run(objects.get(NAME))
+
+
+def test_a_larger_upload_has_longer(connect, bucket, monkeypatch):
+    monkeypatch.setattr(s3, "UPLOAD_SECONDS", {len(DATA): 0.1, float("inf"): 60})
+    monkeypatch.setattr(s3, "RETRY_SECONDS", 0)
+    objects, bucket.delay = connect(), 1
+    asyncio.run(objects.put(object_name(1, DATA * 2), DATA * 2))
+    with pytest.raises(Unavailable):
+        asyncio.run(objects.put(NAME, DATA))
