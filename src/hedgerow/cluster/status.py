@@ -1,12 +1,13 @@
 """The state of a cluster, gathered from all its nodes at once."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
 
+from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.messages import NodeStatus, ask
@@ -75,8 +76,8 @@ class Survey:
     async def _ask(self, node: Node) -> tuple[NodeReport, Status | None]:
         status, usage, queues, copies, position = await asyncio.gather(
             self._supervisors.status(node),
-            _answer(self._supervisors.usage(node)),
-            _answer(self._peers.call(node, "home", "queues", b"")),
+            _answer(lambda: self._supervisors.usage(node)),
+            _answer(lambda: self._peers.call(node, "home", "queues", b"")),
             self._copies(node),
             self._position(node),
         )
@@ -108,10 +109,16 @@ class Survey:
         report.indexing = report.index_position is None or report.index_position < newest
 
     async def _copies(self, node: Node) -> NodeStatus | None:
-        return await _answer(ask(self._peers, node, "status", None, NodeStatus)) if node.storage else None
+        return (
+            await _answer(lambda: ask(self._peers, node, "status", None, NodeStatus))
+            if node.storage
+            else None
+        )
 
     async def _position(self, node: Node) -> int | None:
-        answer = await _answer(self._peers.call(node, "index", "position", b"")) if node.index else None
+        answer = (
+            await _answer(lambda: self._peers.call(node, "index", "position", b"")) if node.index else None
+        )
         return int(answer) if answer else None
 
 
@@ -128,8 +135,11 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     return minority - max(len(without_copies), len(without_index), failed_refs)
 
 
-async def _answer(question: Awaitable[T]) -> T | None:
+async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:
     try:
-        return await asyncio.wait_for(question, _PATIENCE_SECONDS)
+        async with asyncio.timeout(_PATIENCE_SECONDS):
+            with suppress(Disconnected):
+                return await question()
+            return await question()
     except (Unavailable, TimeoutError):
         return None

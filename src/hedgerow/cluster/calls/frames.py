@@ -4,8 +4,10 @@ HTTP/1.1 needs a connection for each call in flight, and then a slow moment brin
 """
 
 import asyncio
+import socket
 import struct
 from collections import deque
+from contextlib import suppress
 from enum import IntEnum
 from typing import cast
 
@@ -15,6 +17,12 @@ _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
 _JOINED_BYTES = 32 << 10
 _WRITE_BYTES = 512 << 10
+_KEEP_ALIVE = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+)
+"""A peer that loses power closes nothing. Without probes, an idle connection to it would fail its next call."""
 
 
 class Kind(IntEnum):
@@ -47,6 +55,10 @@ class Framed(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        with suppress(OSError):  # It may have been closed already.
+            if connection := transport.get_extra_info("socket"):
+                for option in _KEEP_ALIVE:
+                    connection.setsockopt(*option)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None

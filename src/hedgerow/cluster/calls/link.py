@@ -34,6 +34,10 @@ MAX_UNSENT_BYTES = 256 << 20
 _TELL_UNSENT_BYTES = 4 << 20
 
 
+class Disconnected(Unavailable):
+    """The connection ended under the call. It may have been dead since a power cut, and the peer be well."""
+
+
 class Link:
     def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
@@ -120,7 +124,7 @@ class Link:
     def lose(self, connection: "_Connection") -> None:
         if connection is self._connection:
             self._connection = None
-            self._give_up("closed the connection")
+            self._give_up("closed the connection", Disconnected)
 
     def _ping(self) -> None:
         if self._connection:
@@ -151,17 +155,19 @@ class Link:
         if connection:
             connection.abort()
 
-    def _give_up(self, reason: str) -> None:
+    def _give_up(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         if not self.suspect:
             self.suspect, self._suspect_since = True, monotonic()
-        self._fail_all(reason)
+        self._fail_all(reason, kind)
         if self._watchdog is None:
             self._watchdog = asyncio.create_task(self._watch())
 
-    def _fail_all(self, reason: str) -> None:
+    def _fail_all(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         self._unsent.clear()
-        for number in list(self._calls):
-            self.settle(Kind.UNAVAILABLE, number, reason.encode())
+        calls, self._calls = self._calls, {}
+        for _, reply in calls.values():
+            if not reply.done():
+                reply.set_exception(kind(f"{self._label}: {reason}"))
 
     async def _watch(self) -> None:
         silence = unanswered = 0.0
