@@ -1,6 +1,7 @@
 """Whole runs on an embedded store: honest ones pass, and each planted wrong answer is caught."""
 
 import json
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -110,3 +111,27 @@ def test_the_command_prints_json():
     assert done.returncode == 0, done.stderr
     report = json.loads(done.stdout)
     assert (report["settings"]["rows"], report["problems"]) == (1000, [])
+
+
+def test_the_command_removes_its_folder_only_once_no_process_has_it_open(tmp_path):
+    program = """
+import shutil, psutil
+from hedgerow.cli import main
+remove = shutil.rmtree
+
+def checked(folder, *more, **options):
+    users = [psutil.Process(), *psutil.Process().children(recursive=True)]
+    assert not [file for each in users for file in each.open_files() if file.path.startswith(folder)]
+    remove(folder, *more, **options)
+
+shutil.rmtree = checked
+main()
+"""
+    words = "bench --rows 100 --batch-rows 10 --saturate 4 --seconds 0.5 --processes 1 --json"
+    command = [sys.executable, "-c", program, *words.split()]
+    done = subprocess.run(
+        command, env={**os.environ, "TMPDIR": str(tmp_path)}, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stderr
+    assert json.loads(done.stdout)["problems"] == []
+    assert not list(tmp_path.iterdir())

@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import os
+import signal
 import sys
 import threading
 import time
@@ -74,6 +75,24 @@ def hire(connect: Callable[[], Store], settings: Settings) -> Iterator[Crew]:
         raise
     finally:
         pool.shutdown(cancel_futures=True)
+
+
+def run_apart(work: Callable[..., T], *arguments: Any) -> T:
+    """Calls it in a process that has ended on return. An embedded store writes for as long as its process lives."""
+    others = set(multiprocessing.active_children())
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), _start_apart) as pool:
+        try:
+            return pool.submit(work, *arguments).result()
+        except KeyboardInterrupt:
+            for process in set(multiprocessing.active_children()) - others:
+                process.terminate()
+            raise
+
+
+def _start_apart() -> None:
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Its parent passes it on, once.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 def _start(connect: Callable[[], Store], ticks: "Synchronized[int]", barrier: Barrier) -> None:

@@ -14,6 +14,7 @@ import click
 
 import hedgerow
 from hedgerow.bench.calls import WrongAnswer
+from hedgerow.bench.crew import run_apart
 from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import BenchError, Mix, Settings
@@ -117,9 +118,9 @@ def bench(
             target, token = (store, read_token(token_file)) if store else _start(stack, folder, nodes, cores)
             connect = partial(hedgerow.connect, target, token)
             if only_load:
-                load_only(connect, settings, machine[0])
+                run_apart(load_only, connect, settings, machine[0])
                 return
-            report = run(connect, settings, machine[0])
+            report = run_apart(run, connect, settings, machine[0])
     except (BenchError, WrongAnswer) as error:
         raise click.ClickException(safe(error)) from error
     if as_json:
@@ -134,7 +135,9 @@ def _start(
     stack: contextlib.ExitStack, folder: Path | None, nodes: int | None, cores: int | None
 ) -> tuple[str, str | None]:
     """The target and token of a store that lasts as long as the stack."""
-    folder = folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="hedgerow-bench-")))
+    if folder is None:
+        temporary = tempfile.TemporaryDirectory(prefix="hedgerow-bench-", ignore_cleanup_errors=True)
+        folder = Path(stack.enter_context(temporary))
     if nodes is None:
         return str(folder), None
     from hedgerow.cluster import local  # an embedded run needs none of the cluster
