@@ -16,6 +16,7 @@ from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.ledger import Ledger
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
+from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.text import is_text
 from hedgerow.corpus.times import UNITS
 from hedgerow.corpus.types import FORCED_TYPES, Types
@@ -44,6 +45,7 @@ class Corpus:
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
         folders = [] if keys else [source.root for source in self._sources if source.in_folder]
         self.ledger = Ledger(list(dict.fromkeys(folders)), self._reading)
+        self.bounds = Bounds(filter(None, [options.audio_root, *(source.root for source in self._sources)]))
         self._types = Types(options.types, existing)
         self._total = 0
         self.has_audio = False

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -228,6 +229,8 @@ class Tally:
             self.report.problems.append(problem)
         if self.on_problem:
             self.on_problem(problem)
+        elif self.report.left_out == problem.rows:
+            logging.getLogger(__name__).warning("left out %r; the report has any others", str(problem))
         self.advance(problem.rows)
 
     def advance(self, rows: int) -> None:

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import replace
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +31,7 @@ from hedgerow.corpus.model import (
     Timed,
     Unreadable,
 )
+from hedgerow.corpus.outside import Bounds
 from hedgerow.threads import Pool
 
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
@@ -44,7 +46,7 @@ class _Piece(NamedTuple):
     rest: Chunk  # what did not fit
 
 
-def with_payloads(items: Iterable[Chunk | Problem], jobs: int) -> Iterator[Chunk | Problem]:
+def with_payloads(items: Iterable[Chunk | Problem], jobs: int, bounds: Bounds) -> Iterator[Chunk | Problem]:
     """Adds a `payload` column, and turns rows whose audio cannot be read into problems."""
     pending: deque[Future[_Piece] | Chunk] = deque()  # a chunk here has not been started
     rows_per_piece = 16
@@ -55,7 +57,7 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int) -> Iterator[Chunk
             if place < len(pending) and isinstance(chunk := pending[place], Chunk):
                 if place and sum(isinstance(entry, Future) for entry in pending) >= 2 * jobs:
                     return
-                pending[place] = pool.submit(_load_piece, chunk[:rows_per_piece])
+                pending[place] = pool.submit(_load_piece, chunk[:rows_per_piece], bounds)
                 if len(chunk) > rows_per_piece:
                     pending.insert(place + 1, chunk[rows_per_piece:])
 
@@ -85,14 +87,17 @@ def with_payloads(items: Iterable[Chunk | Problem], jobs: int) -> Iterator[Chunk
             yield from finish_first()
 
 
-def _load_piece(chunk: Chunk) -> _Piece:
-    payloads = _read_plain_files(chunk.audio)
+def _load_piece(chunk: Chunk, bounds: Bounds) -> _Piece:
+    payloads = _read_plain_files(chunk.audio, bounds)
     problems, kept = [], []
     if payloads is None:
         values, size = [], 0
         for row, audio in enumerate(chunk.audio):
             try:
-                values.append(_load(audio))
+                payload = _load(audio)
+                if payload and (objection := bounds.objection(audio, payload)):
+                    raise BadRow(objection)
+                values.append(payload)
                 kept.append(row)
             except BadRow as error:
                 problems.append(chunk.problem(row, str(error)))
@@ -108,7 +113,7 @@ def _load_piece(chunk: Chunk) -> _Piece:
     return _Piece(loaded, problems, chunk[len(payloads) + len(problems) :])
 
 
-def _read_plain_files(audio: list[Audio]) -> pa.Array | None:
+def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     """The usual case, quickly: the first rows' payloads, if each is a whole file with nothing wrong."""
     heads = type(audio[0]) is Head and set(map(type, audio)) == {Head}
     files = [head.recording for head in audio] if heads else audio  # type: ignore[union-attr]
@@ -123,10 +128,15 @@ def _read_plain_files(audio: list[Audio]) -> pa.Array | None:
     used = data[: offsets[count]]
     if used.size < PIECE_BYTES // 2:
         used = pa.py_buffer(used.to_pybytes())  # a slice would hold on to the whole buffer
+    view = memoryview(used)
+    if any(
+        map(bounds.objection, audio, (view[at:end] for at, end in pairwise(offsets[: count + 1].tolist())))
+    ):
+        return None
     payloads = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
-        lengths, view = sound.lengths(payloads), memoryview(used)
+        lengths = sound.lengths(payloads)
         unmeasured = offsets[:count][np.isnan(lengths)].tolist()
         if (lengths > stated + sound.ROUNDING_S).any() or any(
             sound.suffix_of(view[at : at + 64]) for at in unmeasured

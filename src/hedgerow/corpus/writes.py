@@ -52,7 +52,7 @@ def import_corpus(
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
-    items = with_payloads(corpus, jobs) if settings.audio and corpus.has_audio else corpus
+    items = with_payloads(corpus, jobs, corpus.bounds) if settings.audio and corpus.has_audio else corpus
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
         commits, refused = writing.result()
