@@ -75,7 +75,9 @@ class HostLock:
 
     def renew(self) -> None:
         """Raises `OSError` if the lock is gone, as it is when the folder has been replaced."""
-        if self._mine:
+        if self._mine and self.is_local:  # A change would slow the next fsync, and nobody reads its time.
+            self._mine.stat()
+        elif self._mine:
             os.utime(self._mine, (time.time(),) * 2)
 
     def release(self) -> None:
@@ -140,7 +142,8 @@ class HostLock:
                 return True
         elif self.is_local and file.parent.name == _LOCAL_VIEW:
             return True
-        has_rebooted = (holder.host, holder.machine) == (me.host, me.machine) and holder.boot != me.boot
+        is_this_host = (holder.host, holder.machine) == (me.host, me.machine)
+        has_rebooted = is_this_host and holder.boot != me.boot and file.parent.name != _LOCAL_VIEW
         # Some file systems make up inode numbers, and a change of permissions moves the time. Only a copy does both.
         is_copy = holder.inode != me.inode and not _same_time(int(holder.changed_ns), int(me.changed_ns))
         if not (has_rebooted or is_copy):
