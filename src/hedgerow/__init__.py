@@ -16,18 +16,19 @@ from hedgerow.errors import (
     OpIdReused,
     Unauthorized,
     Unavailable,
+    WrongStore,
 )
 
 if TYPE_CHECKING:
     from hedgerow.client.snapshot import Snapshot
-    from hedgerow.client.store import Branch, Store, connect
+    from hedgerow.client.store import Branch, Store, accept_refs, connect
     from hedgerow.differences import Origin
     from hedgerow.outcomes import Commit, RefInfo
     from hedgerow.report import EnrichmentReport
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
-        **dict.fromkeys(("Branch", "Store", "connect"), "client.store"),
+        **dict.fromkeys(("Branch", "Store", "accept_refs", "connect"), "client.store"),
         **dict.fromkeys(("Commit", "RefInfo"), "outcomes"),
         "EnrichmentReport": "report",
         "Origin": "differences",
@@ -61,5 +62,7 @@ __all__ = [
     "Store",
     "Unauthorized",
     "Unavailable",
+    "WrongStore",
+    "accept_refs",
     "connect",
 ]

@@ -38,6 +38,10 @@ class OpIdReused(HedgerowError):
     """The op id was used before for a different request."""
 
 
+class WrongStore(HedgerowError):
+    """The refs and the objects do not belong together, and the message says how. Nothing was written or deleted."""
+
+
 class Unavailable(HedgerowError):
     """No answer came in time. The operation may have happened: resubmit it under `op_id`."""
 

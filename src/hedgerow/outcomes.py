@@ -19,6 +19,7 @@ _STORED_ERRORS: dict[str, type[errors.HedgerowError]] = {
     "OpIdReused": errors.OpIdReused,
     "Unauthorized": errors.Unauthorized,
     "Unavailable": errors.Unavailable,
+    "WrongStore": errors.WrongStore,
     "HedgerowError": errors.HedgerowError,
 }
 """The names under which op records and replies hold errors. They never change, and the first that fits is used."""
@@ -113,3 +114,5 @@ class Checked(msgspec.Struct, array_like=True, tag="checked"):
     orphaned: int = 0
     findings: list[Finding] = []
     """The first 1,000 of the missing and the damaged."""
+    kept: str = ""
+    """Why the store deletes no object, if that waits for an operator."""

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.embedded import open_folder
+from hedgerow.client.folder import open_folder
 from hedgerow.collect import parking
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import directory, tables

@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.embedded import open_folder
+from hedgerow.client.folder import open_folder
 from hedgerow.engine import lease
 from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.reading import bundler, reads

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from hedgerow.client.embedded import open_folder
+from hedgerow.client.folder import open_folder
 from hedgerow.collect import epochs, logparts
 from hedgerow.engine.log import BLOCK, Log
 from hedgerow.engine.memo import Memo

@@ -118,6 +118,7 @@ class MemoryObjects:
         self.stored = {}
         self.unlisted = set()
         """Those on nodes that are away."""
+        self.marked = set()
 
     def put(self, name, data):
         self.stored[name] = bytes(data)
@@ -139,6 +140,15 @@ class MemoryObjects:
     def delete(self, names):
         for name in names:
             self.stored.pop(name, None)
+
+    def marks(self):
+        return sorted(self.marked)
+
+    def put_mark(self, name):
+        self.marked.add(name)
+
+    def delete_marks(self, names):
+        self.marked -= set(names)
 
 
 class Process:
@@ -164,7 +174,7 @@ class Process:
         fate = world.random.random() / world.loss if world.loss else 1
         if fate < 1 / 3:
             raise Unavailable("the request was lost")
-        if fate < 2 / 3 and method in ("commit", "put", "delete"):
+        if fate < 2 / 3 and method in ("commit", "put", "delete", "put_mark", "delete_marks"):
             world.loop.call_later(world.random.expovariate(1 / 5), getattr(target, method), *args)
             raise Unavailable("the request is late")
         world.calls += 1
@@ -186,7 +196,18 @@ class Process:
 
 class _Link:
     def __init__(self, process, target):
-        for method in ("get", "scan", "commit", "put", "epochs", "names", "delete"):
+        for method in (
+            "get",
+            "scan",
+            "commit",
+            "put",
+            "epochs",
+            "names",
+            "delete",
+            "marks",
+            "put_mark",
+            "delete_marks",
+        ):
             setattr(self, method, partial(process.call, target, method))
 
 

@@ -30,6 +30,7 @@ COMMANDS = {
     "status": ("status:status", "Show the nodes, each key's coverage and the runs under way."),
     "gc": ("gc:gc", "Free all that no branch or pin holds."),
     "check": ("check:check", "Verify every copy of all that is held."),
+    "accept-refs": ("accept:accept_refs", "Go on from refs that have gone back in time."),
     "token": ("token:token", "Create, list and revoke a cluster's tokens."),
     "cluster": ("cluster:cluster", "Set up, start and stop a cluster."),
     "node": ("cluster:node", "Run one node of a cluster."),

@@ -84,7 +84,11 @@ def init(
 )
 def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None:
     """Start refs that are waiting for members or disks that will not return."""
-    asyncio.run(operator.recover(config.load(cluster_file), without, salvage))
+    asyncio.run(operator.recover(described := config.load(cluster_file), without, salvage))
+    if salvage:
+        from hedgerow.cluster.belonging import note_salvage  # `hedgerow node` does without NumPy and Arrow.
+
+        asyncio.run(note_salvage(described))
     click.echo("The refs are serving again. The other members will rejoin by themselves.")
 
 

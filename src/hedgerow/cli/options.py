@@ -44,8 +44,11 @@ json_option = click.option(
 )
 
 
-def store_option(command: Callback, may_be_new: bool = False) -> Callback:
-    """Adds --store, --token-file and --timeout, and passes the connected store as `store`."""
+def store_option(command: Callback, may_be_new: bool = False, connects: bool = True) -> Callback:
+    """Adds --store, --token-file and --timeout, and passes the connected store as `store`.
+
+    Unless it `connects`, it passes the arguments of `connect` instead.
+    """
 
     @click.option(
         "--store",
@@ -69,7 +72,8 @@ def store_option(command: Callback, may_be_new: bool = False) -> Callback:
             raise hedgerow.NotFound(
                 f"there is no folder {store!r}; `import` or `branch create` makes a new store"
             )
-        return command(store=hedgerow.connect(store, read_token(token_file), timeout), **options)
+        arguments = store, read_token(token_file), timeout
+        return command(store=hedgerow.connect(*arguments) if connects else arguments, **options)
 
     return connected
 

@@ -80,6 +80,8 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
     for node in nodes:
         if node["waiting_for"]:
             click.echo(safe(f"{node['name']} is waiting for {node['waiting_for']}"))
+    if cluster.get("kept"):
+        click.echo(safe(f"Note: {cluster['kept']}."))
     if spare < 0:
         click.echo("Too many nodes have failed: some or all requests wait until they are back.\n")
     else:

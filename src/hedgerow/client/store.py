@@ -38,6 +38,28 @@ def connect(
     Each call is retried, under the same op id, for `timeout` seconds. `token` and `ca_file` (the cluster's
     certificate authority) default to `HEDGEROW_TOKEN` and `HEDGEROW_CA`.
     """
+    session = _session(target, token, timeout, ca_file)
+    if not session.is_remote:
+        session.call(messages.GetRef("main"))
+    return Store(session)
+
+
+def accept_refs(
+    target: str | os.PathLike[str],
+    token: str | None = None,
+    timeout: float = 60.0,
+    ca_file: str | None = None,
+) -> str:
+    """Go on from a store's refs, and give up the objects that they do not know. The arguments are those of `connect`.
+
+    Returns why those objects had been kept, or empty text if there were none.
+    """
+    return _session(target, token, timeout, ca_file).call(messages.AcceptRefs())
+
+
+def _session(
+    target: str | os.PathLike[str], token: str | None, timeout: float, ca_file: str | None
+) -> Session:
     target = _path("the store", target)
     if isinstance(timeout, bool) or not isinstance(timeout, Real) or not timeout >= 0:
         raise InvalidInput(f"timeout must be a number of seconds, not {timeout!r:.80}")
@@ -46,18 +68,14 @@ def connect(
     if target.startswith(SCHEME):
         token, ca_file = token or os.environ.get("HEDGEROW_TOKEN"), ca_file or os.environ.get("HEDGEROW_CA")
         ca_file = _path("ca_file", ca_file) if ca_file else None
-        return Store(
-            Session(target, token, ca_file, timeout, keyring.remember(target, token) if token else "")
-        )
+        return Session(target, token, ca_file, timeout, keyring.remember(target, token) if token else "")
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")
     if _LIKE_AN_ADDRESS.fullmatch(target) and not os.path.isdir(target):
         raise InvalidInput(
             f"{target!r} looks like a cluster: start it with {SCHEME}, or with ./ to make a folder"
         )
-    store = Store(Session(os.path.abspath(target), None, None, timeout))
-    store.session.call(messages.GetRef("main"))
-    return store
+    return Session(os.path.abspath(target), None, None, timeout)
 
 
 def _path(what: str, given: object) -> str:

@@ -1,6 +1,7 @@
 """The index in a cluster: each zone holds one copy, divided among its machines by slot."""
 
 import asyncio
+import copy
 import logging
 import shutil
 import struct
@@ -18,11 +19,13 @@ from hedgerow.cluster.calls.peers import Hedging, Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.messages import NAME_BYTES
+from hedgerow.engine.identity import Identity
 from hedgerow.engine.log import BLOCK, Log
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches, distinct
-from hedgerow.format.records import Store, encode
+from hedgerow.format.records import encode
 from hedgerow.format.segment import CLAIM, Segment
+from hedgerow.index.anchors import Anchors
 from hedgerow.index.interface import Index
 from hedgerow.index.shard import Shard
 from hedgerow.storage.objects import Bytes, Objects, matches
@@ -68,6 +71,18 @@ class ClusterIndex(Index):
         # A machine that holds all of its zone's objects reads the claims from its own disk.
         alone = [] if cluster.s3 else [nodes[0] for nodes in cluster.zones().values() if len(nodes) == 1]
         self._listeners = [shard for held in self._zones for shard in held if shard[0] not in alone]
+
+    def copies(self) -> Mapping[str, Index]:
+        def alone(held: list[tuple[Node, range]]) -> Index:
+            index = copy.copy(self)
+            index._zones = [held]
+            return index
+
+        return {f"the index in {held[0][0].zone}": alone(held) for held in self._zones}
+
+    async def rebuild(self) -> None:
+        nodes = [node for held in self._zones for node, _ in held]
+        await asyncio.gather(*(self._peers.call(node, "index", "rebuild", b"") for node in nodes))
 
     def announce(self, segment: Segment, data: Bytes) -> None:
         """Send each shard its slice while the segment is being stored, so that no write waits for it to be fetched."""
@@ -146,32 +161,39 @@ class ClusterIndex(Index):
 
 
 class ShardServer:
-    def __init__(self, cluster: Cluster, me: Node, store: Store, log: Log, objects: Objects) -> None:
+    def __init__(self, cluster: Cluster, me: Node, identity: Identity, log: Log, objects: Objects) -> None:
         layout = shards(cluster, me.zone)
         self._slots = next(held for node, held in layout if node == me)
         self._longest_pause_seconds = min(_LONGEST_PAUSE_SECONDS, len(layout) * _PAUSE_SECONDS_A_SHARD)
-        folder = Path(me.data, "index", f"{store.id}-slots-{self._slots.start}-{self._slots.stop}")
+        history = identity.history.mark.history
+        folder = Path(me.data, "index", f"{history}-slots-{self._slots.start}-{self._slots.stop}")
         self._log = log
         self._objects = objects
         self._announced: Cache[Bytes] = Cache(_ANNOUNCED_BYTES)
         self._next_round = 0.0
-        self._shard = Shard(folder, self._read_claims, log.collected)
+        self._shard = Shard(folder, self._read_claims, log.collected, Anchors(folder, log.read))
         for other in set(folder.parent.iterdir()) - {folder}:
             shutil.rmtree(other, ignore_errors=True)
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {"probe": self._probe, "overlapping": self._overlapping, "position": self._position}
+        return {
+            "probe": self._probe,
+            "overlapping": self._overlapping,
+            "position": self._position,
+            "rebuild": self._rebuild,
+        }
 
     def hints(self) -> Mapping[str, Hint]:
         return {"claims": self._hear}
 
     async def follow(self) -> None:
         """Keep up with the log between probes, so that the shard can take over from another zone's at once."""
-        spawn(self._shard.warm())
+        warming = None
         while True:
             before = self._shard.position
             try:
                 await self._shard.advance()
+                warming = warming or spawn(self._shard.warm())
             except Unavailable as error:
                 logger.warning("the index waits at segment %d: %s", before, error)
             if self._shard.position - before < 32:
@@ -190,6 +212,10 @@ class ShardServer:
 
     async def _position(self, _: bytes) -> bytes:
         return str(self._shard.position).encode()
+
+    async def _rebuild(self, _: bytes) -> bytes:
+        await self._shard.rebuild()
+        return b""
 
     def _hear(self, body: bytes) -> None:
         claims = memoryview(body)[NAME_BYTES:]

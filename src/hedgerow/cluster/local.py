@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Coroutine
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,7 +21,7 @@ from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.etcd_version import find_etcd
 from hedgerow.cluster.secrets import Secrets, write_private
 from hedgerow.cluster.supervisor.protocol import Supervisors
-from hedgerow.errors import InvalidInput, NotFound, Unavailable
+from hedgerow.errors import InvalidInput, NotFound, Unavailable, WrongStore
 from hedgerow.threads import Pool
 
 T = TypeVar("T")
@@ -216,6 +217,8 @@ class _Local:
         url = f"{'https' if self.cluster.tls else 'http'}://{node.address('front')}/health"
         try:
             async with asyncio.timeout(5), session.get(url) as response:
+                if response.status == HTTPStatus.CONFLICT:
+                    raise WrongStore(await response.text())
                 return response.status == 200
         except (aiohttp.ClientError, OSError):
             return False

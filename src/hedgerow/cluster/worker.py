@@ -3,15 +3,16 @@
 import asyncio
 import gc
 import logging
+import os
 import resource
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
 
 import uvloop
 
 from hedgerow.cluster import config
+from hedgerow.cluster.belonging import Belonging, stamp_forever, when_available
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
@@ -27,12 +28,10 @@ from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.status import Survey
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.commits import Commits
-from hedgerow.engine.core import Engine, LocalHomes, open_store
+from hedgerow.engine.core import Engine, LocalHomes
+from hedgerow.engine.identity import open_store, stamp
 from hedgerow.engine.log import Log
 from hedgerow.engine.reading.bundler import Bundler
-from hedgerow.errors import Unavailable
-
-T = TypeVar("T")
 
 _BUNDLERS = 8
 _SMALL_CACHE_BYTES = 128 << 20
@@ -44,39 +43,43 @@ _INDEX_NODE_CACHE_SHARE = 1 / 12
 logger = logging.getLogger(__name__)
 
 
-async def run_front(cluster: Cluster, me: Node, peers: Peers) -> None:
+async def run_front(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
     refs = relayed_refs(cluster, me, peers)
-    front = Front(cluster, me, peers, refs.reach)
+    front = Front(cluster, me, peers, refs.reach, belonging.kept)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
-    front.engine = await open_engine(cluster, me, peers, refs, int(cluster.memory_gb_per_core * 1e9 * share))
+    await when_available(belonging.check_disk, front.refuse)
+    cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
+    front.engine = await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse)
 
 
-async def run_blobs(cluster: Cluster, me: Node, peers: Peers) -> None:
-    await serve(cluster, me, "blobs", blob_handlers(cluster, me))
+async def run_blobs(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
+    await serve(cluster, me, "blobs", belonging.guard(blob_handlers(cluster, me), but=("get", "status")))
+    await when_available(belonging.check_disk)
 
 
-async def run_index(cluster: Cluster, me: Node, peers: Peers) -> None:
+async def run_index(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
     refs = relayed_refs(cluster, me, peers)
-    store = await _when_available(lambda: open_store(refs))
     objects = open_objects(cluster, me, peers)
-    server = ShardServer(cluster, me, store, Log(refs, objects, 0, refs.entries), objects)
+    await when_available(belonging.check_disk)
+    identity = await when_available(partial(open_store, refs, objects))
+    server = ShardServer(cluster, me, identity, Log(refs, objects, 0, refs.entries), objects)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 
 
-async def run_home(cluster: Cluster, me: Node, peers: Peers) -> None:
+async def run_home(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
     refs, objects = connect_refs(cluster, me), open_objects(cluster, me, peers)
     homes = LocalHomes(refs, Commits(objects, _SMALL_CACHE_BYTES))
     relay = relay_handlers(refs, relay_log(cluster, peers, refs, objects, _SMALL_CACHE_BYTES))
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
-    await serve(
-        cluster, me, "home", {**home_handlers(homes), **relay, **runs.handlers(), **metrics.handlers()}
-    )
+    landing = belonging.guard(home_handlers(homes), but=("queues",))
+    await serve(cluster, me, "home", {**landing, **relay, **runs.handlers(), **metrics.handlers()})
+    await when_available(belonging.check_disk)
     await runs.sweep()
 
 
-async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
+async def run_keeper(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
     # Each follows the whole log and moves much data. Machines that are there for the index's memory have idle cores.
     fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
@@ -84,36 +87,38 @@ async def run_keeper(cluster: Cluster, me: Node, peers: Peers) -> None:
     async def collect() -> None:
         engine = await open_engine(cluster, me, peers, relayed_refs(cluster, me, peers), _SMALL_CACHE_BYTES)
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
-        await asyncio.gather(Collector(engine).run(candidates(cluster, "\tcollector").index(me)), *bundling)
+        await asyncio.gather(maintain(engine, candidates(cluster, "\tcollector").index(me)), *bundling)
+
+    async def maintain(engine: Engine, rank: int) -> None:
+        # Before an epoch passes, which would hide that the refs have gone back in time.
+        await when_available(partial(stamp, engine.refs, engine.objects, engine.store))
+        await asyncio.gather(Collector(engine).run(rank), stamp_forever(cluster, engine, rank))
 
     def slack(producer: str) -> int:
         """A producer's first node bundles its values, and the second steps in if they pile up."""
         return {0: 1, 1: 8}.get(Peers.ranked(producer, bundlers).index(me), 0)
 
+    await when_available(belonging.check_disk)
     await asyncio.gather(keep(cluster, me, peers), collect())
 
 
 async def open_engine(
-    cluster: Cluster, me: Node, peers: Peers, refs: RelayedRefs, cache_bytes: int
+    cluster: Cluster,
+    me: Node,
+    peers: Peers,
+    refs: RelayedRefs,
+    cache_bytes: int,
+    refused: Callable[[str], None] = lambda _: None,
 ) -> Engine:
     objects = open_objects(cluster, me, peers)
     index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, cluster, peers)
-    return await _when_available(
-        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, refs.entries)
+    return await when_available(
+        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, refs.entries), refused
     )
 
 
 def relayed_refs(cluster: Cluster, me: Node, peers: Peers) -> RelayedRefs:
     return RelayedRefs(cluster, me, peers, connect_refs(cluster, me))
-
-
-async def _when_available(attempt: Callable[[], Awaitable[T]]) -> T:
-    while True:
-        try:
-            return await attempt()
-        except Unavailable as error:
-            logger.info("waiting for the refs: %s", error)
-            await asyncio.sleep(0.2)
 
 
 _ROLES = {"front": run_front, "blobs": run_blobs, "index": run_index, "home": run_home, "keeper": run_keeper}
@@ -126,8 +131,16 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     gc.set_threshold(20_000)
-    await _ROLES[role](cluster, me, Peers(cluster, me))
-    await asyncio.Event().wait()
+    peers = Peers(cluster, me)
+    belonging = Belonging(me, relayed_refs(cluster, me, peers))
+    await asyncio.gather(_ROLES[role](cluster, me, peers, belonging), _end_with_history(belonging))
+
+
+async def _end_with_history(belonging: Belonging) -> None:
+    """The supervisor starts another process, which remembers nothing."""
+    await belonging.watch()
+    logger.warning("the refs have gone back in time or been replaced, so this process starts again")
+    os._exit(1)
 
 
 if __name__ == "__main__":

@@ -2,21 +2,24 @@
 
 from collections.abc import Sequence
 
-from hedgerow.collect import epochs, keys, logparts, mark
+from hedgerow.collect import deletion, epochs, keys, logparts, mark
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
+from hedgerow.engine import identity, index_audit
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format.pack import StoredCommit
+from hedgerow.format.segment import Segment
 from hedgerow.outcomes import Checked, Finding
 from hedgerow.storage.audit import Copies, audit
 from hedgerow.storage.objects import Absent, Damaged
 
 MAX_FINDINGS = 1000
+_SEGMENTS_AT_ONCE = 64
 
 
 async def check(engine: Engine) -> Checked:
-    """It changes nothing, except that a cluster repairs the damaged copies that it finds."""
+    """It changes nothing, except that a wrong index is rebuilt, and a cluster repairs damaged copies."""
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
     report = await _Check(engine).run()
     if report.missing and await engine.refs.get(keys.FULL, keys.FULL_REPORT) != collections:
@@ -30,6 +33,7 @@ class _Check:
         self._report = Checked()
         self._mark = mark.Mark(self._read)
         self._kept = Names()
+        self._is_unreadable = False
         self._is_complete = True
         """Whether all could be followed. If not, what seems orphaned may lie behind the damage."""
 
@@ -47,7 +51,32 @@ class _Check:
             await self._verify(sorted(names), upkeep)
             if epoch < closed and self._is_complete:
                 self._report.orphaned += sum(name not in names for name in await engine.objects.names(epoch))
+        await self._test_index()
+        if kept := await deletion.why_kept(engine):
+            self._report.kept = identity.advice(kept)
         return self._report
+
+    async def _test_index(self) -> None:
+        """Segments that are lost or damaged have been reported, and no index can get past them."""
+        if self._report.missing or self._is_unreadable:
+            return
+        copies = dict(self._engine.index.copies())
+        batch: dict[int, Segment] = {}
+
+        async def test() -> None:
+            for name, number in (await index_audit.mend(self._engine, copies, batch)).items():
+                del copies[name]
+                self._report.damaged += 1
+                self._note(Finding("damaged", name, f"it was wrong about segment {number}, and is rebuilt"))
+            batch.clear()
+
+        async for number, segment in logparts.entries(self._engine, 1):
+            if segment and self._mark.holds(number, segment) and copies:
+                batch[number] = segment
+                if len(batch) == _SEGMENTS_AT_ONCE:
+                    await test()
+        if batch:
+            await test()
 
     async def _heads(self) -> set[str]:
         try:
@@ -98,6 +127,7 @@ class _Check:
             if not (copies.good or copies.damaged):
                 self._lose(name, _describe(copies))
             elif copies.damaged:
+                self._is_unreadable |= not copies.good
                 self._report.damaged += 1
                 self._note(Finding("damaged", name, _describe(copies)))
             elif copies.missing or copies.unreachable:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from datetime import datetime
 from functools import partial
 
-from hedgerow.collect import epochs, keys, ledger, logparts, mark
+from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.patience import patient
 from hedgerow.collect.sweep import Swept, read_op, sweep
@@ -197,5 +197,15 @@ class _Collection:
         for epoch in await engine.objects.epochs():
             if epoch < before:
                 names = kept.of(epoch) | self._mark.packs.of(epoch)
-                self._freed += await ledger.delete_others(engine.objects, epoch, names)
+                self._freed += await deletion.delete_others(engine, epoch, names)
+            else:
+                self._freed += await self._delete_unopened(epoch)
         return len(dead)
+
+    async def _delete_unopened(self, epoch: int) -> int:
+        """What lies in an epoch that has yet to open was left by a history that an operator gave up."""
+        if epoch <= (await epochs.current(self._refs)).epoch:
+            return 0
+        names = await self._engine.objects.names(epoch)
+        is_unopened = epoch > (await epochs.current(self._refs)).epoch
+        return await deletion.delete(self._engine, names) if is_unopened else 0

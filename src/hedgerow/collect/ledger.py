@@ -10,7 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import Objects, epoch_of
+from hedgerow.storage.objects import epoch_of
 
 _HASH_BYTES = 20
 _INLINE_BYTES = 64 << 10
@@ -74,13 +74,6 @@ async def locate(engine: Engine, swept: range) -> AsyncIterator[Ledger | str]:
 async def read(engine: Engine, swept: range) -> AsyncIterator[Ledger]:
     async for located in locate(engine, swept):
         yield decode(await engine.objects.get(located), type=Ledger) if isinstance(located, str) else located
-
-
-async def delete_others(objects: Objects, epoch: int, kept: set[str]) -> int:
-    """Delete all but these objects of a closed epoch. Returns how many went."""
-    garbage = [name for name in await objects.names(epoch) if name not in kept]
-    await objects.delete(garbage)
-    return len(garbage)
 
 
 def _key(epoch: int) -> str:

@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.collect import epochs, keys
+from hedgerow.collect import deletion, epochs, keys
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.marks import joined, stored
@@ -99,7 +99,7 @@ class Parker:
     async def _delete_tables(self, roots: tuple[str, ...]) -> None:
         for root in roots:
             async for names in self._tables.objects(root, skip_absent=True):
-                await self._engine.objects.delete(names)
+                await deletion.delete(self._engine, names)
 
     async def _publish(self, waiting: Pairs, revision: int, guard: int) -> None:
         """Write one table, which takes in the newest others until the next is much larger."""

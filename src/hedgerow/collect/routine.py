@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from hedgerow.collect import epochs, full, keys, ledger, logparts
+from hedgerow.collect import deletion, epochs, full, keys, ledger, logparts
 from hedgerow.collect.archive import Archived, Archiver
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
@@ -147,7 +147,7 @@ class Collector:
         freed = 0
         for epoch in sorted(due):
             async for published in ledger.read(self._engine, range(epoch, epoch + 1)):
-                freed += await ledger.delete_others(self._engine.objects, epoch, published.names())
+                freed += await deletion.delete_others(self._engine, epoch, published.names())
         self._rechecked = swept
         return freed
 

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
-from hedgerow.collect import epochs, keys, ledger, logparts
+from hedgerow.collect import deletion, epochs, keys, ledger, logparts
 from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
@@ -55,7 +55,7 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
         revision = await keys.swap(
             refs, guards | {keys.SWEPT: revision}, changes | {keys.SWEPT: encode(swept)}
         )
-        freed += await ledger.delete_others(engine.objects, epoch, published.names())
+        freed += await deletion.delete_others(engine, epoch, published.names())
     notes = [name for name in await keys.suffixes(refs, keys.PUBLISHED) if epoch_of(name) <= swept.epoch]
     await keys.delete_paced(refs, (keys.PUBLISHED + name for name in notes))
     return freed + await _delete_retired(engine)
@@ -122,6 +122,6 @@ async def _delete_retired(engine: Engine) -> int:
     oldest = await epochs.oldest_open(engine.refs)
     retired = await keys.suffixes(engine.refs, records.RETIRED)
     names = [name for name, entry in retired.items() if entry.revision < oldest.revision]
-    await engine.objects.delete(names)
+    freed = await deletion.delete(engine, names)
     await keys.delete_paced(engine.refs, (records.RETIRED + name for name in names))
-    return len(names)
+    return freed

@@ -1,6 +1,5 @@
 """The parts of an open store, which every operation uses."""
 
-import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -11,13 +10,14 @@ import pyarrow as pa
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.commits import Commits, Version
+from hedgerow.engine.identity import Identity, open_store
 from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
 from hedgerow.engine.tables import Tables
-from hedgerow.format import VERSION, check_version, records
+from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
-from hedgerow.format.records import Epoch, Store, decode, encode
+from hedgerow.format.records import Epoch, Store, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.outcomes import Commit
@@ -72,20 +72,20 @@ class Engine:
         refs: Refs,
         objects: Objects,
         cache_bytes: int,
-        index: Callable[[Store, Log], Index],
+        index: Callable[[Identity, Log], Index],
         homes: Callable[[LocalHomes], Homes] = lambda local: local,
         upstream: Upstream | None = None,
     ) -> "Engine":
-        store = await open_store(refs)
+        identity = await open_store(refs, objects)
         log = Log(refs, objects, cache_bytes // 8, upstream)
         commits = Commits(objects, cache_bytes // 8)
         segments = Segments(log, objects, cache_bytes * 5 // 8)
         return cls(
-            store,
+            identity.store,
             refs,
             objects,
             log,
-            index(store, log),
+            index(identity, log),
             commits,
             segments,
             homes(LocalHomes(refs, commits)),
@@ -133,13 +133,3 @@ class Engine:
             np.unique(matches.addresses), {"key": pa.string(), "value": pa.binary()}
         )
         return dict(zip(found["key"].to_pylist(), found["value"].to_pylist(), strict=True))
-
-
-async def open_store(refs: Refs) -> Store:
-    """Read the store's identity, making the store if it is new."""
-    while (entry := (await refs.get(records.STORE))[0]) is None:
-        created = Store(VERSION, os.urandom(8).hex(), os.urandom(16))
-        changes = {records.STORE: encode(created), records.EPOCH: encode(Epoch(1)), records.open_key(1): b""}
-        await refs.commit({records.STORE: 0}, changes)
-    check_version(decode(entry.value)[0])
-    return decode(entry.value, type=Store)

@@ -1,6 +1,7 @@
 """What the engine asks of the index."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
 
 from hedgerow.format.claims import Claims, Matches, distinct
 from hedgerow.format.segment import Segment
@@ -11,6 +12,14 @@ class Index(ABC):
     @abstractmethod
     async def probe(self, claims: Claims, upto: int) -> Matches:
         """Every matching claim of the segments up to number `upto`, and maybe some of later ones."""
+
+    @abstractmethod
+    async def rebuild(self) -> None:
+        """Forget everything, and read the log again."""
+
+    def copies(self) -> Mapping[str, "Index"]:
+        """Each copy that may answer a probe, by a name for people."""
+        return {"the index": self}
 
     async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
         """The numbers of the segments that a probe for all of this one's claims would meet."""

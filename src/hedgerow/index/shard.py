@@ -13,6 +13,7 @@ from time import monotonic
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index import run
+from hedgerow.index.anchors import Anchors
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Run
 from hedgerow.index.table import Table
@@ -40,6 +41,7 @@ class Shard(Index):
     """A chain of runs in files, and then of tables in memory, covers an unbroken start of the log.
 
     A file is a fact about the log, whoever wrote it and however old it is, so processes can share the folder.
+    Its anchors say which log.
     """
 
     def __init__(
@@ -47,11 +49,14 @@ class Shard(Index):
         folder: Path,
         read_claims: Callable[[int, int], Awaitable[Sequence[Bytes]]],
         collected: Callable[[int, int], Awaitable[bytes]] | None = None,
+        anchors: Anchors | None = None,
     ) -> None:
         """`read_claims` is `Log.claims` for the shard's slots, and `collected` is `Log.collected`."""
         self._folder = folder
         self._read_claims = read_claims
         self._collected = collected
+        self._anchors = anchors
+        self._is_tied = anchors is None
         self._wanted = 0
         self._threaded_until = 0.0
         self._saved: list[Run] = []
@@ -60,7 +65,8 @@ class Shard(Index):
         folder.mkdir(parents=True, exist_ok=True)
         for outdated in folder.glob(f"*{run.OLD_SUFFIX}"):
             outdated.unlink(missing_ok=True)
-        self._adopt_files()
+        if self._is_tied:
+            self._adopt_files()
 
     @property
     def position(self) -> int:
@@ -86,6 +92,11 @@ class Shard(Index):
                 return found
             except Damaged as damage:
                 self._drop(damage)
+
+    async def rebuild(self) -> None:
+        while writing := [job for name, job in self._jobs.items() if name != "_ingest" and not job.done()]:
+            await asyncio.wait(writing)
+        self._discard(self._files(), 0)
 
     async def warm(self) -> None:
         """Read the files through, which fills the page cache far sooner than probes would."""
@@ -121,7 +132,25 @@ class Shard(Index):
             task = self._jobs[job.__name__] = spawn(guarded())
         return task
 
+    def _files(self) -> list[Path]:
+        return list(self._folder.glob(f"*{run.SUFFIX}"))
+
+    def _discard(self, files: list[Path], trusted: int) -> None:
+        """Start again from those files that end by this segment."""
+        for path in files:
+            if run.span_of(path)[1] > trusted:
+                path.unlink(missing_ok=True)
+        if self._anchors:
+            self._anchors.cut(trusted)
+        self._saved, self._fresh = [], []
+        self._adopt_files()
+
     async def _ingest(self) -> None:
+        if self._anchors and not self._is_tied:
+            files = self._files()  # First, since a file follows its anchor.
+            self._discard(files, await self._anchors.trusted())
+            self._is_tied = True
+            return
         if len(self._fresh) > _WAITING_TABLES:
             await self._start(self._save)
         first = self.position + 1
@@ -141,7 +170,11 @@ class Shard(Index):
         with self._scratch("save") as scratch:
             self._adopt_files()
             while scratch and self._due_to_save():
-                self._adopt_files(await asyncio.to_thread(run.write, self._fresh[:1], scratch, durable=False))
+                oldest = self._fresh[:1]
+                if self._anchors:
+                    with suppress(Unavailable):  # The next anchor covers this run too.
+                        await self._anchors.add(oldest[0].last)
+                self._adopt_files(await asyncio.to_thread(run.write, oldest, scratch, durable=False))
                 self._start(self._merge_small)
 
     async def _merge_small(self) -> None:
@@ -172,7 +205,7 @@ class Shard(Index):
     def _adopt_files(self, *written: Run) -> None:
         """Use the shortest chain of the folder's files, and delete those that it makes redundant."""
         known = {each.path: each for each in (*self._saved, *written)}
-        spans = {path: run.span_of(path) for path in {*self._folder.glob(f"*{run.SUFFIX}"), *known}}
+        spans = {path: run.span_of(path) for path in {*self._files(), *known}}
         chain: list[Run] = []
         reach = 0
         for path, (first, last) in sorted(spans.items(), key=lambda item: (item[1][0], -item[1][1])):

@@ -204,6 +204,16 @@ class Collect(Request[Collected | Failure | None], frozen=True):
         return "admin"
 
 
+class AcceptRefs(Request[str], frozen=True):
+    """Gives up the objects that the refs do not know. The answer says why they had been kept, if they were."""
+
+    answer = str
+
+    @property
+    def access(self) -> Access:
+        return "admin"
+
+
 class Check(Request[Checked | Failure | None], frozen=True):
     """The answer is None while the check of this name runs."""
 

@@ -18,6 +18,7 @@ from typing import TypeVar
 import pyarrow as pa
 
 from hedgerow.errors import Unavailable
+from hedgerow.storage.mounts import refresh
 from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, Span, epoch_of, matches
 from hedgerow.threads import Pool
 
@@ -63,6 +64,7 @@ class FolderObjects:
         self.path = Path(path).absolute()
         self._root = str(self.path)
         self._incoming = self.path / "incoming"
+        self._marks = self.path / "marks"
         self._prepared_epoch = -1
         self._next_tidy = 0.0
 
@@ -95,6 +97,28 @@ class FolderObjects:
 
     async def delete(self, names: Sequence[str]) -> None:
         await self._in_thread("write", lambda: self._remove(names))
+
+    async def marks(self) -> list[str]:
+        def read() -> list[str]:
+            refresh(self._marks)  # Another host may have stamped.
+            return _list(str(self._marks))
+
+        return await self._in_thread("read", read)
+
+    async def put_mark(self, name: str) -> None:
+        def write() -> None:
+            _make_folder(self._marks)
+            (self._marks / name).touch()
+            sync_folder(self._marks)
+
+        await self._in_thread("write", write)
+
+    async def delete_marks(self, names: Sequence[str]) -> None:
+        def remove() -> None:
+            for name in set(names).intersection(_list(str(self._marks))):
+                (self._marks / name).unlink(missing_ok=True)
+
+        await self._in_thread("write", remove)
 
     async def sync(self, epoch: int) -> None:
         """Make durable every object that is now visible in the epoch, whichever process wrote it."""

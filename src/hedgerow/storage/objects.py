@@ -74,3 +74,12 @@ class Objects(Protocol):
 
     async def delete(self, names: Sequence[str]) -> None:
         """Remove every reachable copy of these objects. Names that are not there are ignored."""
+
+    async def marks(self) -> list[str]:
+        """List the marks: a few names with no contents, which say whose the objects are."""
+
+    async def put_mark(self, name: str) -> None:
+        """On return it is as durable as an object."""
+
+    async def delete_marks(self, names: Sequence[str]) -> None:
+        """Remove every reachable copy of these marks."""

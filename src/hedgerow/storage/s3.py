@@ -32,6 +32,7 @@ SILENT_SECONDS = 30.0
 """Any call but an upload fails once the server has sent nothing for this long."""
 UPLOAD_SECONDS = {256 << 10: 120.0, 16 << 20: 1200.0, float("inf"): 4 * 3600.0}
 """The time allowed for uploads up to each size. A server is silent throughout one, and obstore reports no progress."""
+_MARKS = "marks"
 
 
 class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
@@ -136,13 +137,28 @@ class S3Objects:
         return [name for key in keys if NAME.fullmatch(name := key[9:]) and key == _key(name)]
 
     async def delete(self, names: Sequence[str]) -> None:
+        await self._delete([_key(name) for name in names])
+
+    async def marks(self) -> list[str]:
+        with self._failing_as_unavailable():
+            keys = [item["path"] async for page in self._store.list(_MARKS) for item in page]
+        return [key.removeprefix(f"{_MARKS}/") for key in keys]
+
+    async def put_mark(self, name: str) -> None:
+        with self._failing_as_unavailable():
+            await self._store.put_async(f"{_MARKS}/{name}", b"", use_multipart=False)
+
+    async def delete_marks(self, names: Sequence[str]) -> None:
+        await self._delete([f"{_MARKS}/{name}" for name in names])
+
+    async def _delete(self, doomed: list[str]) -> None:
         async def delete_one(key: str) -> None:
             with suppress(FileNotFoundError):
                 await self._one_by_one.delete_async(key)
 
         with self._failing_as_unavailable():
-            for start in range(0, len(names), DELETE_BATCH):
-                keys = [_key(name) for name in names[start : start + DELETE_BATCH]]
+            for start in range(0, len(doomed), DELETE_BATCH):
+                keys = doomed[start : start + DELETE_BATCH]
                 try:
                     await self._store.delete_async(keys)
                 except BaseError as error:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from http import HTTPStatus
 from time import monotonic
@@ -53,7 +54,10 @@ logger = logging.getLogger(__name__)
 
 
 class Front:
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers, reach: Reach) -> None:
+    def __init__(
+        self, cluster: Cluster, me: Node, peers: Peers, reach: Reach, kept: Callable[[], str] = str
+    ) -> None:
+        self._kept = kept
         self._reach = reach
         self._cluster = cluster
         self._me = me
@@ -62,6 +66,7 @@ class Front:
         self._coordinator = ClusterCoordinator(cluster, peers)
         self.engine: Engine | None = None
         """None until the refs can be reached."""
+        self._refusal: str | None = None
         self._working: dict[int, tuple[web.BaseRequest, float, float]] = {}
         """Each request in progress, when it came, and when its client last heard from us."""
         self._memory = Gate(_HELD_BYTES)
@@ -95,6 +100,10 @@ class Front:
         spawn(self._metrics.report_forever())
         spawn(self._show_life())
 
+    def refuse(self, reason: str) -> None:
+        """Say why there is no engine yet. Clients go on to the other nodes, which may be set up rightly."""
+        self._refusal = f"{self._me.name} refuses to serve: {reason}"
+
     async def _show_life(self) -> None:
         """Tell each waiting client that its request is still being worked on.
 
@@ -121,6 +130,8 @@ class Front:
             if http.raw_path == "/alive":
                 return web.Response(text="alive")
             if http.raw_path == "/health":
+                if self._refusal and not self.engine:
+                    return web.Response(status=HTTPStatus.CONFLICT, text=self._refusal)
                 await self._ready().refs.get(records.STORE)
                 return web.Response(text="serving")
             if http.raw_path == "/metrics":
@@ -153,7 +164,7 @@ class Front:
     ) -> list[bytes | memoryview]:
         allowed = await self._tokens.allows(http.headers.get("Authorization", "").removeprefix("Bearer "))
         if http.raw_path == _STATUS_PATH:
-            return [wire.encode(await self._survey.status(), None)]
+            return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)]
         kind = REQUESTS.get(name)
         size = http.content_length
         if kind is None or size is None:
@@ -190,7 +201,7 @@ class Front:
 
     def _ready(self) -> Engine:
         if self.engine is None:
-            raise Unavailable(f"{self._me.name} is starting, and cannot reach the refs yet")
+            raise Unavailable(self._refusal or f"{self._me.name} is starting, and cannot reach the refs yet")
         return self.engine
 
 

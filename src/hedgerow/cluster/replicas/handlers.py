@@ -68,6 +68,9 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         "epochs": _typed(type(None), lambda _: disk.objects.epochs()),
         "names": _typed(int, disk.objects.names),
         "delete": _typed(list[str], disk.delete),
+        "marks": _typed(type(None), lambda _: disk.objects.marks()),
+        "put_mark": _typed(str, disk.objects.put_mark),
+        "delete_marks": _typed(list[str], disk.objects.delete_marks),
         "inspect": _typed(list[str], inspect),
         "feed": _typed(FeedRequest, feed),
     }

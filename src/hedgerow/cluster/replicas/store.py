@@ -63,6 +63,16 @@ class ReplicatedObjects:
         for start in range(0, len(names), DELETE_BATCH):
             await self._ask_all("delete", list(names[start : start + DELETE_BATCH]), type(None))
 
+    async def marks(self) -> list[str]:
+        return sorted(set().union(*await self._ask_most("marks", None, list[str])))
+
+    async def put_mark(self, name: str) -> None:
+        """Marks go to every machine, so that each disk says whose it is. The next stamp does for repair."""
+        await self._ask_most("put_mark", name, type(None))
+
+    async def delete_marks(self, names: Sequence[str]) -> None:
+        await self._ask_all("delete_marks", list(names), type(None))
+
     async def audit(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node hash its copies of these objects. Damaged ones are then repaired."""
         nodes = self._placement.nodes
@@ -88,4 +98,11 @@ class ReplicatedObjects:
         replies = await ask_each(self._peers, self._placement.nodes, method, request, reply)
         if not replies:
             raise Unavailable("no storage node can be reached")
+        return list(replies.values())
+
+    async def _ask_most(self, method: str, request: object, reply: type[T]) -> list[T]:
+        nodes = self._placement.nodes
+        replies = await ask_each(self._peers, nodes, method, request, reply)
+        if len({node.zone for node in nodes if node.name in replies}) < self._placement.majority:
+            raise Unavailable("too few zones can be reached to tell whose the objects are")
         return list(replies.values())

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine import lookup
+from hedgerow.engine import index_audit, lookup
 from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
@@ -16,7 +16,7 @@ from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.views import addresses_at
 from hedgerow.engine.rowset import RowSet, Runs, ranges
-from hedgerow.errors import InvalidInput
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 
@@ -98,9 +98,13 @@ async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: l
     schema = select(version, columns)
     checked = checked_ids(values.canonical(ids))
     addresses, back = _sorted(await _locate(engine, version, checked))
-    stored = pa.schema([field for field in schema if field.name != "id"])
+    stored = pa.schema([*select(version, ["id"]), *(field for field in schema if field.name != "id")])
     count, found = await _answer(engine, version, addresses, back, stored, bundled=False)
-    return selection.as_table(found | {"id": values.canonical(checked.slice(0, count))}, schema)
+    if not found["id"].equals(checked.slice(0, count)):
+        numbers = distinct(addresses >> POSITION_BITS).tolist()
+        await index_audit.mend(engine, engine.index.copies(), await engine.segments.entries(numbers))
+        raise Unavailable("the index led to the row of another id")
+    return selection.as_table(found, schema)
 
 
 async def take(engine: Engine, version: Version, addresses: I64, schema: pa.Schema) -> dict[str, pa.Array]:

@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from hedgerow.collect import check, epochs, full
+from hedgerow.collect import check, deletion, epochs, full
+from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
-from hedgerow.errors import Unavailable
+from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.outcomes import Checked, Collected, Failure
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
@@ -28,7 +29,17 @@ async def get_epoch(engine: Engine, request: messages.GetEpoch) -> int:
 
 @handler
 async def collect(engine: Engine, request: messages.Collect) -> Collected | Failure | None:
-    return await _poll(engine, request, lambda: full.collect(engine, request.after))
+    async def work() -> Collected:
+        if kept := await deletion.why_kept(engine):
+            raise WrongStore(identity.advice(kept))
+        return await full.collect(engine, request.after)
+
+    return await _poll(engine, request, work)
+
+
+@handler
+async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
+    return (await identity.stamp(engine.refs, engine.objects, engine.store, accept=True)).kept
 
 
 @handler

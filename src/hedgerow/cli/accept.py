@@ -1,0 +1,24 @@
+"""`hedgerow accept-refs`."""
+
+from __future__ import annotations
+
+from functools import partial
+
+import click
+
+import hedgerow
+from hedgerow.cli.options import store_option
+
+
+@click.command()
+@partial(store_option, connects=False)
+@click.confirmation_option(prompt="The objects that these refs do not know will be deleted for good. Go on?")
+def accept_refs(store: tuple[str, str | None, float]) -> None:
+    """Go on from refs that are older than the objects beside them, and give up the newer objects.
+
+    Until then, the store deletes no object, so that the newer refs can still be put back.
+    """
+    if found := hedgerow.accept_refs(*store):
+        click.echo(f"Accepted, although {found}. What the refs do not hold will be collected.")
+    else:
+        click.echo("The refs and the objects agree. Nothing was waiting for a decision.")

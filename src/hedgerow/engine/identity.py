@@ -1,0 +1,239 @@
+"""Whether these refs and these objects belong together, and founding a store where there is neither.
+
+Writers stamp the refs now and then, and leave a mark of it among the objects. So a mark of another store, or one that
+the refs do not include, shows a mix-up. docs/mix-ups.md has the cases.
+"""
+
+import os
+import time
+from dataclasses import dataclass
+
+from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.format import VERSION, check_version, marks, pack, records
+from hedgerow.format.marks import HISTORY, History, Mark
+from hedgerow.format.records import Epoch, LogPart, Store, decode, encode, ref_in
+from hedgerow.storage.objects import Objects, epoch_of
+from hedgerow.storage.refs import Refs, prefix_end
+
+_WITNESSES = 8
+_NONCES_KEPT = 32
+_SALVAGED = "the refs were salvaged, and may lack the last writes"
+
+
+@dataclass(frozen=True)
+class Identity:
+    """What the refs say of themselves, at one instant."""
+
+    store: Store
+    history: History
+    revision: int
+    """That of the history's record, or 0 if the store has never been stamped."""
+    progress: tuple[int, int]
+
+    def continues(self, earlier: "Identity") -> bool:
+        """Whether what a process has remembered since `earlier` still holds."""
+        old, new = earlier.history.mark, self.history.mark
+        if (old.store, old.history) != (new.store, new.history):
+            return False
+        has_kept_up = all(now >= then for now, then in zip(self.progress, earlier.progress, strict=True))
+        return has_kept_up and (not earlier.revision or self.history.includes(old))
+
+    def is_older_than(self, seconds: float) -> bool:
+        return abs(time.time() - self.history.time) > seconds
+
+
+@dataclass(frozen=True)
+class Survey:
+    """The refs' identity, beside the marks that were among the objects a moment earlier."""
+
+    identity: Identity
+    marks: list[Mark]
+    strangers: list[Mark]
+    """The marks of other stores, and of writes that the refs lack."""
+    kept: str
+    """Why no object may be deleted, if none may."""
+    is_torn: bool
+    """Whether the refs went back in time alone. A backup that is put back whole brings its own mark."""
+
+
+async def read(refs: Refs) -> Identity | None:
+    stored, history, epoch, end = await refs.get(records.STORE, HISTORY, records.EPOCH, records.LOG_END)
+    if stored is None:
+        return None
+    check_version(decode(stored.value)[0])
+    assert epoch
+    store = decode(stored.value, type=Store)
+    progress = decode(epoch.value, type=Epoch).number, decode(end.value, type=int) if end else 0
+    if history is None:
+        return Identity(store, History(Mark(store.id, store.id, 0, "")), 0, progress)
+    return Identity(store, decode(history.value, type=History), history.revision, progress)
+
+
+async def open_store(refs: Refs, objects: Objects) -> Identity:
+    """Raises `WrongStore` unless the objects are those of the refs. It writes only to found a store."""
+    while (identity := await read(refs)) is None:
+        await _found(refs, objects)
+    if not identity.revision:  # The other nodes may be of a release that cannot list marks.
+        try:
+            await objects.marks()
+        except Unavailable:
+            if await _holds_any(objects, await _witnesses(refs)) is not False:
+                return identity
+            raise
+    return (await survey(refs, objects, identity.store)).identity
+
+
+async def survey(refs: Refs, objects: Objects, store: Store) -> Survey:
+    """Raises `WrongStore` unless both the refs and the objects are this store's."""
+    suspected = None
+    while True:
+        listed = marks.parse(await objects.marks())  # First, since a mark follows its record.
+        identity = await read(refs)
+        if identity is None or identity.store.id != store.id:
+            raise WrongStore(f"the refs of store {store.id} have been emptied or replaced")
+        history = identity.history
+        made = [mark for mark in listed if mark.stamps or history.remembers(mark)]
+        is_marked = any(map(history.remembers, made))
+        # A listing can miss a mark that is being replaced, so its absence counts once the refs stand still.
+        if is_marked or suspected == identity.revision:
+            break
+        suspected = identity.revision
+    strangers = [mark for mark in made if not (is_marked and history.includes(mark))]
+    has_stamp = any(mark.stamps and mark.store == store.id for mark in made)
+    if not has_stamp and (strangers or not is_marked):
+        await _require_witness(refs, objects, identity, strangers)
+    newer = "" if identity.revision or strangers else await _newer_unmarked(refs, objects)
+    kept = history.kept or newer or (_describe(history.mark, strangers[0]) if strangers else "")
+    return Survey(identity, listed, strangers, kept, bool(newer) or (has_stamp and not is_marked))
+
+
+async def _require_witness(refs: Refs, objects: Objects, identity: Identity, strangers: list[Mark]) -> None:
+    """With no mark to go by, the objects that the refs name must speak for the rest."""
+    verdict = await _holds_any(objects, await _witnesses(refs))
+    if verdict is False or (verdict is None and (identity.revision or strangers)):
+        whose = f"those of store {strangers[0].store}" if strangers else "missing, or another store's"
+        raise WrongStore(
+            f"the refs are those of store {identity.store.id}, but the objects beside them are {whose}. "
+            "Each store needs refs and objects of its own, and neither moves by itself"
+        )
+
+
+def advice(kept: str) -> str:
+    """What the operator is told while objects are kept."""
+    return (
+        f"{kept}. No object is deleted until you put the right refs back, "
+        "or give up what these ones lack with `hedgerow accept-refs`"
+    )
+
+
+async def stamp(
+    refs: Refs, objects: Objects, store: Store, *, accept: bool = False, salvaged: bool = False
+) -> Survey:
+    """Count a stamp in the refs, and mark the objects with it. Returns what was found before.
+
+    Refs that have gone back in time start a new history. With `accept`, all else among the objects becomes garbage.
+    """
+    while True:
+        found = await survey(refs, objects, store)
+        history = _stamped(found, accept, salvaged)
+        if not history.mark.stamps:
+            await objects.put_mark(history.mark.name)
+        if await refs.commit({HISTORY: found.identity.revision}, {HISTORY: encode(history)}):
+            if history.mark.stamps:
+                await objects.put_mark(history.mark.name)
+                await objects.delete_marks(
+                    [mark.name for mark in found.marks if not mark.stamps or history.includes(mark)]
+                )
+                return found
+        elif history.mark.stamps and not (accept or salvaged or found.strangers):
+            return found  # Another's stamp does as well.
+
+
+def _stamped(found: Survey, accept: bool, salvaged: bool) -> History:
+    identity, last = found.identity, found.identity.history.mark
+    if not identity.revision:
+        return History(last._replace(nonce=_random()), kept=found.kept)
+    ended, history = dict(identity.history.ended), last.history
+    if salvaged or any(mark.history == history for mark in found.strangers):
+        ended[history], history = last.stamps, _random()
+    if accept:
+        for mark in found.strangers:
+            ended[mark.history] = max(mark.stamps, ended.get(mark.history, 0))
+    kept = "" if accept else found.kept or (_SALVAGED if salvaged else "")
+    mark = Mark(last.store, history, last.stamps + 1, _random())
+    nonces = (last.nonce, *identity.history.nonces)[:_NONCES_KEPT]
+    return History(mark, ended, kept, time.time(), identity.progress, nonces)
+
+
+async def _found(refs: Refs, objects: Objects) -> None:
+    """The mark comes first, so that of two clusters that race for one set of refs, the loser lacks the winner's."""
+    if (contents := await describe_contents(objects)) is None:
+        store = Store(VERSION, _random(), os.urandom(16))
+        history = History(Mark(store.id, store.id, 0, _random()))
+        await objects.put_mark(history.mark.name)
+        changes = {records.STORE: store, HISTORY: history, records.EPOCH: Epoch(1)}
+        encoded = {key: encode(record) for key, record in changes.items()} | {records.open_key(1): b""}
+        if await refs.commit({records.STORE: 0}, encoded):
+            await stamp(refs, objects, store)
+    elif await read(refs) is None:  # Otherwise another process has just founded the store.
+        raise WrongStore(
+            f"the refs are empty, but beside them are {contents}. "
+            "Put back the refs that belong to them, or give a new store a place of its own"
+        )
+
+
+async def describe_contents(objects: Objects) -> str | None:
+    """Whose objects these are, unless there are none."""
+    if stores := sorted({mark.store for mark in marks.parse(await objects.marks()) if mark.stamps}):
+        return f"the objects of store {' and '.join(stores)}"
+    for epoch in await objects.epochs():
+        if names := await objects.names(epoch):
+            return f"the objects of an earlier store, such as {min(names)}"
+    return None
+
+
+async def _witnesses(refs: Refs) -> list[str]:
+    """Some objects that the refs name."""
+    (epoch,) = await refs.get(records.EPOCH)
+    names = [table.root for table in decode(epoch.value, type=Epoch).parked] if epoch else []
+    for _, entry in await refs.scan(records.REF, prefix_end(records.REF), _WITNESSES):
+        if ref := ref_in(entry):
+            names.append(pack.split(ref.head)[0])
+    for _, entry in await refs.scan(records.LOG, prefix_end(records.LOG), _WITNESSES):
+        held = decode(entry.value, type=LogPart).entries
+        names += [held] if isinstance(held, str) else [each.object for each in held if each][:1]
+    return names
+
+
+async def _holds_any(objects: Objects, names: list[str]) -> bool | None:
+    """None if there is nothing to look for."""
+    for epoch in sorted(set(map(epoch_of, names))):
+        if set(names).intersection(await objects.names(epoch)):
+            return True
+    return False if names else None
+
+
+async def _newer_unmarked(refs: Refs, objects: Objects) -> str:
+    """What shows, with no mark to go by, that the objects are newer than the refs."""
+    epochs = await objects.epochs()
+    identity = await read(refs)
+    known = identity.progress[0] if identity and await _witnesses(refs) else 0
+    for epoch in reversed(epochs):
+        if epoch > known and (names := await objects.names(epoch)):
+            return f"the refs are older than the objects beside them, such as {min(names)}"
+    return ""
+
+
+def _describe(own: Mark, stranger: Mark) -> str:
+    if stranger.store != own.store:
+        return f"objects of store {stranger.store} lie among those of store {own.store}"
+    if stranger.history != own.history or stranger.stamps <= own.stamps:
+        return f"another copy of the refs has written among the objects, and left the mark {stranger.name}"
+    return (
+        f"the refs are older than the objects beside them: they end at stamp {own.stamps}, "
+        f"and the objects have seen stamp {stranger.stamps}"
+    )
+
+
+def _random() -> str:
+    return os.urandom(8).hex()

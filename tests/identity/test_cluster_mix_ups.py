@@ -1,0 +1,261 @@
+"""Clusters that are given each other's refs, disks or bucket, or refs that have gone back in time."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import hedgerow
+from hedgerow.cluster import local, ports, setup
+from hedgerow.cluster.config import Cluster
+from hedgerow.cluster.replicas import open_objects
+from hedgerow.storage.logs import LoggedObjects
+
+sys.path.append(str(Path(__file__).parents[1] / "storage"))
+from garage_server import GARAGE, garage
+
+
+def rows(name):
+    ids = [f"{name}-{row}" for row in range(5)]
+    return {"id": ids, "payload": [each.encode() for each in ids]}
+
+
+def eventually(is_so):
+    deadline = time.monotonic() + 120
+    while True:
+        with suppress(hedgerow.Unavailable):
+            if is_so():
+                return
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
+
+
+class Lab:
+    def __init__(self, folder, size):
+        self.folder = folder
+        folder.mkdir()
+        nodes = [
+            {"name": f"node{number}", "host": "127.0.0.1", "port": port, "data": f"node{number}"}
+            for number, port in enumerate(ports.reserve(folder, size), 1)
+        ]
+        self.url = setup.client_url(setup.create(folder, {"cores": 1}, nodes).nodes)
+        self.token = (folder / "secrets/admin.token").read_text().strip()
+        self._plain = (folder / setup.CLUSTER_FILE).read_text()
+
+    def describe(self, **tables):
+        lines = [self._plain]
+        for name, table in tables.items():
+            lines += [f"[{name}]", *(f"{key} = {json.dumps(value)}" for key, value in table.items() if value)]
+        (self.folder / setup.CLUSTER_FILE).write_text("\n".join(lines))
+
+    def connect(self, **options):
+        return hedgerow.connect(self.url, self.token, **options)
+
+    def up(self):
+        local.up(self.folder)
+        return self.connect()
+
+    def down(self):
+        local.down(self.folder)
+
+    def write(self, name):
+        store = self.up()
+        assert store.create_branch("main", exist_ok=True).import_rows(rows(name)).added == 5
+        store.pin("main", name)
+
+    def assert_reads(self, name):
+        assert self.up().snapshot(name).get(rows(name)["id"]).to_pydict() == rows(name)
+
+    def assert_refuses(self, reason):
+        with pytest.raises(hedgerow.WrongStore, match=reason):
+            self.up()
+        with pytest.raises(hedgerow.Unavailable, match=reason):
+            self.connect(timeout=0.5).gc()
+        self.down()
+
+    def held(self, node="node1"):
+        disk = LoggedObjects(self.folder / node / "objects")
+        return {name for epoch in disk.list_epochs() for name in disk.list_names(epoch)}
+
+    def marks(self, node="node1"):
+        return {mark.name for mark in self.folder.glob(f"{node}/objects/marks/*")}
+
+
+@pytest.fixture
+def lab(tmp_path):
+    labs = []
+
+    def make(size=1, **tables):
+        labs.append(Lab(tmp_path / f"lab{len(labs)}", size))
+        labs[-1].describe(**tables)
+        return labs[-1]
+
+    yield make
+    for each in labs:
+        each.down()
+
+
+@contextmanager
+def running_etcd(data, port):
+    client, peer = (f"http://127.0.0.1:{each}" for each in (port, port + 1))
+    urls = {"listen-client": client, "advertise-client": client, "listen-peer": peer}
+    flags = [f"--{name}-urls={url}" for name, url in (urls | {"initial-advertise-peer": peer}).items()]
+    command = [Path(sys.executable).with_name("etcd"), f"--data-dir={data}", *flags]
+    command[0] = command[0] if command[0].exists() else "etcd"
+    with subprocess.Popen([*command, f"--initial-cluster=default={peer}"], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            yield {"endpoints": [client]}
+        finally:
+            etcd.kill()
+
+
+@pytest.fixture
+def etcd_port(tmp_path):
+    (tmp_path / "ports").mkdir()
+    return ports.reserve(tmp_path / "ports", 1)[0]
+
+
+@pytest.fixture
+def etcd(tmp_path, etcd_port):
+    with running_etcd(tmp_path / "etcd", etcd_port) as table:
+        yield table
+
+
+def test_an_empty_etcd_founds_nothing_over_the_disks(lab, etcd):
+    (one := lab()).write("a")
+    one.down()
+    before = one.held()
+    one.describe(etcd=etcd)
+    one.assert_refuses("the refs are empty, but beside them are the objects of store")
+    one.describe()
+    one.assert_reads("a")
+    assert one.held() == before
+
+
+@pytest.mark.parametrize("has_a_store", [False, True])
+def test_a_second_cluster_on_one_etcd_is_refused(lab, etcd, has_a_store):
+    first, second = lab(etcd=etcd), lab()
+    first.up()
+    if has_a_store:
+        second.write("b")
+        second.down()
+    second.describe(etcd=etcd)
+    second.assert_refuses("holds the objects of store" if has_a_store else "missing, or another store's")
+    first.write("a")
+    first.up().gc()
+    first.assert_reads("a")
+
+
+@pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
+def test_a_bucket_serves_one_store(lab, tmp_path):
+    with garage(tmp_path) as ([table], _):
+        s3 = msgspec.to_builtins(table)
+        first, second = lab(s3=s3), lab(s3=s3)
+        first.write("a")
+        second.assert_refuses("the refs are empty, but beside them are the objects of store")
+        second.describe(s3=s3 | {"prefix": "other"})
+        second.write("b")
+        second.down()
+        second.describe(s3=s3)
+        second.assert_refuses("the objects beside them are those of store")
+        second.describe()
+        second.assert_refuses("missing, or another store's")
+
+        first.up().gc()
+        first.assert_reads("a")
+        bucket = open_objects(Cluster([], "secrets", False, s3=table), None, None)
+        eventually(lambda: len(asyncio.run(bucket.marks())) == 1)
+
+
+def test_a_node_with_the_disk_of_another_store_stands_aside(lab, tmp_path):
+    (other := lab()).write("theirs")
+    other.down()
+    (ours := lab(3)).write("a")
+    ours.down()
+    (disk := ours.folder / "node1/objects").rename(tmp_path / "own")
+    shutil.copytree(other.folder / "node1/objects", disk)
+
+    with pytest.raises(hedgerow.WrongStore, match=r"node1 refuses to serve: .* holds the objects of store"):
+        ours.up()
+    store = ours.connect()
+    for number in range(8):
+        store.create_branch(f"job/{number}", "main").import_rows(rows(number))
+        store.merge(f"job/{number}", into="main")
+    store.gc()
+
+    assert (ours.held(), ours.marks()) == (other.held(), other.marks())
+    assert not ours.held("node2") & other.held()
+    assert (store.check().kept, store.check().findings) == ("", [])
+    ours.down()
+    shutil.rmtree(disk)
+    (tmp_path / "own").rename(disk)
+    assert ours.up().snapshot("main").count() == 45
+
+
+def assert_goes_on_and_keeps(lab, newer):
+    store = lab.connect()
+    eventually(lambda: store.pins() == ["a"])
+    trunk = store.branch("main")
+    assert [trunk.import_rows(rows("new")).added for _ in range(2)] == [5, 0]
+    assert store.snapshot("main").get(rows("new")["id"]).to_pydict() == rows("new")
+    with pytest.raises(hedgerow.NotFound):
+        store.snapshot("main").get(["lost-0"])
+    assert store.check().findings == []
+    assert "accept-refs" in store.check().kept
+    assert "accept-refs" in store.status()["kept"]
+    with pytest.raises(hedgerow.WrongStore, match="accept-refs"):
+        store.gc()
+    assert newer <= lab.held()
+
+    assert hedgerow.accept_refs(lab.url, lab.token)
+    store.gc()
+    assert not newer & lab.held()
+    assert (store.check().kept, store.check().findings) == ("", [])
+
+
+def test_an_etcd_is_restored_under_running_nodes(lab, tmp_path, etcd_port):
+    with running_etcd(data := tmp_path / "etcd", etcd_port) as table:
+        (one := lab(etcd=table)).write("a")
+    shutil.copytree(data, tmp_path / "backup")
+    older = one.held()
+    with running_etcd(data, etcd_port):
+        one.write("lost")
+        one.assert_reads("lost")
+        marks = one.marks()
+        one.connect().branch("main").import_rows(rows("more"))
+        eventually(lambda: not marks & one.marks())
+    newer = one.held() - older
+    with running_etcd(tmp_path / "backup", etcd_port):
+        eventually(lambda: one.connect(timeout=1).status()["kept"])
+        eventually(lambda: len(one.connect(timeout=1).status()["nodes"][0]["restarts"]) == 5)
+        assert_goes_on_and_keeps(one, newer)
+
+
+def test_a_salvage_needs_no_other_step(lab, tmp_path):
+    (three := lab(3)).write("a")
+    three.down()
+    older = set().union(*(three.held(f"node{number}") for number in (1, 2, 3)))
+    shutil.copytree(three.folder / "node1", tmp_path / "old")
+    three.write("lost")
+    eventually(lambda: len(three.held() - older) == 2)
+    three.down()
+    newer = three.held() - older
+    for part in three.folder.glob("node?/*"):
+        if part.is_dir() and part.name not in ("objects", "index", "repair"):
+            shutil.rmtree(part)
+            if part.parent.name == "node1":
+                shutil.copytree(tmp_path / "old" / part.name, part)
+
+    described = local._Local(three.folder)
+    assert described.start(described.cluster.nodes, patience_s=1)
+    recover = ["cluster", "recover", three.folder / setup.CLUSTER_FILE, "--salvage", "--yes"]
+    subprocess.run([sys.executable, "-m", "hedgerow", *recover], check=True)
+    three.up()
+    assert_goes_on_and_keeps(three, newer)
