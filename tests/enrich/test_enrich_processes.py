@@ -71,7 +71,7 @@ def test_a_paused_worker_loses_its_batch_and_does_no_harm_on_waking(store, addre
 def test_the_command_runs_workers_and_status_shows_the_coverage(store, n, noted, command):
     load(store, n.main, 200)
     done = command(*enrich(n.main, "slow", "--workers", "3", "--batch-size", "20", "--json"))
-    assert json.loads(done.stdout) == {"computed": 200, "committed": 200}
+    assert json.loads(done.stdout) == {"computed": 200, "committed": 200, "skipped": 0}
     assert calls(noted) == Counter(ids(200))
     load(store, n.main, 100, start=200)
     assert json.loads(command("status", n.main, "--json").stdout)["coverage"] == {
@@ -85,7 +85,7 @@ def test_the_command_runs_workers_and_status_shows_the_coverage(store, n, noted,
 def test_the_command_keeps_to_its_filter(store, n, noted, command):
     load(store, n.main, 50)
     done = command(*enrich(n.main, "note", "--where", "10 <= x < 20", "--json"))
-    assert json.loads(done.stdout) == {"computed": 10, "committed": 10}
+    assert json.loads(done.stdout) == {"computed": 10, "committed": 10, "skipped": 0}
     assert calls(noted) == Counter(ids(10, 10))
     refused = command(*enrich(n.main, "note", "--where", "z > 1"))
     assert refused.returncode and "there is no column 'z'" in refused.stderr
