@@ -59,4 +59,7 @@ Applying only the WAL's new frames would cut the last figure, but we would have 
 - Ending idle turns on local disks too looked simpler. But it checkpoints a second after the last write, just when someone may be copying the folder.
 - Renewing the file at every commit cost about 10% of one-row imports on ext4. On a local disk nobody needs that time, so it is left alone.
 
+Last, four writers on two mounts ran cycles and `gc` for 25 s, with sizes cached for 60 s and names for 3 s, beside a reader on a third.
+All 164 acknowledged rows were there, `check` was clean, and none of 4,704 scans went back in time. Turns are not fair: one host made 145 of the cycles.
+
 None of this has run on a real NFS or Lustre.
