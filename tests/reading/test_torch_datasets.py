@@ -1,5 +1,11 @@
 """The PyTorch datasets give each row once, under any loader."""
 
+import copy
+import multiprocessing
+import pickle
+import time
+
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
@@ -32,6 +38,14 @@ def pin(tmp_path, n):
 
 def numbers(dataset, **options):
     return [batch["n"].tolist() for batch in DataLoader(dataset, batch_size=None, **options)]
+
+
+def refusal(loader):
+    with pytest.raises(hedgerow.InvalidInput) as caught:
+        next(items := iter(loader))
+    if loader.num_workers:
+        items._shutdown_workers()  # The garbage collector would wait five seconds for each.
+    return str(caught.value)
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
@@ -67,6 +81,124 @@ def test_persistent_workers_follow_epochs_and_resume_anywhere(pin):
     assert len(whole) == 23 and whole != run(0)
     for start in range(len(whole) + 2):
         assert run(1, start) == whole[start:]
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True}])
+def test_a_resume_point_serves_one_pass(pin, options):
+    dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)
+    loader = DataLoader(dataset, batch_size=None, **options)
+
+    def run():
+        torch.manual_seed(0)
+        return [batch["n"].tolist() for batch in loader]
+
+    dataset.set_epoch(2)
+    whole = run()
+    dataset.set_epoch(2, start=15)
+    assert [run(), run()] == [whole[15:], whole]
+
+
+def test_a_worker_that_starts_late_leaves_a_later_resume_point_alone(pin):
+    dataset = IterableDataset(pin, ["n"], batch_size=10)
+    whole = numbers(dataset, num_workers=2)
+    options = {"num_workers": 2, "persistent_workers": True, "worker_init_fn": lambda at: time.sleep(at / 2)}
+    loader = DataLoader(dataset, batch_size=None, **options)
+    next(iter(loader))
+    dataset.set_epoch(0, start=6)
+    assert [batch["n"].tolist() for batch in loader] == whole[6:]
+
+
+def test_resuming_in_another_layout_is_refused(pin):
+    def make(**options):
+        return IterableDataset(pin, ["n"], shuffle=1, batch_size=10, **options)
+
+    first = make()
+    whole = numbers(first, num_workers=2)
+    assert first.layout == (1, 2)
+    for dataset, layout, workers in [
+        (first, None, 3),
+        (pickle.loads(pickle.dumps(first)), None, 0),
+        (make(), [1, 2], 1),
+        (make(shard=(0, 2)), first.layout, 2),
+    ]:
+        dataset.set_epoch(0, start=5, layout=layout)
+        assert "1 ranks with 2 workers" in refusal(DataLoader(dataset, None, num_workers=workers))
+    assert "batch_size=None" in refusal(DataLoader(first, 2, num_workers=2))
+    assert numbers(first, num_workers=2) == whole[5:]
+
+    unchecked = make()
+    next(iter(unchecked))
+    with pytest.warns(UserWarning, match="layout"):
+        unchecked.set_epoch(0, start=5)
+    assert numbers(unchecked, num_workers=2) == whole[5:]
+
+
+@pytest.mark.parametrize("clone", [copy.copy, copy.deepcopy, lambda each: pickle.loads(pickle.dumps(each))])
+def test_a_copy_has_its_own_place(pin, clone):
+    dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)
+    dataset.set_epoch(1)
+    whole = numbers(dataset)
+    dataset.set_epoch(1, start=4)
+    twin = clone(dataset)
+    loader = DataLoader(twin, batch_size=None, num_workers=1, persistent_workers=True)
+    assert [batch["n"].tolist() for batch in loader] == whole[4:]
+    twin.set_epoch(2)
+    assert [batch["n"].tolist() for batch in loader] not in (whole, whole[4:])
+    assert numbers(dataset) == whole[4:]
+
+
+def test_a_forked_rank_has_its_own_place(pin):
+    dataset = IterableDataset(pin, ["n"], batch_size=10)
+    dataset.set_epoch(0, start=20, layout=(1, 1))
+    rank = multiprocessing.get_context("fork").Process(
+        target=numbers, args=[dataset], kwargs={"num_workers": 1}
+    )
+    rank.start()
+    rank.join()
+    assert (rank.exitcode, numbers(dataset)) == (0, [[200, 201, 202]])
+
+
+def test_accelerate_counts_epochs_unless_the_program_does(pin):
+    prepare = pytest.importorskip("accelerate.data_loader").prepare_data_loader
+    dataset = IterableDataset(pin, ["n"], shuffle=1, batch_size=10)
+    epochs = [dataset.set_epoch(epoch) or numbers(dataset) for epoch in range(4)]
+    loader = prepare(DataLoader(dataset, batch_size=None))
+    dataset.set_epoch(3, start=5)
+    assert [[batch["n"].tolist() for batch in loader] for _ in range(2)] == [epochs[3][5:], epochs[1]]
+
+
+@pytest.mark.parametrize("own", [{}, {"batch_size": 10}, {"batch_size": 10, "even": True, "shard": (1, 2)}])
+def test_a_loader_has_its_exact_length(pin, own):
+    dataset = IterableDataset(pin, ["n"], **own)
+    assert len(dataset) == sum(1 for _ in dataset)
+    for options in (
+        {"batch_size": None},
+        {"batch_size": 1},
+        {"batch_size": 16, "drop_last": True},
+        {"batch_size": 16},
+    ):
+        loader = DataLoader(dataset, num_workers=3, collate_fn=len, **options)
+        assert len(loader) == sum(1 for _ in loader)
+
+
+def test_a_tensor_keeps_its_shape(tmp_path):
+    stored = np.arange(48, dtype="f").reshape(2, 2, 3, 4)
+    mels = stored.transpose(0, 2, 3, 1)
+    flat = pa.FixedSizeListArray.from_arrays(stored.reshape(-1), 24)
+    bins = pa.fixed_shape_tensor(pa.float32(), [2, 3, 4], permutation=[1, 2, 0]).wrap_array(flat)
+    store = hedgerow.connect(tmp_path)
+    main = store.create_branch("main")
+    main.import_rows({"id": list("abc")})
+    main.attach(
+        "p", pa.table({"id": list("ab"), "bins": bins, "in": pa.StructArray.from_arrays([bins], ["x"])})
+    )
+    pin = store.snapshot("main")
+
+    (batch,) = IterableDataset(pin, batch_size=3)
+    assert batch["p/bins"][:2].tolist() == mels.tolist() and batch["p/bins"][2].isnan().all()
+    for rows in list(IterableDataset(pin)), MapDataset(pin):
+        assert rows[1]["p/bins"].tolist() == rows[1]["p/in"]["x"].tolist() == mels[1].tolist()
+        assert rows[2] == {"id": "c", "p/bins": None, "p/in": None}
 
 
 def test_batches_hold_tensors_and_lists(pin):

@@ -1,0 +1,75 @@
+"""Who is reading a dataset: which rank, and through what loader.
+
+A dataset's length and its share of the rows depend on its loader, and neither PyTorch nor Accelerate tells it of
+that. But the loader is among its callers: in the rank, in a worker that was forked from there, and while the
+dataset is pickled for a worker that is spawned.
+"""
+
+import inspect
+import os
+from typing import Any, NamedTuple
+
+import torch.distributed
+import torch.utils.data
+
+LEAVE_OUT = (
+    "leave the loader out of accelerator.prepare(), since it divides the rows among the ranks by itself"
+)
+
+_ACCELERATE = "accelerate.data_loader"
+_LOADER_MODULES = ("torch.utils.data.dataloader", "torchdata.stateful_dataloader", _ACCELERATE)
+
+
+class Loader(NamedTuple):
+    """The defaults describe a dataset that is read directly."""
+
+    workers: int = 1
+    """It is 1 too where the rank reads for itself."""
+    batch_size: int = 1
+    drop_last: bool = False
+    in_order: bool = True
+    prepared: bool = False
+    """Whether it went through Accelerate's `prepare`, which divides all that it reads among the ranks."""
+    dispatches: bool = False
+    """Whether Accelerate reads it on one rank, joins a batch for each rank, and cuts the result into equal parts."""
+
+
+class Caller(NamedTuple):
+    rank: int
+    ranks: int
+    loader: Loader
+
+
+def caller() -> Caller:
+    if torch.distributed.is_available() and torch.distributed.is_initialized():
+        rank, ranks = torch.distributed.get_rank(), torch.distributed.get_world_size()
+    elif "RANK" in os.environ and "WORLD_SIZE" in os.environ:
+        rank, ranks = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+    else:
+        rank, ranks = 0, 1
+    return Caller(rank, ranks, calling_loader() or Loader())
+
+
+def calling_loader() -> Loader | None:
+    loaders: list[Any] = []
+    frame = inspect.currentframe()
+    while frame := frame and frame.f_back:
+        if frame.f_globals.get("__name__", "").startswith(_LOADER_MODULES):
+            owner = frame.f_locals.get("self")
+            if isinstance(owner, torch.utils.data.DataLoader) or _is_prepared(owner):
+                loaders.append(owner)
+    if not loaders:
+        return None
+    loader = loaders[0]
+    return Loader(
+        max(loader.num_workers, 1),
+        loader.batch_size or 1,
+        loader.drop_last,
+        getattr(loader, "in_order", True),
+        any(map(_is_prepared, loaders)),
+        any(type(each).__name__ == "DataLoaderDispatcher" for each in loaders),
+    )
+
+
+def _is_prepared(owner: object) -> bool:
+    return type(owner).__module__ == _ACCELERATE and hasattr(owner, "base_dataloader")

@@ -1,0 +1,211 @@
+"""Datasets of one snapshot's rows: streamed, or by index."""
+
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, islice
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import torch.utils.data
+
+from hedgerow.client.snapshot import Snapshot, whole_number
+from hedgerow.errors import InvalidInput
+from hedgerow.torch.callers import LEAVE_OUT, Caller
+from hedgerow.torch.items import as_columns, as_rows
+from hedgerow.torch.passes import Resumable
+
+Transform = Callable[[dict[str, Any]], Any]
+
+_ROWS_AT_ONCE = 64
+
+
+class IterableDataset(Resumable):
+    """A rank's rows, divided among its loader workers. The parts differ by a row at most.
+
+    Each item is a dict: of one row's values, or with `batch_size`, of a tensor or list for each column. The rank
+    and the world size default to those of `torch.distributed` when a pass begins. `even` leaves out the row that
+    some parts have over the others, so that every rank takes the same number of steps.
+    """
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        columns: Sequence[str] | None = None,
+        *,
+        where: pc.Expression | None = None,
+        shuffle: int | None = None,
+        buffer_rows: int | None = None,
+        batch_size: int | None = None,
+        shard: tuple[int, int] | None = None,
+        even: bool = False,
+        transform: Transform | None = None,
+    ) -> None:
+        super().__init__(shard)
+        self._rows = snapshot.count(where=where)
+        # This refuses bad arguments here, rather than in a worker.
+        snapshot.scan(columns, shard, where=where, shuffle=shuffle, buffer_rows=buffer_rows)
+        self._snapshot = snapshot
+        self._columns = columns
+        self._where = where
+        self._shuffle = shuffle
+        self._buffer_rows = buffer_rows
+        self._batch_size = None if batch_size is None else whole_number("batch_size", batch_size, 1)
+        self._even = even
+        self._transform = transform
+
+    @property
+    def layout(self) -> tuple[int, int] | None:
+        """The numbers of ranks and of workers in the latest pass. Save it with a checkpoint, for `set_epoch`."""
+        return self._cursor.layout if all(self._cursor.layout) else None
+
+    def set_epoch(self, epoch: int, start: int = 0, *, layout: Sequence[int] | None = None) -> None:
+        """Choose the next pass: each epoch has its own shuffle.
+
+        To resume one, `start` is how many items this rank took from a `DataLoader(batch_size=None)`. The order
+        depends on the numbers of ranks and workers, so the pass is refused unless they are those of `layout`.
+        """
+        start = whole_number("start", start, 0)
+        if layout is not None:
+            if not isinstance(layout, Sequence) or len(layout) != 2:
+                raise InvalidInput(f"layout must be (ranks, workers), not {layout!r:.80}")
+            ranks, workers = whole_number("ranks", layout[0], 1), whole_number("workers", layout[1], 0)
+            self._cursor.layout = ranks, max(workers, 1)
+        if start and not self.layout:
+            warnings.warn(
+                "start gives the wrong rows unless the numbers of ranks and workers are as before. Save"
+                " dataset.layout and pass it as layout= to have that checked, or use hedgerow.torch.Batches",
+                stacklevel=2,
+            )
+        self._move(epoch, start)
+
+    def __len__(self) -> int:
+        """The items of this rank in a whole epoch."""
+        return self._length(self._items(self._divide(self._caller())[2]))
+
+    def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
+        rank, ranks, rows = self._divide(caller)
+        workers, size = len(rows), self._batch_size or 1
+        if start and caller.loader.prepared and caller.ranks > 1:
+            raise InvalidInput(f"a loader that Accelerate divides cannot resume from start: {LEAVE_OUT}")
+        if start and (before := self.layout) and before != (ranks, workers):
+            raise InvalidInput(
+                f"start counts items of {before[0]} ranks with {before[1]} workers each, and now there are {ranks}"
+                f" with {workers}. Resume as before, or use hedgerow.torch.Batches, which resumes on any number"
+            )
+        part, taken = _resumed(self._items(rows), start)[worker]
+        reader = self._snapshot.scan(
+            self._columns,
+            (rank * workers + part, ranks * workers),
+            where=self._where,
+            shuffle=None if self._shuffle is None else self._shuffle + (epoch << 64),
+            buffer_rows=self._buffer_rows,
+            start=taken * size,
+        )
+        tables = _resized(_limited(reader, rows[part] - taken * size), self._batch_size or _ROWS_AT_ONCE)
+        items: Iterator[Any] = (
+            map(as_columns, tables) if self._batch_size else chain.from_iterable(map(as_rows, tables))
+        )
+        return self._noting(map(self._transform, items) if self._transform else items, (ranks, workers))
+
+    def _noting(self, items: Iterator[Any], layout: tuple[int, int]) -> Iterator[Any]:
+        """A look at the first item is not a pass that anyone resumes."""
+        yield from islice(items, 1)
+        self._cursor.layout = layout
+        yield from items
+
+    def _items(self, rows: list[int]) -> list[int]:
+        return [-(-count // (self._batch_size or 1)) for count in rows]
+
+    def _divide(self, caller: Caller) -> tuple[int, int, list[int]]:
+        """This rank, the number of ranks, and the rows of each of its workers."""
+        by_accelerate = caller.loader.prepared and caller.ranks > 1
+        rank, ranks = self._shard or ((0, 1) if by_accelerate else (caller.rank, caller.ranks))
+        workers = caller.loader.workers
+        parts = ranks * workers
+        rows = [
+            self._rows // parts
+            if self._even
+            else self._rows * (part + 1) // parts - self._rows * part // parts
+            for part in range(rank * workers, (rank + 1) * workers)
+        ]
+        if by_accelerate and ranks > 1:
+            raise InvalidInput(f"Accelerate would divide this shard again: drop shard=, or {LEAVE_OUT}")
+        return rank, ranks, self._whole_steps(rows, caller) if by_accelerate else rows
+
+    def _whole_steps(self, rows: list[int], caller: Caller) -> list[int]:
+        """Accelerate drops or repeats the rows of a step that it cannot divide equally."""
+        loader, size = caller.loader, self._batch_size or 1
+        step = size * loader.batch_size * caller.ranks
+        if loader.dispatches and min(size, loader.batch_size) == 1 and step % caller.ranks**2 == 0:
+            step = caller.ranks
+        if (spare := sum(count % step for count in rows)) and not (self._even or loader.drop_last):
+            raise InvalidInput(
+                f"Accelerate would drop or repeat rows to give {caller.ranks} ranks equal batches:"
+                f" pass even=True to leave out {spare} of {self._rows:,} rows, or {LEAVE_OUT}"
+            )
+        return [count - count % step for count in rows]
+
+
+class MapDataset(torch.utils.data.Dataset):  # type: ignore[misc]
+    """Rows by their index, each a dict. A loader reads all of a batch's rows in one request."""
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        columns: Sequence[str] | None = None,
+        *,
+        where: pc.Expression | None = None,
+        transform: Transform | None = None,
+    ) -> None:
+        self._rows = snapshot.count(where=where)
+        self._columns = snapshot.take([], columns).column_names
+        self._snapshot = snapshot
+        self._where = where
+        self._transform = transform
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def __getitem__(self, index: int) -> Any:
+        return self.__getitems__([index])[0]
+
+    def __getitems__(self, indexes: Sequence[int]) -> list[Any]:
+        for index in indexes:
+            if not -self._rows <= index < self._rows:
+                raise IndexError(f"there is no row {index} among {self._rows}")
+        positions = [int(index) % self._rows for index in indexes]
+        rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
+        return list(map(self._transform, rows)) if self._transform else rows
+
+
+def _resumed(items: list[int], start: int) -> list[tuple[int, int]]:
+    """For each worker, the part to read and how many of its items were taken.
+
+    A loader asks its workers in turn from the first, so that one takes over the part whose turn it was.
+    """
+    rounds = min(start // len(items), *items)
+    ahead = [part for part, count in enumerate(items) if count > rounds][: start - rounds * len(items)]
+    behind = [(part, rounds) for part in range(len(items)) if part > max(ahead, default=-1)]
+    return behind + [(part, rounds + (part in ahead)) for part in range(len(items) - len(behind))]
+
+
+def _limited(batches: Iterable[pa.RecordBatch], rows: int) -> Iterator[pa.RecordBatch]:
+    for batch in batches if rows > 0 else ():
+        yield batch.slice(0, rows)
+        if (rows := rows - len(batch)) <= 0:
+            return
+
+
+def _resized(batches: Iterable[pa.RecordBatch], size: int) -> Iterator[pa.Table]:
+    held: list[pa.RecordBatch] = []
+    rows = 0
+    for batch in batches:
+        held.append(batch)
+        rows += len(batch)
+        if rows >= size:
+            table, whole = pa.Table.from_batches(held), rows - rows % size
+            yield from (table.slice(start, size) for start in range(0, whole, size))
+            held, rows = table.slice(whole).to_batches(), rows - whole
+    if rows:
+        yield pa.Table.from_batches(held)

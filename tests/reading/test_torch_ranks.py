@@ -1,0 +1,56 @@
+"""Two real ranks get every row once, or an error, whatever library runs them."""
+
+import json
+import os
+import socket
+import subprocess
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+
+import hedgerow
+
+pytest.importorskip("torch")
+
+ROWS = 1000
+
+
+def torchrun(ranks, script, *arguments):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    options = [f"--nproc-per-node={ranks}", "--master-addr=127.0.0.1", f"--master-port={port}"]
+    command = [
+        sys.executable,
+        "-m",
+        "torch.distributed.run",
+        *options,
+        Path(__file__).parent / script,
+        *arguments,
+    ]
+    environment = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"}
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
+
+
+@pytest.mark.parametrize(("library", "cases"), [("plain", 6), ("accelerate", 10), ("lightning", 4)])
+def test_two_ranks(tmp_path, library, cases):
+    if library != "plain" and not find_spec(library):
+        pytest.skip(f"{library} is not installed")
+    store = hedgerow.connect(tmp_path / "store")
+    store.create_branch("main").import_rows({"id": [f"s{i}" for i in range(ROWS)], "n": range(ROWS)})
+    store.pin("main", "run")
+
+    done = torchrun(2, "rank_job.py", library, tmp_path)
+
+    assert done.returncode == 0, done.stderr
+    first, second = (json.loads((tmp_path / f"{rank}.json").read_text()) for rank in range(2))
+    assert len(first) == len(second) == cases
+    for case in first:
+        both = first[case] + second[case]
+        if case.startswith("refused"):
+            assert "accelerator.prepare()" in first[case] and first[case] == second[case], case
+        elif case == "even":
+            assert len(first[case]) == len(second[case]) and len(both) == len(set(both)) == ROWS - ROWS % 14
+        else:
+            assert sorted(both) == list(range(ROWS)) and len(first[case]) == ROWS // 2, case
