@@ -26,7 +26,7 @@ from hedgerow.cluster import local
 
 BATCH = 10_000
 WRITERS = 8
-CORPUS = Corpus(seed_of("features"), False, 32)
+CORPUS = Corpus(seed_of("features"), "random", 32)
 
 
 def timed(label: str, call: Callable[[int], object], repeats: int = 1) -> None:

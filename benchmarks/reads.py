@@ -21,7 +21,7 @@ BATCH = 10_000
 
 
 def corpus(name: str, payload_bytes: int = 32) -> Corpus:
-    return Corpus(seed_of(name), False, payload_bytes)
+    return Corpus(seed_of(name), "random", payload_bytes)
 
 
 def load_rows(branch: hedgerow.Branch, rows: int, batch: int, payload_bytes: int = 32) -> None:

@@ -18,7 +18,7 @@ from hedgerow.index.table import Table
 
 BATCH = 10_000
 KINDS = ("import", "contiguous", "import", "scattered")
-CORPUS = Corpus(seed_of("experiments"), ordered_ids=False, payload_bytes=32)
+CORPUS = Corpus(seed_of("experiments"), "random", payload_bytes=32)
 
 
 def write(cycle: int, loaded: int, batch: int = BATCH) -> tuple[str, str | None, pa.Table]:

@@ -7,13 +7,14 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 import click
 
 from benchmarks.peers import trials
 from benchmarks.peers.peer import PEERS
 from benchmarks.peers.trials import BATCH_ROWS, SPAWN, Case
+from hedgerow.bench.data import Ids
 from hedgerow.cli.output import echo_table
 
 T = TypeVar("T")
@@ -49,9 +50,9 @@ def _measure(case: Case, seconds: float) -> list[str]:
     "--seconds", type=click.FloatRange(0), default=8.0, help="Of each trial of writes. 0 times only reads."
 )
 @click.option("--peer", "names", type=click.Choice(PEERS), multiple=True, default=PEERS)
-@click.option("--ids", type=click.Choice(["random", "ordered"]), multiple=True, default=["random", "ordered"])
+@click.option("--ids", type=click.Choice(get_args(Ids)), multiple=True, default=["random", "ordered"])
 @click.option("--dir", "parent", type=click.Path(exists=True, file_okay=False), help="Where the data goes.")
-def main(rows: int, seconds: float, names: list[str], ids: list[str], parent: str | None) -> None:
+def main(rows: int, seconds: float, names: list[str], ids: list[Ids], parent: str | None) -> None:
     """Compare hedgerow with other stores on the same writes and reads."""
     if rows % BATCH_ROWS:
         raise click.BadParameter(f"must be a multiple of {BATCH_ROWS}", param_hint="--rows")
@@ -63,7 +64,7 @@ def main(rows: int, seconds: float, names: list[str], ids: list[str], parent: st
 
     with tempfile.TemporaryDirectory(prefix="peers-", dir=parent and os.path.abspath(parent)) as root:
         Path(root).chmod(0o711)  # PostgreSQL may run as another user
-        cases = [Case(n, kind == "ordered", rows, Path(root, f"{n}-{kind}")) for kind in ids for n in names]
+        cases = [Case(n, kind, rows, Path(root, f"{n}-{kind}")) for kind in ids for n in names]
         with ThreadPoolExecutor(len(cases)) as pool:
             loads = [pool.submit(_apart, trials.load, case) for case in cases]
         note(f"loaded {rows:,} rows into each store")
@@ -76,7 +77,7 @@ def main(rows: int, seconds: float, names: list[str], ids: list[str], parent: st
             except Exception as error:  # one store's failure must not cost the others' figures
                 note(f"{case.folder.name}: {error!r}")
                 cells, failed = ["failed"] + [""] * (len(HEADER) - 3), True
-            table.append(["ordered" if case.ordered_ids else "random", case.name, *cells])
+            table.append([case.ids, case.name, *cells])
             shutil.rmtree(case.folder)
     click.echo(
         f"{rows:,} rows, {os.cpu_count()} cores, {seconds:g} s a trial, {time.monotonic() - began:.0f} s"

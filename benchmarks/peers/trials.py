@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 
 from benchmarks.peers.peer import PRODUCERS, Peer, make
-from hedgerow.bench.data import KEY, Corpus, Producer, count_from, seed_of
+from hedgerow.bench.data import KEY, Corpus, Ids, Producer, count_from, seed_of
 
 BATCH_ROWS = 10_000
 LOAD_ROWS = 250_000
@@ -33,13 +33,13 @@ SPAWN = multiprocessing.get_context("spawn")
 @dataclass(frozen=True)
 class Case:
     name: str
-    ordered_ids: bool
+    ids: Ids
     rows: int
     folder: Path
 
     @property
     def corpus(self) -> Corpus:
-        return Corpus(seed_of("peers"), self.ordered_ids, payload_bytes=32)
+        return Corpus(seed_of("peers"), self.ids, payload_bytes=32)
 
     def peer(self) -> Peer:
         return make(self.name, self.folder)

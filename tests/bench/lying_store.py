@@ -1,5 +1,6 @@
 """A client that passes calls to a real store, and tells one kind of lie about the benchmark's trunks."""
 
+import contextlib
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -39,6 +40,8 @@ class LyingStore(Wrapper):
             raise
         if self._lie == "add a duplicate" and commit.unchanged:
             return altered(commit, added=commit.unchanged, unchanged=0)
+        if self._lie == "add nothing in a rerun" and commit.added and commit.unchanged:
+            return altered(commit, added=0, unchanged=commit.added + commit.unchanged)
         if self._lie == "apply a replay" and op_id in self._answered:
             return altered(commit, id="another")
         if self._lie == "lose replies" and op_id not in self._answered:
@@ -47,9 +50,26 @@ class LyingStore(Wrapper):
         self._answered.add(op_id)
         return commit
 
+    def create_branch(self, name, **options):
+        return LyingBranch(self._inner.create_branch(name, **options), self._lie)
+
+    def delete_branch(self, name, force, op_id):
+        if self._lie == "land an abandoned branch" and force:
+            with contextlib.suppress(hedgerow.Conflict):
+                self._inner.merge(name, into="bench/r/trunk-0")
+        self._inner.delete_branch(name, force=force, op_id=op_id)
+
     def snapshot(self, ref):
         snapshot = self._inner.snapshot(ref)
         return snapshot if ref.startswith("bench/base/") else LyingSnapshot(snapshot, self._lie)
+
+
+class LyingBranch(Wrapper):
+    def attach(self, producer, table, replace, op_id):
+        commit = self._inner.attach(producer, table, replace=replace, op_id=op_id)
+        if self._lie == "add a rerun's write":
+            return altered(commit, added=len(table), unchanged=0)
+        return commit
 
 
 class LyingSnapshot(Wrapper):
@@ -70,6 +90,10 @@ class LyingSnapshot(Wrapper):
             table = _with_value(table, key, pc.index(table[key].is_valid(), True).as_py(), None)
         elif self._lie == "invent a value":
             table = _with_value(table, key, len(table) - 1, 0.5)
+        elif self._lie == "undo the replaces":
+            for name in keys:
+                old = pc.subtract(table[name], pc.floor(table[name]))
+                table = table.set_column(table.column_names.index(name), name, old)
         return table.to_batches()
 
 

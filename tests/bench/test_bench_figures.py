@@ -16,10 +16,11 @@ SETTINGS = Settings(run="r", base="b", rate=10, seconds=10, open_branches=0)
 DUE = np.arange(100) / 10
 
 
-def journal(answered, **fields):
+def journal(answered, overlaps=False, **fields):
     cycles = np.zeros(100, CYCLE)
     cycles["job"], cycles["outcome"] = np.arange(100), Outcome.MERGED
     cycles["due"], cycles["answered"] = DUE, answered
+    cycles["overlaps"] = overlaps
     cycles["merge"] = cycles["cycle"] = answered - DUE
     return Journal(cycles.tobytes(), [Usage(1, 0.5, 10), Usage(4, 1.5, 1010)], **fields)
 
@@ -33,6 +34,12 @@ def test_a_stall_shows_in_the_gap_and_the_tail():
     assert figures.whole.merge.p99_ms == pytest.approx(2050, abs=1)
     assert figures.answers_each_second == [10, 10, 10, 10, 0, 0, 30, 10, 10, 10]
     assert not figures.overloaded
+
+
+def test_clean_merges_are_timed_apart_from_overlapping_ones():
+    overlaps = np.arange(100) % 2 == 1
+    figures = measure(SETTINGS, [journal(DUE + np.where(overlaps, 0.7, 0.05), overlaps)])
+    assert (figures.clean_merges.p99_ms, figures.overlapping_merges.p50_ms) == pytest.approx((50, 700))
 
 
 def test_a_store_at_half_the_rate_is_overloaded():

@@ -72,8 +72,42 @@ def test_a_wrong_answer_is_caught(tmp_path, lie, complaint):
     assert complaint in "\n".join(report.problems)
 
 
+BAD_DAY = small(mix="bad-day", ids="paths", rate=75, seconds=2, batch_rows=50)
+
+
+@pytest.mark.parametrize(("lie", "changes"), [("lose replies", {}), (None, {"trunks": 4, "saturate": 8})])
+def test_an_honest_store_gets_through_the_bad_day(tmp_path, lie, changes):
+    report = run(partial(LyingStore, str(tmp_path), lie), msgspec.structs.replace(BAD_DAY, **changes))
+    assert report.problems == []
+    assert report.rows_scanned == report.rows_held > 0
+    assert not [name for name in hedgerow.connect(str(tmp_path)).branches() if "job" in name]
+    if not changes:
+        counts = report.figures.counts
+        assert min(counts[name] for name in ("duplicates", "replaces", "abandoned", "conflicts")) > 0
+
+
+@pytest.mark.parametrize(
+    ("lie", "complaint"),
+    [
+        ("add nothing in a rerun", "in the log's order"),
+        ("add a rerun's write", "the write's added and unchanged"),
+        ("miscount a conflict", "the conflict's total"),
+        ("land an abandoned branch", "the merge's added and unchanged: got (0, 50)"),
+        ("undo the replaces", "expected 1."),
+    ],
+)
+def test_a_wrong_answer_is_caught_on_the_bad_day(tmp_path, lie, complaint):
+    report = run(partial(LyingStore, str(tmp_path), lie), BAD_DAY)
+    assert complaint in "\n".join(report.problems)
+
+
+def test_the_bad_day_needs_room_for_its_longest_job():
+    with pytest.raises(BenchError, match="at least 400 rows"):
+        small(mix="bad-day", rows=300)
+
+
 def test_two_machines_share_a_run_over_several_trunks(connect):
-    settings = small(machines=2, processes=2, trunks=4, ordered_ids=True)
+    settings = small(machines=2, processes=2, trunks=4, ids="ordered")
     with ThreadPoolExecutor(2) as pool:
         first, second = pool.map(partial(run, connect, settings), range(2))
     assert first == second

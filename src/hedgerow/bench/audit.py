@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
@@ -12,8 +13,10 @@ from hedgerow import Commit, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.oracle import Finding, Shard, Target, oracle_of
-from hedgerow.bench.plan import Twist, plan_of
+from hedgerow.bench.plan import plan_of
 from hedgerow.bench.records import Cycles, Journal, Outcome, Pinned, cycles_of
+from hedgerow.bench.rules import Rules
+from hedgerow.bench.scripts import MOST_ATTEMPTS
 from hedgerow.bench.settings import Settings
 
 SHARD_ROWS = 4_000_000
@@ -67,7 +70,7 @@ def _shards(settings: Settings, target: int, rows: int) -> list[Shard]:
 class _Auditor:
     """Works out which jobs a ref holds from its log, having checked the log against the journals.
 
-    A cycle is known here by its key, which is twice its job's number, plus one for a twin.
+    A cycle is known here by its key: its job times `MOST_ATTEMPTS`, plus its attempt.
     """
 
     def __init__(self, store: Store, settings: Settings, journals: list[Journal]) -> None:
@@ -78,7 +81,7 @@ class _Auditor:
         self._first = journals[0]
         self._first_cycles = cycles_of(journals[:1])
         """Those that share a clock with the pin and the crossings."""
-        self._merge_op = re.compile(re.escape(settings.name("")) + r"(job|twin)-(\d+)/merge")
+        self._merge_op = re.compile(re.escape(settings.name("")) + r"job-(\d+)(?:-(\d+))?/merge")
         self._base = store.snapshot(settings.base_pin).id
         self._main_line: list[str] = []
 
@@ -90,12 +93,14 @@ class _Auditor:
         mine = self._cycles[self._plan.trunk[self._cycles["job"]] == number]
         merged = mine[mine["outcome"] == Outcome.MERGED]
         acknowledged = dict(zip(_keys(merged), merged["commit"].tolist(), strict=True))
-        lost = [key // 2 for key, commit in acknowledged.items() if merges.get(key) != commit]
-        expect("jobs whose acknowledged merge is not in the log", lost[:5], [])
+        lost = [
+            key for key, commit in acknowledged.items() if key not in merges or _hash(merges[key]) != commit
+        ]
+        expect("jobs whose acknowledged merge is not in the log", _some_jobs(lost), [])
         doubtful = mine[mine["outcome"] == Outcome.IN_DOUBT]
-        doubtful = doubtful[~doubtful["twin"] | (self._plan.twist[doubtful["job"]] != Twist.CONFLICT)]
         stray = merges.keys() - acknowledged.keys() - set(_keys(doubtful))
-        expect("jobs in the log that were refused or never sent", [key // 2 for key in stray][:5], [])
+        expect("jobs in the log that were refused or never sent", _some_jobs(stray), [])
+        self._replay(mine, merges)
 
         if number == 0:
             self._main_line = [commit.id for commit in line]
@@ -116,7 +121,7 @@ class _Auditor:
         merges = self._merges(line)
         self._expect_earlier_merges(merges, 0, pinned.asked)
         later = self._first_cycles[self._first_cycles["due"] > pinned.answered]
-        expect("later jobs that it holds", [key // 2 for key in _keys(later) if key in merges][:5], [])
+        expect("later jobs that it holds", _some_jobs(merges.keys() & _keys(later)), [])
         return self._target(pinned.name, snapshot.id, line, merges)
 
     def _line(self, head: str) -> list[Commit]:
@@ -130,31 +135,72 @@ class _Auditor:
             head = commit.parents[0] if commit.parents else ""
         raise WrongAnswer("the log ends before the loaded rows")
 
-    def _merges(self, commits: Iterable[Commit]) -> dict[int, int]:
-        """The hash of the commit id of each cycle's merge, by key."""
+    def _replay(self, cycles: Cycles, merges: dict[int, Commit]) -> None:
+        """Checks every answer against the order in which its job's merges are in the log."""
+        jobs: defaultdict[int, dict[int, np.void]] = defaultdict(dict)
+        for cycle in cycles[cycles["outcome"] != Outcome.ABANDONED]:
+            jobs[int(cycle["job"])][int(cycle["attempt"])] = cycle
+        landed: defaultdict[int, dict[int, Commit]] = defaultdict(dict)
+        for key, commit in reversed(merges.items()):
+            landed[key // MOST_ATTEMPTS][key % MOST_ATTEMPTS] = commit
+        for job, attempts in jobs.items():
+            try:
+                _check_order(Rules(self._plan, job), attempts, landed[job])
+            except WrongAnswer as error:
+                raise WrongAnswer(f"job {job}, in the log's order {list(landed[job])}: {error}") from error
+
+    def _merges(self, commits: Iterable[Commit]) -> dict[int, Commit]:
+        """Each cycle's merge, by key, in the order given."""
         merges = {}
         for commit in commits:
             if match := self._merge_op.fullmatch(commit.op_id or ""):
-                key = 2 * int(match[2]) + (match[1] == "twin")
+                key = int(match[1]) * MOST_ATTEMPTS + int(match[2] or 0)
                 if key in merges:
                     raise WrongAnswer(f"{commit.op_id} is in the log twice")
-                merges[key] = int(seed_of(commit.id))
+                merges[key] = commit
         return merges
 
-    def _expect_earlier_merges(self, merges: dict[int, int], trunk: int, moment: float) -> None:
+    def _expect_earlier_merges(self, merges: dict[int, Commit], trunk: int, moment: float) -> None:
         cycles = self._first_cycles
         on_trunk = (self._plan.trunk[cycles["job"]] == trunk) & (cycles["outcome"] == Outcome.MERGED)
         earlier = _keys(cycles[on_trunk & (cycles["answered"] < moment)])
-        expect("earlier jobs that it lacks", [key // 2 for key in earlier if key not in merges][:5], [])
+        expect("earlier jobs that it lacks", _some_jobs(earlier - merges.keys()), [])
 
-    def _target(self, name: str, head: str, line: list[Commit], merges: dict[int, int]) -> Target:
-        landed = np.zeros(self._plan.size, bool)
-        landed[[key // 2 for key in merges]] = True
-        wanted = int(landed.sum()) * self._settings.batch_rows
-        expect("the sum of added over the log", sum(commit.added for commit in line), wanted)
-        return Target(name, head, np.packbits(landed).tobytes())
+    def _target(self, name: str, head: str, line: list[Commit], merges: dict[int, Commit]) -> Target:
+        target = Target(name, head, np.array(list(merges), np.uint32).tobytes())
+        oracle, added = oracle_of(self._settings, target), sum(commit.added for commit in line)
+        # A value that was replaced counts twice, unless both came from another trunk in one merge.
+        wanted = min(max(added, oracle.gained), oracle.gained + oracle.replaced)
+        expect("the sum of added over the log", added, wanted)
+        return target
+
+
+def _check_order(rules: Rules, cycles: dict[int, np.void], landed: dict[int, Commit]) -> None:
+    """Both are of one job, by attempt, so the times are from one clock. `landed` is oldest first."""
+    before: list[int] = []
+    for attempt, commit in landed.items():
+        cycle, counts = cycles[attempt], (commit.added, commit.unchanged)
+        rules.check_merge(attempt, before, counts)
+        if cycle["outcome"] == Outcome.MERGED:
+            rules.check_merge(attempt, before, (int(cycle["added"]), int(cycle["unchanged"])))
+            later = [other for other in before if cycles[other]["sent"] > cycle["answered"]]
+            expect(f"merges before {attempt} that were sent after its answer", later, [])
+        before.append(attempt)
+    for attempt, cycle in cycles.items():
+        if cycle["outcome"] == Outcome.REFUSED:
+            rivals = landed.keys() & rules.rivals(attempt)
+            if not any(cycles[rival]["sent"] <= cycle["answered"] for rival in rivals):
+                raise WrongAnswer(f"refused {attempt} with no rival merged before it")
+
+
+def _hash(commit: Commit) -> int:
+    return int(seed_of(commit.id))
 
 
 def _keys(cycles: Cycles) -> list[int]:
-    keys: list[int] = (2 * cycles["job"] + cycles["twin"]).tolist()
+    keys: list[int] = (cycles["job"].astype(np.intp) * MOST_ATTEMPTS + cycles["attempt"]).tolist()
     return keys
+
+
+def _some_jobs(keys: Iterable[int]) -> list[int]:
+    return sorted({key // MOST_ATTEMPTS for key in keys})[:5]

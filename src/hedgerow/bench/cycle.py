@@ -13,8 +13,10 @@ from hedgerow import Branch, Commit, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import KEY, seed_of
 from hedgerow.bench.meter import Meter
-from hedgerow.bench.plan import Kind, Plan, Twist
+from hedgerow.bench.plan import Kind, Plan
 from hedgerow.bench.records import CYCLE, Journal, Outcome
+from hedgerow.bench.rules import Rules
+from hedgerow.bench.scripts import Fate, Twist, Version
 from hedgerow.errors import Conflict, HedgerowError, Unavailable
 
 T = TypeVar("T")
@@ -58,17 +60,23 @@ class Session:
 
 
 class Cycle:
-    def __init__(self, session: Session, job: int, twin: bool, start: float) -> None:
+    """An attempt of a job. One that its script abandons stops after the write."""
+
+    def __init__(self, session: Session, job: int, number: int, start: float) -> None:
         self.session = session
         self.job = job
-        self.twin = twin
+        self.number = number
+        self.attempt = session.plan.script(job)[number]
         self.twist = Twist(session.plan.twist[job])
-        self.name = session.plan.settings.name(f"{'twin' if twin else 'job'}-{job}")
+        self.name = session.plan.settings.name(f"job-{job}-{number}" if number else f"job-{job}")
+        self.done = False
+        """Set once it has gone as far as its script asks, with no wrong answer."""
         self.trunk = session.plan.settings.trunk(session.plan.trunk[job])
         self.branch: Branch | None = None
         """Set while the branch exists."""
         self.record = np.zeros((), CYCLE)
-        self.record["job"], self.record["twin"] = job, twin
+        self.record["job"], self.record["attempt"] = job, number
+        self.record["overlaps"] = self.attempt.overlaps
         self.record["due"] = start + session.plan.settings.wait
 
     def open(self) -> None:
@@ -77,34 +85,40 @@ class Cycle:
             "branch", lambda: store.create_branch(self.name, source=self.trunk, op_id=f"{self.name}/branch")
         )
 
-    def finish(self, excused: float) -> None:
-        """Everything after the wait. `excused` is the time that a twin spent waiting for its original."""
-        session, size = self.session, self.session.plan.settings.batch_rows
-        clashes = None
+    def finish(self, rules: Rules, excused: float) -> None:
+        """Everything after the wait. `excused` is the time that it spent waiting for its turn."""
+        session = self.session
         with session.meter.generating():
-            table = session.plan.table(self.job)
-            if self.twin and self.twist == Twist.CONFLICT:
-                table, clashes = session.plan.clashing(self.job, table)
+            table = session.plan.table(self.job, self.number)
         self.record["arrow_bytes"] = table.nbytes
 
         written = self._step("write", lambda: self._write(table))
-        expect("the write's added and unchanged", (written.added, written.unchanged), (size, 0))
+        counts = written.added, written.unchanged
+        expect("the write's added and unchanged", counts, rules.write_counts(self.number))
         if self.twist == Twist.RESUBMIT:
             _expect_replay("write", session.call(lambda: self._write(table)), written)
 
-        self.record["outcome"] = Outcome.IN_DOUBT
+        if self.attempt.fate == Fate.MERGE:
+            self._land(rules, table, written, excused)
+        elif self.attempt.fate == Fate.DISCARD:
+            session.call(lambda: self.delete(force=True))
+        self.done = True
+
+    def _land(self, rules: Rules, table: pa.Table, written: Commit, excused: float) -> None:
+        session = self.session
+        self.record["outcome"], self.record["sent"] = Outcome.IN_DOUBT, session.now()
         merged = self._step("merge_call", self._merge)
         self.record["answered"] = session.now()
         self.record["merge"] = self.record["late"] + self.record["merge_call"]
         if isinstance(merged, Conflict):
             self.record["outcome"] = Outcome.REFUSED
-            self._check_refusal(merged, clashes)
+            self._check_refusal(rules, merged, table)
         else:
-            self.record["outcome"], self.record["added"] = Outcome.MERGED, merged.added
-            self.record["commit"] = seed_of(merged.id)
-            self._check_merge(merged, written, clashes)
+            self.record["outcome"], self.record["commit"] = Outcome.MERGED, seed_of(merged.id)
+            self.record["added"], self.record["unchanged"] = merged.added, merged.unchanged
+            self._check_merge(rules, merged, written)
 
-        self._step("delete", lambda: self.delete(force=clashes is not None))
+        self._step("delete", lambda: self.delete(force=isinstance(merged, Conflict)))
         self.record["cycle"] = session.now() - self.record["due"] - excused
         if self.twist == Twist.RESUBMIT:
             _expect_replay("merge", session.call(self._merge), merged)
@@ -125,7 +139,8 @@ class Cycle:
         plan, op_id = self.session.plan, f"{self.name}/write"
         if plan.kind[self.job] == Kind.IMPORT:
             return self.branch.import_rows(table, op_id=op_id)
-        return self.branch.attach(plan.producer(self.job).name, table, op_id=op_id)
+        replace = self.attempt.version == Version.REPLACING
+        return self.branch.attach(plan.producer(self.job).name, table, replace=replace, op_id=op_id)
 
     def _merge(self) -> Commit | Conflict:
         try:
@@ -133,20 +148,19 @@ class Cycle:
         except Conflict as conflict:
             return conflict
 
-    def _check_merge(self, merged: Commit, written: Commit, clashes: pa.ChunkedArray | None) -> None:
-        if clashes is not None:
-            raise WrongAnswer(f"merged despite {len(clashes)} conflicts")
-        size = self.session.plan.settings.batch_rows
-        counts = (0, size) if self.twin else (size, 0)
-        expect("the merge's added and unchanged", (merged.added, merged.unchanged), counts)
+    def _check_merge(self, rules: Rules, merged: Commit, written: Commit) -> None:
+        """The counts of a merge that races others depend on their order, which the audit reads in the log."""
+        if not rules.races(self.number):
+            rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
         expect("the merge's op id", merged.op_id, f"{self.name}/merge")
         expect("the merge's parents after the first", list(merged.parents[1:]), [written.id])
 
-    def _check_refusal(self, conflict: Conflict, clashes: pa.ChunkedArray | None) -> None:
-        if clashes is None:
+    def _check_refusal(self, rules: Rules, conflict: Conflict, table: pa.Table) -> None:
+        if not rules.rivals(self.number):
             raise WrongAnswer(f"refused a clean merge: {conflict}")
-        expect("the conflict's total", conflict.total, len(clashes))
         plan, cells = self.session.plan, conflict.cells
+        clashes = table["id"].filter(plan.clashes(plan.places(self.job, self.number)))
+        expect("the conflict's total", conflict.total, len(clashes))
         named = set(cells["id"].to_pylist()) & set(clashes.to_pylist())
         expect("distinct true conflicts among those listed", len(named), len(cells))
         if len(cells) < min(len(clashes), LEAST_CONFLICT_CELLS):

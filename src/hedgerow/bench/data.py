@@ -8,7 +8,7 @@ import binascii
 import hashlib
 from dataclasses import dataclass
 from functools import cached_property
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 Words: TypeAlias = npt.NDArray[np.uint64]
+Ids: TypeAlias = Literal["random", "ordered", "paths"]
 
 ID_CHARS = 32
 KEY = "score"
@@ -25,6 +26,8 @@ _ROUNDS = ((np.uint64(30), 0xBF58476D1CE4E5B9), (np.uint64(27), 0x94D049BB133111
 _LAST_SHIFT = np.uint64(31)
 _LANGUAGES = pa.array(["en", "de", "fr", "es", "zh", "hi", "sw", "pt"])
 _SAMPLE_RATES = np.array([8_000, 16_000, 44_100, 48_000], np.int32)
+_COLLECTIONS = pa.array(["audiobooks/train-clean", "podcasts", "call-centre/2024", "read-speech/v17"])
+_CLIPS_PER_SPEAKER = 200
 
 
 def seed_of(text: str) -> np.uint64:
@@ -71,13 +74,15 @@ class Corpus:
     """An endless table of samples."""
 
     seed: np.uint64
-    ordered_ids: bool
+    style: Ids
     payload_bytes: int
 
     def ids(self, numbers: Words) -> pa.Array:
-        """32 hex digits, which either look random or sort as the numbers do."""
+        """32 hex digits, which either look random or sort as the numbers do, or else a path."""
+        if self.style == "paths":
+            return self._paths(numbers)
         halves = np.empty((len(numbers), 2), ">u8")
-        if self.ordered_ids:
+        if self.style == "ordered":
             halves[:, 0], halves[:, 1] = self.seed, numbers
         else:
             low = scramble(numbers ^ self.seed)
@@ -86,10 +91,24 @@ class Corpus:
 
     def numbers(self, ids: pa.Array) -> Words:
         """The inverse of `ids`. Raises `ValueError` for text of any other shape."""
+        if self.style == "paths":
+            parts = pc.extract_regex(ids, r"(?P<speaker>\d+)_(?P<clip>\d+)\.flac$")
+            speakers, clips = (part.cast(pa.uint64()).to_numpy() for part in parts.flatten())
+            numbers: Words = speakers * _CLIPS_PER_SPEAKER + clips
+            return numbers
         digits = pc.cast(ids, pa.binary(ID_CHARS))
         text = digits.buffers()[1].slice(digits.offset * ID_CHARS, len(digits) * ID_CHARS)
         low = np.frombuffer(binascii.unhexlify(text), ">u8")[1::2].astype(np.uint64)
-        return low if self.ordered_ids else unscramble(low) ^ self.seed
+        return low if self.style == "ordered" else unscramble(low) ^ self.seed
+
+    def _paths(self, numbers: Words) -> pa.Array:
+        """Of uneven length, with neighbours in one folder: `speech-3fa2/podcasts/de/617/617_42.flac`."""
+        speakers, clips = np.divmod(numbers, np.uint64(_CLIPS_PER_SPEAKER))
+        noise = scramble(speakers ^ self.seed)
+        speaker, clip = pa.array(speakers).cast(pa.string()), pa.array(clips).cast(pa.string())
+        folders = _COLLECTIONS.take(noise & 3), _LANGUAGES.take(noise >> 61), speaker
+        name = pc.binary_join_element_wise(speaker, "_", clip, ".flac", "")
+        return pc.binary_join_element_wise(f"speech-{int(self.seed) % 2**16:04x}", *folders, name, "/")
 
     def rows(self, numbers: Words) -> pa.Table:
         noise = scramble(numbers + self.seed)
@@ -132,14 +151,14 @@ class Producer:
         block = (block + self._noise(offset, 3)) % self.blocks
         return block * self.batch_rows + offset
 
-    def slots(self, numbers: Words) -> npt.NDArray[np.intp]:
-        """The slot of each loaded row."""
+    def places(self, numbers: Words) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.intp]]:
+        """The slot of each loaded row, and its position there."""
         block, offset = np.divmod(numbers, np.uint64(self.batch_rows))
         if not self.scattered:
-            return self._slot_of_block[block]
+            return self._slot_of_block[block], offset.astype(np.intp)
         block = _subtract(block, self._noise(offset, 3), self.blocks)
         offset = _subtract(offset, self._noise(block, 2), self.batch_rows)
-        return _subtract(block, self._noise(offset, 1), self.blocks).astype(np.intp)
+        return _subtract(block, self._noise(offset, 1), self.blocks).astype(np.intp), offset.astype(np.intp)
 
     def _noise(self, words: Words, round_number: int) -> Words:
         noise: Words = scramble(words ^ self._seeds[round_number]) >> np.uint64(32)

@@ -17,6 +17,8 @@ from hedgerow.bench.cycle import Cycle, Session
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.plan import plan_of
 from hedgerow.bench.records import Crossing, Journal, NodeUsage, Outcome, Pinned
+from hedgerow.bench.rules import Rules
+from hedgerow.bench.scripts import Fate
 from hedgerow.bench.settings import Settings
 from hedgerow.errors import NotFound, Unavailable
 
@@ -47,9 +49,11 @@ class _Driver:
     def __init__(self, session: Session, number: int) -> None:
         self._session = session
         self._settings = session.plan.settings
-        self._number = number
         self._jobs = range(number, session.plan.size, self._settings.drivers)
         self._cycles: list[Cycle] = []
+        self._workers = len(range(number, self._settings.saturate, self._settings.drivers))
+        self._hands = ThreadPoolExecutor(self._workers or self._settings.threads)
+        """They run the bad day's attempts, so that a wave goes at once, and yet no more than on other days."""
 
     def open_loop(self) -> None:
         """Jobs go on branching to the end, so that as many branches stay open. The last never write."""
@@ -90,16 +94,18 @@ class _Driver:
                 cycles = self._open(job, start)
                 self._finish(cycles, session.now())
 
-        workers = len(range(self._number, self._settings.saturate, self._settings.drivers))
         shared = iter(self._jobs)
-        with ThreadPoolExecutor(max(1, workers)) as pool:
-            _raise_any([pool.submit(work, shared) for _ in range(workers)])
+        with ThreadPoolExecutor(max(1, self._workers)) as pool:
+            _raise_any([pool.submit(work, shared) for _ in range(self._workers)])
 
     def close(self) -> None:
         """Writes up the cycles, and deletes the branches that are left while time allows."""
         session = self._session
+        self._hands.shutdown()
         gave_up = session.now()
-        due = [cycle.record for cycle in self._cycles if cycle.record["due"] < self._settings.window[1]]
+        records = [cycle.record for cycle in self._cycles if cycle.attempt.fate == Fate.MERGE]
+        session.journal.abandoned = sum(c.done for c in self._cycles if c.attempt.fate != Fate.MERGE)
+        due = [record for record in records if record["due"] < self._settings.window[1]]
         for record in due:
             if not record["cycle"]:
                 record["cycle"] = gave_up - record["due"]
@@ -117,28 +123,56 @@ class _Driver:
             _raise_any([pool.submit(discard, cycle) for cycle in self._cycles if cycle.branch is not None])
 
     def _open(self, job: int, start: float) -> list[Cycle]:
-        """A twin branches with its original, so that they first meet in the twin's merge."""
+        """A twin branches with its original, so that they first meet in a merge."""
         session = self._session
-        cycles = [Cycle(session, job, bool(twin), start) for twin in range(session.plan.cycles[job])]
+        cycles = [Cycle(session, job, number, start) for number in range(len(session.plan.script(job)))]
         self._cycles.extend(cycles)
-        cycles[0].record["late"] = max(0.0, session.now() - start)
-        if session.seconds_left() > 0:
-            with session.checking(cycles[0].name):
+        _charge_lateness(cycles, session.now() - start)
+        self._branch([cycle for cycle in cycles if not cycle.attempt.branches_late])
+        return cycles
+
+    def _branch(self, cycles: list[Cycle]) -> None:
+        if cycles and self._session.seconds_left() > 0:
+            with self._session.checking(cycles[0].name):
                 for cycle in cycles:
                     cycle.open()
-        return cycles
 
     def _finish(self, cycles: list[Cycle], ready: float) -> None:
         session = self._session
-        cycles[0].record["late"] += max(0.0, session.now() - ready)
-        for cycle in cycles:
-            if cycle.branch is None or session.seconds_left() <= 0:
+        _charge_lateness(cycles, session.now() - ready)
+        rules = Rules(session.plan, cycles[0].job)
+        for _, members in itertools.groupby(cycles, lambda cycle: cycle.attempt.wave):
+            wave = list(members)
+            excused = session.now() - ready if wave[0].attempt.wave else 0.0
+            self._branch([cycle for cycle in wave if cycle.attempt.branches_late])
+            if self._settings.mix == "bad-day":
+                asked = session.now()
+                _raise_any([self._hands.submit(self._take_turn, c, rules, excused, asked) for c in wave])
+            else:
+                self._run(wave[0], rules, excused)
+            if not all(cycle.done and cycle.record["outcome"] != Outcome.REFUSED for cycle in wave):
                 return
-            with session.checking(cycle.name):
-                cycle.finish(excused=session.now() - ready if cycle.twin else 0.0)
-                tick()
-            if cycle.record["outcome"] != Outcome.MERGED:
-                return
+
+    def _take_turn(self, cycle: Cycle, rules: Rules, excused: float, asked: float) -> None:
+        waited = self._session.now() - asked
+        if self._settings.saturate:
+            excused += waited
+        else:
+            cycle.record["late"] += waited
+        self._run(cycle, rules, excused)
+
+    def _run(self, cycle: Cycle, rules: Rules, excused: float) -> None:
+        if cycle.branch is not None and self._session.seconds_left() > 0:
+            with self._session.checking(cycle.name):
+                cycle.finish(rules, excused)
+                if cycle.attempt.fate == Fate.MERGE:
+                    tick()
+
+
+def _charge_lateness(cycles: list[Cycle], seconds: float) -> None:
+    for cycle in cycles:
+        if cycle.attempt.wave == 0:
+            cycle.record["late"] += max(0.0, seconds)
 
 
 def _raise_any(futures: list[Future[None]]) -> None:

@@ -4,8 +4,9 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
-from hedgerow.bench.plan import Kind, Twist, plan_of
+from hedgerow.bench.plan import Kind, plan_of
 from hedgerow.bench.records import STEPS, Cycles, Journal, NodeUsage, Outcome, cycles_of
+from hedgerow.bench.scripts import Twist, Version
 from hedgerow.bench.settings import Settings
 
 OVERLOAD_BACKLOG_SECONDS = 2.0
@@ -51,6 +52,9 @@ class Figures(msgspec.Struct, frozen=True):
     whole: Period
     first_fifth: Period
     last_fifth: Period
+    clean_merges: Delays
+    overlapping_merges: Delays
+    """Those of twins, reruns, replaces, conflicts, and retries after a crash."""
     longest_gap_ms: float
     overloaded: bool
     steps: dict[str, Delays]
@@ -75,7 +79,9 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
         "rows_added": cycles["added"][kinds == Kind.IMPORT].sum(),
         "values_added": cycles["added"][kinds != Kind.IMPORT].sum(),
         "resubmitted": (merged & (twists == Twist.RESUBMIT)).sum(),
-        "duplicates": (merged & cycles["twin"]).sum(),
+        "duplicates": (cycles["unchanged"] > 0).sum(),
+        "replaces": (merged & (plan.versions(cycles["job"], cycles["attempt"]) == Version.REPLACING)).sum(),
+        "abandoned": sum(journal.abandoned for journal in journals),
         "conflicts": (cycles["outcome"] == Outcome.REFUSED).sum(),
         "trunk_merges": len(journals[0].crossings),
         "unanswered": (cycles["outcome"] < Outcome.MERGED).sum(),
@@ -85,6 +91,8 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
         whole=whole,
         first_fifth=_period(cycles, begin, begin + settings.seconds / 5),
         last_fifth=_period(cycles, end - settings.seconds / 5, end),
+        clean_merges=_delays(measured["merge"][~measured["overlaps"]]),
+        overlapping_merges=_delays(measured["merge"][measured["overlaps"]]),
         longest_gap_ms=1e3 * float(np.diff([begin, *np.sort(answered["answered"]), end]).max()),
         overloaded=bool(behind or counts["unanswered"]),
         steps={step: _delays(measured[step][measured["outcome"] >= Outcome.MERGED]) for step in STEPS},

@@ -1,21 +1,22 @@
-"""What a snapshot must hold, given the jobs that landed in it, and the scan that checks it."""
+"""What a snapshot must hold, given the attempts that landed in it, and the scan that checks it."""
 
 from functools import lru_cache
 
 import msgspec
 import numpy as np
-import numpy.typing as npt
 import pyarrow as pa
 
 from hedgerow import Snapshot, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.crew import tick
 from hedgerow.bench.data import Producer, Words, count_from
-from hedgerow.bench.plan import Kind, plan_of
+from hedgerow.bench.plan import Indices, Kind, Plan, plan_of, with_changes
+from hedgerow.bench.scripts import MOST_ATTEMPTS, Version
 from hedgerow.bench.settings import Settings
 from hedgerow.errors import HedgerowError, Unavailable
 
 GET_ROWS = 1_000
+ABSENT = -1
 
 
 class Target(msgspec.Struct, frozen=True):
@@ -24,7 +25,7 @@ class Target(msgspec.Struct, frozen=True):
     name: str
     commit: str
     landed: bytes
-    """A bit for each job of the plan."""
+    """The merged attempts, as 32-bit keys: the job times `MOST_ATTEMPTS`, plus the attempt."""
 
 
 class Shard(msgspec.Struct, frozen=True):
@@ -50,34 +51,60 @@ def _sum_of_squares(first: int, count: int) -> int:
     return below(first + count) - below(first)
 
 
+def _pieces(plan: Plan, landed: bytes) -> tuple[Indices, Indices]:
+    """Edges that cut the places into pieces, and the version that each piece holds, or `ABSENT`."""
+    jobs, attempts = np.divmod(np.frombuffer(landed, np.uint32).astype(np.intp), MOST_ATTEMPTS)
+    size, firsts = plan.settings.batch_rows, jobs * plan.stride
+    starts = firsts + plan.offsets(jobs, attempts)
+    wrapped = np.maximum(0, starts + size - firsts - plan.batches[jobs] * size)
+    spans = np.array([[starts, firsts], [starts + size - wrapped, firsts + wrapped]])
+    edges = np.union1d(spans, [0])
+    held = np.full(len(edges), ABSENT)
+    for version in Version:
+        chosen = spans[:, :, plan.versions(jobs, attempts) == version].reshape(2, -1)
+        begun, ended = (np.searchsorted(np.sort(each), edges, side="right") for each in chosen)
+        held[begun > ended] = version
+    return edges, held
+
+
 class Oracle:
     def __init__(self, settings: Settings, target: Target) -> None:
         self._settings = settings
         self._plan = plan = plan_of(settings)
-        landed = np.unpackbits(np.frombuffer(target.landed, np.uint8), count=plan.size).astype(bool)
-        self._imported = landed & (plan.kind == Kind.IMPORT)
-        self.rows = settings.rows + int(self._imported.sum()) * settings.batch_rows
-        self._filled_slots: dict[Producer, npt.NDArray[np.bool_]] = {}
-        attaches = np.flatnonzero(landed & ~self._imported)
-        for code in np.unique(plan.producer_code[attaches]):
-            jobs = attaches[plan.producer_code[attaches] == code]
-            filled = self._filled_slots[plan.producer(jobs[0])] = np.zeros(settings.blocks, bool)
-            filled[plan.slot[jobs]] = True
+        self._edges, self._held = _pieces(plan, target.landed)
+        pieces = np.flatnonzero(self._held != ABSENT)
+        starts, sizes = self._edges[pieces], np.diff(self._edges)[pieces]
+        jobs = starts // plan.stride
+        imported = plan.kind[jobs] == Kind.IMPORT
+        self._imports = starts[imported], sizes[imported]
+        self.rows = settings.rows + int(sizes[imported].sum())
+        self.gained = int(sizes.sum())
+        """Rows and values, beyond the loaded rows."""
+        self.replaced = int(sizes[self._held[pieces] == Version.REPLACING].sum())
+        self._counts: dict[Producer, int] = {}
+        self._slot_places: dict[Producer, Indices] = {}
+        """The place at which each slot begins, or `ABSENT`."""
+        codes = plan.producer_code[jobs]
+        for code in np.unique(codes[~imported]):
+            mine = np.unique(jobs[codes == code])
+            self._counts[plan.producer(mine[0])] = int(sizes[codes == code].sum())
+            places = self._slot_places[plan.producer(mine[0])] = np.full(settings.blocks, ABSENT)
+            for batch in range(settings.job_batches):
+                mine = mine[plan.batches[mine] > batch]
+                places[plan.slot[mine] + batch] = mine * plan.stride + batch * settings.batch_rows
 
     def checksum(self) -> int:
-        size = self._settings.batch_rows
-        firsts = [self._plan.first_import + int(job) * size for job in np.flatnonzero(self._imported)]
-        total = _sum_of_squares(0, self._settings.rows) + sum(_sum_of_squares(n, size) for n in firsts)
-        return total % 2**64
+        pieces = zip(*(each.tolist() for each in self._imports), strict=True)
+        imported = sum(_sum_of_squares(self._plan.first_import + start, size) for start, size in pieces)
+        return (_sum_of_squares(0, self._settings.rows) + imported) % 2**64
 
     def check_totals(self, snapshot: Snapshot) -> None:
         """Checks the columns, the counts, and one `get` that spans the loaded rows."""
         columns = self._plan.corpus.rows(count_from(0, 1)).column_names
-        columns += [producer.column for producer in self._filled_slots]
+        columns += [producer.column for producer in self._counts]
         expect("columns on one side only", set(snapshot.schema.names) ^ set(columns), set())
         expect("count()", snapshot.count(), self.rows)
-        for producer, filled in self._filled_slots.items():
-            wanted = int(filled.sum()) * self._settings.batch_rows
+        for producer, wanted in self._counts.items():
             expect(f"count({producer.column})", snapshot.count(producer.column), wanted)
         numbers = np.unique(np.linspace(0, self._settings.rows - 1, GET_ROWS).astype(np.uint64))[::-1]
         got = snapshot.get(self._plan.corpus.ids(numbers).to_pylist())
@@ -90,21 +117,38 @@ class Oracle:
             numbers = self._plan.corpus.numbers(batch["id"])
         except ValueError as error:
             raise WrongAnswer(f"an id that was never written: {error}") from error
-        loaded = numbers < self._settings.rows
-        jobs = (numbers[~loaded] - np.uint64(self._plan.first_import)) // self._settings.batch_rows
-        if (jobs >= self._plan.size).any() or not self._imported[jobs].all():
+        plan, loaded = self._plan, numbers < self._settings.rows
+        places = numbers[~loaded] - np.uint64(plan.first_import)
+        if (places >= plan.size * plan.stride).any():
             raise WrongAnswer("a row that no merge brought")
-        wanted = self._plan.corpus.rows(numbers)
+        imports = places.astype(np.intp)
+        versions = self._versions(imports)
+        if (versions == ABSENT).any() or (plan.kind[imports // plan.stride] != Kind.IMPORT).any():
+            raise WrongAnswer("a row that no merge brought")
+        changes = np.zeros(len(numbers), bool)
+        changes[~loaded] = plan.changes(imports, versions)
+        wanted = with_changes(plan.corpus.rows(numbers), "duration", changes)
         for name in wanted.column_names:
             _expect_column(batch, name, wanted[name].chunk(0))
-        loaded_numbers = numbers[loaded]
-        for producer, filled in self._filled_slots.items():
-            present = loaded.copy()
-            present[loaded] = filled[producer.slots(loaded_numbers)]
-            values = np.zeros(len(numbers))
-            values[present] = producer.values(numbers[present])
-            _expect_column(batch, producer.column, pa.array(values, mask=~present))
+        rows = np.flatnonzero(loaded)
+        for producer in self._counts:
+            _expect_column(batch, producer.column, self._values(producer, numbers, rows))
         return numbers
+
+    def _values(self, producer: Producer, numbers: Words, loaded: Indices) -> pa.Array:
+        """The producer's column for these rows, of which those at `loaded` may have a value."""
+        slots, positions = producer.places(numbers[loaded])
+        firsts = self._slot_places[producer][slots]
+        taken = firsts != ABSENT
+        rows, places = loaded[taken], firsts[taken] + positions[taken]
+        versions = self._versions(places)
+        values, absent = np.zeros(len(numbers)), np.ones(len(numbers), bool)
+        values[rows] = producer.values(numbers[rows]) + self._plan.changes(places, versions)
+        absent[rows] = versions == ABSENT
+        return pa.array(values, mask=absent)
+
+    def _versions(self, places: Indices) -> Indices:
+        return self._held[np.searchsorted(self._edges, places, side="right") - 1]
 
 
 def _expect_column(batch: pa.RecordBatch, name: str, wanted: pa.Array) -> None:

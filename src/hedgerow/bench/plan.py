@@ -1,18 +1,22 @@
 """The jobs of a run, which every process works out for itself from the settings.
 
-A job is one cycle, or two when a twin follows it with a duplicate or a conflict.
+A job owns some samples, and makes the attempts at them that its script lists. Most make one: a clean cycle.
 """
 
 import math
 from enum import IntEnum
 from functools import lru_cache
+from typing import TypeAlias
 
 import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from hedgerow.bench.data import KEY, Corpus, Producer, Words, count_from, fractions, seed_of
+from hedgerow.bench.data import KEY, Corpus, Producer, Words, count_from, fractions, scramble, seed_of
+from hedgerow.bench.scripts import BAD_DAY, MOST_ATTEMPTS, SCRIPTS, Attempt, Fate, Twist, Version
 from hedgerow.bench.settings import Settings
+
+Indices: TypeAlias = npt.NDArray[np.intp]
 
 FAMILIES = 8
 """Producers of each kind of attach. One that has covered the loaded rows goes on under a new version."""
@@ -28,56 +32,74 @@ class Kind(IntEnum):
     SCATTERED = 2
 
 
-class Twist(IntEnum):
-    NONE = 0
-    RESUBMIT = 1
-    DUPLICATE = 2
-    CONFLICT = 3
-
-
-_KIND_WEIGHTS = {"all": (2, 1, 1), "imports": (1, 0, 0), "contiguous": (0, 1, 0), "scattered": (0, 0, 1)}
+_KIND_WEIGHTS = {"imports": (1, 0, 0), "contiguous": (0, 1, 0), "scattered": (0, 0, 1)}
+_MIXED_KINDS = (2, 1, 1)
+_SCRIPTS = [SCRIPTS[twist] for twist in Twist]
+_CYCLES = np.array([sum(attempt.fate == Fate.MERGE for attempt in script) for script in _SCRIPTS])
+_BATCHES = np.array([1 + max(attempt.batch for attempt in script) for script in _SCRIPTS])
+_BATCH, _CUT, _VERSION = np.array(
+    [
+        [(a.batch, a.cut, a.version) for a in script + [Attempt()] * (MOST_ATTEMPTS - len(script))]
+        for script in _SCRIPTS
+    ]
+).transpose(2, 0, 1)
+"""Each is indexed by twist and attempt."""
 
 
 def _zipf(count: int) -> npt.NDArray[np.float64]:
     return 1 / np.arange(1.0, count + 1) ** 1.2
 
 
-def _rank_in_group(groups: npt.NDArray[np.intp]) -> npt.NDArray[np.intp]:
+def _sum_before_in_group(groups: Indices, sizes: Indices) -> Indices:
     order = np.argsort(groups, kind="stable")
-    ranks = np.empty_like(order)
-    ranks[order] = np.arange(len(order)) - np.searchsorted(groups[order], groups[order])
-    return ranks
+    before = np.cumsum(sizes[order]) - sizes[order]
+    sums = np.empty_like(order)
+    sums[order] = before - before[np.searchsorted(groups[order], groups[order])]
+    return sums
+
+
+def _twist_weights(settings: Settings) -> list[float]:
+    if settings.mix == "bad-day":
+        return [BAD_DAY.get(twist, 0) for twist in Twist]
+    return [1 - 3 * settings.twist_share] + 3 * [settings.twist_share]
 
 
 def corpus_of(settings: Settings) -> Corpus:
-    return Corpus(seed_of(settings.base_branch), settings.ordered_ids, settings.payload_bytes)
+    return Corpus(seed_of(settings.base_branch), settings.ids, settings.payload_bytes)
 
 
 class Plan:
-    """Arrays with an entry for each job. No two jobs write the same row or cell, even on two trunks."""
+    """Arrays with an entry for each job. No two jobs write the same row or cell, even on two trunks.
+
+    The samples of all jobs are numbered by **place**: those of job j begin at `j * stride`.
+    """
 
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.corpus = corpus_of(settings)
         self.first_import = (int(seed_of(settings.run)) % 2**23 + 1) << RUN_ROW_BITS
-        """Job j imports the `batch_rows` rows from `first_import + j * batch_rows`."""
+        """An imported row's number is this plus its place."""
+        self.stride = settings.job_batches * settings.batch_rows
 
         saturating_rate = settings.drivers * MOST_SATURATING_JOBS_PER_DRIVER_SECOND
         rate = saturating_rate if settings.saturate else settings.rate
         self.size = math.ceil(rate * settings.window[1])
-        self.kind = self._draw("kind", _KIND_WEIGHTS[settings.mix])
+        self.kind = self._draw("kind", _KIND_WEIGHTS.get(settings.mix, _MIXED_KINDS))
         self.trunk = self._draw("trunk", _zipf(settings.trunks))
-        self.twist = self._draw("twist", [1 - 3 * settings.twist_share] + 3 * [settings.twist_share])
-        self.cycles = 1 + (self.twist >= Twist.DUPLICATE)
+        self.twist = self._draw("twist", _twist_weights(settings))
+        self.kind = np.where(self.twist == Twist.REPLACES, self._draw("key", (0, 1, 1)), self.kind)
+        self.cycles = _CYCLES[self.twist]
+        self.batches = _BATCHES[self.twist]
         self.start = (np.cumsum(self.cycles) - self.cycles) / rate
         """When the job should branch, in an open loop."""
 
         family = self._draw("family", _zipf(FAMILIES)) * len(Kind) + self.kind
-        version, self.slot = np.divmod(_rank_in_group(family), settings.blocks)
+        first_slots = settings.blocks - settings.job_batches + 1  # so that a job has one producer
+        version, self.slot = np.divmod(_sum_before_in_group(family, self.batches), first_slots)
         self.producer_code = version * FAMILIES * len(Kind) + family
         self._producers: dict[int, Producer] = {}
 
-    def _draw(self, what: str, weights: npt.ArrayLike) -> npt.NDArray[np.intp]:
+    def _draw(self, what: str, weights: npt.ArrayLike) -> Indices:
         bounds = np.cumsum(weights)
         draws = fractions(count_from(0, self.size), seed_of(self.settings.name(what)))
         return np.searchsorted(bounds / bounds[-1], draws, side="right")
@@ -93,24 +115,74 @@ class Plan:
             )
         return self._producers[code]
 
-    def numbers(self, job: int) -> Words:
-        if self.kind[job] == Kind.IMPORT:
-            return count_from(self.first_import + job * self.settings.batch_rows, self.settings.batch_rows)
-        return self.producer(job).numbers(int(self.slot[job]))
+    def script(self, job: int) -> list[Attempt]:
+        return SCRIPTS[self.twist[job]]
 
-    def table(self, job: int) -> pa.Table:
-        numbers = self.numbers(job)
-        if self.kind[job] == Kind.IMPORT:
-            return self.corpus.rows(numbers)
-        return pa.table({"id": self.corpus.ids(numbers), KEY: self.producer(job).values(numbers)})
+    def versions(self, jobs: Indices, attempts: Indices) -> Indices:
+        versions: Indices = _VERSION[self.twist[jobs], attempts]
+        return versions
 
-    def clashing(self, job: int, table: pa.Table) -> tuple[pa.Table, pa.ChunkedArray]:
-        """The job's table with at least one value changed, and the ids of the changed ones."""
-        draws = fractions(count_from(0, len(table)), seed_of(self.settings.name(f"clash/{job}")))
-        changed = draws <= max(draws[0] * MOST_CLASHES / self.settings.batch_rows, draws.min())
-        name = "duration" if self.kind[job] == Kind.IMPORT else KEY
-        values = pa.array(table[name].to_numpy() + changed)
-        return table.set_column(table.column_names.index(name), name, values), table["id"].filter(changed)
+    def offsets(self, jobs: Indices, attempts: Indices) -> Indices:
+        """Where each attempt's batch begins among its job's samples."""
+        size, twists = self.settings.batch_rows, self.twist[jobs]
+        cuts = _CUT[twists, attempts]
+        shifts = self._noise("cut", jobs * MOST_ATTEMPTS + cuts, size) * (cuts > 0)
+        offsets: Indices = _BATCH[twists, attempts] * size + shifts
+        return offsets
+
+    def offset(self, job: int, attempt: int) -> int:
+        if self.batches[job] == 1:
+            return 0
+        return int(self.offsets(np.array([job]), np.array([attempt]))[0])
+
+    def clashes(self, places: Indices) -> npt.NDArray[np.bool_]:
+        """Whether a clashing attempt changes each value. It changes at least one."""
+        size, (jobs, positions) = self.settings.batch_rows, np.divmod(places, self.stride)
+        some = self._noise("clash", places, size) < self._noise("clashes", jobs, MOST_CLASHES)
+        clashes: npt.NDArray[np.bool_] = some | (positions == self._noise("sure clash", jobs, size))
+        return clashes
+
+    def changes(self, places: Indices, versions: Indices) -> npt.NDArray[np.bool_]:
+        """What is added to the first value at each place: a row's duration, or the key."""
+        changes: npt.NDArray[np.bool_] = versions == Version.REPLACING
+        clashing = versions == Version.CLASHING
+        changes[clashing] = self.clashes(places[clashing])
+        return changes
+
+    def places(self, job: int, attempt: int = 0) -> Indices:
+        size = self.settings.batch_rows
+        positions = np.arange(size) + self.offset(job, attempt)
+        positions[positions >= self.batches[job] * size] -= self.batches[job] * size
+        return job * self.stride + positions
+
+    def numbers(self, job: int, attempt: int = 0) -> Words:
+        size, places = self.settings.batch_rows, self.places(job, attempt)
+        if self.kind[job] == Kind.IMPORT:
+            return places.astype(np.uint64) + np.uint64(self.first_import)
+        batch, shift = divmod(self.offset(job, attempt), size)
+        slots = [int(self.slot[job] + (batch + n) % self.batches[job]) for n in range(1 + (shift > 0))]
+        return np.concatenate([self.producer(job).numbers(slot) for slot in slots])[shift : shift + size]
+
+    def table(self, job: int, attempt: int = 0) -> pa.Table:
+        numbers, version = self.numbers(job, attempt), self.script(job)[attempt].version
+        if self.kind[job] == Kind.IMPORT:
+            table, name = self.corpus.rows(numbers), "duration"
+        else:
+            table = pa.table({"id": self.corpus.ids(numbers), KEY: self.producer(job).values(numbers)})
+            name = KEY
+        if version == Version.FIRST:
+            return table
+        return with_changes(
+            table, name, self.changes(self.places(job, attempt), np.full(len(table), version))
+        )
+
+    def _noise(self, what: str, numbers: Indices, bound: int) -> Indices:
+        words = scramble(numbers.astype(np.uint64) ^ seed_of(self.settings.name(what)))
+        return (words % np.uint64(bound)).astype(np.intp)
+
+
+def with_changes(table: pa.Table, name: str, changes: npt.NDArray[np.bool_]) -> pa.Table:
+    return table.set_column(table.column_names.index(name), name, pa.array(table[name].to_numpy() + changes))
 
 
 @lru_cache(maxsize=1)

@@ -23,12 +23,12 @@ STEPS = ("late", "branch", "write", "merge_call", "delete")
 """Durations within a cycle. `late` is the time that it waited for a thread of the driver."""
 
 CYCLE = np.dtype(
-    [("job", "<i4"), ("twin", "?"), ("outcome", "u1"), ("commit", "<u8")]
-    + [(name, "<i8") for name in ("added", "arrow_bytes")]
-    + [(name, "<f8") for name in ("due", "answered")]
+    [("job", "<i4"), ("attempt", "u1"), ("overlaps", "?"), ("outcome", "u1"), ("commit", "<u8")]
+    + [(name, "<i8") for name in ("added", "unchanged", "arrow_bytes")]
+    + [(name, "<f8") for name in ("due", "sent", "answered")]
     + [(name, "<f4") for name in ("merge", "cycle", *STEPS)]
 )
-"""`due` (to write) and `answered` (the merge) count from the run's start. `commit` is a hash of the id."""
+"""`due` (to write), `sent` and `answered` (the merge) count from the run's start. `commit` hashes the id."""
 
 Cycles: TypeAlias = npt.NDArray[Any]
 
@@ -78,6 +78,8 @@ class Journal(msgspec.Struct):
     pinned: Pinned | None = None
     crossings: list[Crossing] = []
     problems: list[str] = []
+    abandoned: int = 0
+    """The branches that were written, and by their script never merged. They are not cycles."""
 
     def complain(self, problem: str) -> None:
         if len(self.problems) < MOST_PROBLEMS:

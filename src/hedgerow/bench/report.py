@@ -32,7 +32,12 @@ def render(report: Report) -> str:
         if settings.saturate
         else f"{settings.rate:g} cycles/s with {settings.open_branches:,} open branches"
     )
-    delays = {"merge": figures.whole.merge, "cycle": figures.whole.cycle}
+    delays = {
+        "merge": figures.whole.merge,
+        "  clean": figures.clean_merges,
+        "  overlapping": figures.overlapping_merges,
+        "cycle": figures.whole.cycle,
+    }
     delays |= {f"  {kind} cycles": each for kind, each in figures.kinds.items()}
     delays |= {f"  step: {step.replace('_', ' ')}": each for step, each in figures.steps.items()}
     counts = ", ".join(f"{count:,} {name.replace('_', ' ')}" for name, count in figures.counts.items())
@@ -40,7 +45,7 @@ def render(report: Report) -> str:
         f"run          {settings.run}: {load} for {settings.seconds:g} s, "
         f"from {settings.machines} x {settings.processes} processes",
         f"data         {settings.rows:,} rows at the start, "
-        f"{'ordered' if settings.ordered_ids else 'random'} ids, {settings.payload_bytes:,}-byte payloads, "
+        f"ids {settings.ids}, {settings.payload_bytes:,}-byte payloads, "
         f"{settings.batch_rows:,} samples a cycle, mix {settings.mix}, trunks {settings.trunks}",
         f"{'delays, ms':<22}{'p50':>9}{'p99':>9}{'max':>9}",
         *(_delay_line(name, each) for name, each in delays.items()),

@@ -4,7 +4,10 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-Mix: TypeAlias = Literal["all", "imports", "contiguous", "scattered"]
+from hedgerow.bench.data import Ids
+from hedgerow.bench.scripts import MOST_BATCHES
+
+Mix: TypeAlias = Literal["all", "imports", "contiguous", "scattered", "bad-day"]
 
 SATURATING_WARM_UP_SECONDS = 2.0
 
@@ -21,7 +24,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     rows: int = 1_000_000
     batch_rows: int = 10_000
     payload_bytes: int = 32
-    ordered_ids: bool = False
+    ids: Ids = "random"
     mix: Mix = "all"
     trunks: int = 1
     rate: float = 10.0
@@ -30,7 +33,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     saturate: int = 0
     """If not 0, this many workers run cycles back to back, and `rate` and `open_branches` are unused."""
     twist_share: float = 0.01
-    """The share of cycles that get each of: a resubmission, a duplicate and a conflict."""
+    """The share of cycles that get each of: a resubmission, a duplicate and a conflict. Not on the bad day."""
     check_fraction: float = 1.0
     grace_seconds: float = 10.0
     machines: int = 1
@@ -42,6 +45,13 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             raise BenchError(f"rows ({self.rows:,}) must be a multiple of batch rows ({self.batch_rows:,})")
         if self.batch_rows * self.payload_bytes >= 2**31:
             raise BenchError("a cycle's payloads must come to less than 2 GiB: lower the batch rows")
+        if self.blocks < self.job_batches:
+            raise BenchError(f"mix {self.mix} needs at least {self.job_batches * self.batch_rows:,} rows")
+
+    @property
+    def job_batches(self) -> int:
+        """The most batches that one job's samples make."""
+        return MOST_BATCHES if self.mix == "bad-day" else 1
 
     @property
     def blocks(self) -> int:
@@ -69,7 +79,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def base_branch(self) -> str:
-        return f"bench/base/{self.base}-{'ordered' if self.ordered_ids else 'random'}-{self.payload_bytes}"
+        return f"bench/base/{self.base}-{self.ids}-{self.payload_bytes}"
 
     @property
     def base_pin(self) -> str:

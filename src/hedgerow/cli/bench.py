@@ -15,6 +15,7 @@ import click
 import hedgerow
 from hedgerow.bench.calls import WrongAnswer
 from hedgerow.bench.crew import run_apart
+from hedgerow.bench.data import Ids
 from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import BenchError, Mix, Settings
@@ -68,9 +69,12 @@ def _parse_name(_: click.Context, __: click.Parameter, name: str | None) -> str 
     metavar="WORKERS",
     help="Find the peak: this many workers run cycles back to back, at no set rate.",
 )
-@_setting("mix", click.Choice(get_args(Mix)), "The kinds of write.")
+@_setting(
+    "mix", click.Choice(get_args(Mix)), "The kinds of write. On the bad day, half of the cycles overlap."
+)
 @_setting("trunks", click.IntRange(1, 1000), "Trunks, of very uneven traffic.")
-@click.option("--ordered-ids", is_flag=True, help="Use ids that sort in the order of import.")
+@_setting("ids", click.Choice(get_args(Ids)), "Random hex, hex in the order of import, or file paths.")
+@click.option("--ordered-ids", is_flag=True, help="The same as --ids ordered.")
 @_setting("payload-bytes", click.IntRange(0), "The size of each payload.")
 @_setting("batch-rows", click.IntRange(1), "Samples in each cycle.")
 @_setting("twist-share", click.FloatRange(0, 0.33), "The share each of resubmissions, duplicates, conflicts.")
@@ -95,6 +99,7 @@ def bench(
     folder: Path | None,
     base: str | None,
     only_load: bool,
+    ordered_ids: bool,
     machine: tuple[int, int],
     name: str | None,
     as_json: bool,
@@ -110,6 +115,8 @@ def bench(
         raise click.UsageError("--cores needs --nodes")
     if machine[1] > 1 and not (store and name):
         raise click.UsageError("--machine needs --store and --run")
+    if ordered_ids:
+        options["ids"] = "ordered"
     name = name or secrets.token_hex(4)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a cluster started here is stopped
     try:
