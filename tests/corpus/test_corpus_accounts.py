@@ -59,6 +59,9 @@ def test_a_file_is_known_however_its_path_is_written(lab):
         {"prompts.data": '( c1 "Hello there" )\n( c2 "Goodbye" )\n'},
         {"transcript/all.txt": "c1 你好\nc2 再见\n"},
         {"said.json": '{"c1": "hello", "c2": "goodbye"}'},
+        {"m.json": '// by hand\n{\n"a": {\n"wav": "c1.wav",\n"wrd": "hello"\n}\n}'},
+        {"1-2.trans.txt": ""},
+        {"t.csv": "u1,wav/s1/c1.wav,hello\nu2,wav/s1/c2.wav,goodbye\n"},
         {"t.csv": "name,said\nc1,hello\nc2,goodbye\n"},
     ],
 )

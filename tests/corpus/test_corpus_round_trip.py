@@ -82,9 +82,10 @@ def assert_comes_back(lab, ref, format, **options):
     report = import_corpus(lab.store, folder, folder.stem, **options)
     assert (report.left_out, [note for note in report.notes if "not read" in note]) == (0, [])
     sent, back = (lab.store.snapshot(name).scan().read_all().sort_by("id") for name in (ref, folder.stem))
-    assert sorted(back.column_names) == sorted(name.replace("/", ".") for name in sent.column_names)
+    names = {name: name.replace("pitch/", "pitch.") for name in sent.column_names}
+    assert sorted(back.column_names) == sorted(names.values())
     for name, column in zip(sent.column_names, sent.columns, strict=True):
-        other = back[name.replace("/", ".")]
+        other = back[names[name]]
         assert other.type == column.type, name
         assert values.equal(values.canonical(column), values.canonical(other)).all(), (name, column.type)
 

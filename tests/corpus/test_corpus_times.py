@@ -57,7 +57,7 @@ def test_samples_are_counted_in_typed_tables_too(lab, name):
     [
         ("start,end", "1000,2000", "ms or samples", {"times": "ms"}, (8000, 8000)),
         ("start,end", "1000,2000", "ms or samples", {"times": "samples"}, (1000, 1000)),
-        ("start,t1", "1,2", "no end", {"time_columns": ["start", "t1"]}, (8000, 8000)),
+        ("start,upto", "1,2", "no end", {"time_columns": ["start", "upto"]}, (8000, 8000)),
         ("start", "1", "no end", {"times": "seconds"}, (8000, 24000)),
         (
             "start,end,duration",
@@ -91,6 +91,22 @@ def test_a_date_is_not_a_place_in_the_audio(lab):
 def test_a_clip_that_is_already_cut_is_not_cut_again(lab, times):
     assert lab.load({"t.csv": f"id,wav,start,end\nu,r.wav,{times}\n", "r.wav": TALK})["u"]["payload"] == TALK
     assert lab.load({}, into="whole", whole_recordings=True)["u"]["payload_start"] == 0
+
+
+def test_among_clips_that_are_cut_one_may_be_padded(lab):
+    table = (
+        "id,wav,begin_time,end_time\na,a.wav,0,3.8\nb,b.wav,5,9\nc,c.wav,9,13\nd,d.wav,20,24\ne,e.wav,1,2\n"
+    )
+    rows = lab.load({"t.csv": table} | {f"{name}.wav": TALK for name in "abcde"})
+    assert spans(rows) == [(0, 32000)] * 4 + [(8000, 8000)]
+
+
+def test_times_that_nemo_would_ignore_are_not_passed_over(lab):
+    line = {"audio_filepath": "r.wav", "start_time": 1, "end_time": 2}
+    assert spans(lab.load({"m.json": jsonl(line), "r.wav": TALK}, into="table")) == [(8000, 8000)]
+    assert lab.load({"m.json": jsonl(line | {"duration": 1})}) == {}
+    assert "--format jsonl" in lab.complaints()
+    assert spans(lab.load({}, format="jsonl")) == [(8000, 8000)]
 
 
 def test_a_recording_of_several_segments_is_never_taken_for_one(lab):

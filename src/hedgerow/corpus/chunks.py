@@ -6,7 +6,7 @@ import json
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
-from itertools import chain, groupby
+from itertools import chain, groupby, repeat
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow.corpus.json_values import from_json
 from hedgerow.corpus.model import Chunk, Item, Problem, Reading, Row
-from hedgerow.corpus.names import SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS
+from hedgerow.corpus.names import DURATION_KEY, SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS
 from hedgerow.corpus.times import Timing
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
@@ -69,8 +69,9 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
     names, columns = ["id"], [pa.array([row.id for row in rows], pa.string())]
     written = records[0] if untyped else dict.fromkeys(chain.from_iterable(records))
     _count_columns(written, file, reading)
+    cells = zip(*map(dict.values, records), strict=True)  # untyped rows all have the same columns
     for name in written:
-        values = [record.get(name) for record in records]
+        values: Any = next(cells) if untyped else list(map(dict.get, records, repeat(name)))
         forced = reading.options.types.get(name)
         if forced == "skip":
             column = pa.nulls(len(rows))
@@ -163,7 +164,7 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
     _count_columns(chunk.table.column_names[1:], chunk.file, reading)
     for written, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
         forced = reading.options.types.get(written)
-        if forced == "skip":
+        if forced == "skip" or (written == DURATION_KEY and written in reading.exact):  # it is measured again
             continue
         reserved = written == "id" or (written == "payload" and not reading.keys)
         name = f"source_{written}" if reserved else written.replace("/", ".")

@@ -16,6 +16,7 @@ from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.ledger import Ledger
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
+from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.text import is_text
 from hedgerow.corpus.times import UNITS
@@ -63,6 +64,8 @@ class Corpus:
                 has_rows = True
                 self.ledger.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
+        # An export comes back as it was: with durations only if it had them.
+        self.wants_durations = not self._types.exact or DURATION_KEY in self._types.exact
         if unknown := set(options.types) - self._reading.columns:
             known = ", ".join(sorted(self._reading.columns))
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")

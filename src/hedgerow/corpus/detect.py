@@ -32,11 +32,12 @@ from hedgerow.corpus.names import (
     TRANSCRIPT_COLUMNS,
     find_column,
     is_audio_file,
+    is_checksum,
 )
+from hedgerow.corpus.times import start_column
 from hedgerow.errors import InvalidInput, NotFound
 
 _RANGE = re.compile(r"(?:\{|_OP_)(\d{1,6})\.\.(\d{1,6})(?:\}|_CL_)")
-_CHECKSUM = re.compile(r"[0-9a-f]{32,128} [ *]\S+$")
 _MANIFESTS = (*JSON, *TABLES, ".parquet", ".stm", ".txt")
 _OFTEN_NOT_MANIFESTS = (".txt", ".json")
 
@@ -88,13 +89,13 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         raise InvalidInput(f"{root}: it holds {examples}; name the files to import, or use --format")
     if found:
         return found
-    if kind not in (None, "folder", "audiofolder") or reading.keys or not _has_audio(root, reading):
+    if (
+        kind not in (None, "folder", "audiofolder")
+        or reading.keys
+        or not tree.has_clips(root, reading.options)
+    ):
         raise InvalidInput(f"{root}: it holds no {f'{kind} files' if kind else 'manifest and no audio'}")
     return [("folder", root)]
-
-
-def _has_audio(folder: Path, reading: Reading) -> bool:
-    return any(tree.clips_under(folder, reading.options))
 
 
 def _manifests(folder: Path, reading: Reading) -> Iterator[tuple[str, Path]]:
@@ -144,7 +145,9 @@ def _kind_in_folder(path: Path, reading: Reading) -> str | None:
         kind = _detect(path, reading, in_folder=True)
     except InvalidInput as error:
         is_aside = (
-            isinstance(error, NotManifest) and not is_metadata(path) and _has_audio(reading.root, reading)
+            isinstance(error, NotManifest)
+            and not is_metadata(path)
+            and tree.has_clips(reading.root, reading.options)
         )
         if not is_aside and not name.endswith(_OFTEN_NOT_MANIFESTS):
             raise
@@ -188,7 +191,10 @@ def _detect(path: Path, reading: Reading, in_folder: bool = False) -> str:
 def _detect_json(path: Path, reading: Reading, in_folder: bool) -> str:
     keys = first_keys(path, reading)
     if not reading.keys and "audio_filepath" in keys:
-        return "nemo"
+        has_own_times = reading.options.time_columns or (
+            start_column(keys) and not {"offset", "duration"} & keys.keys()
+        )
+        return "jsonl" if has_own_times else "nemo"
     if not reading.keys and lhotse.kind_of(set(keys)):
         return (
             "shar"
@@ -205,7 +211,7 @@ def _require_samples(columns: Columns, path: Path, reading: Reading, always: boo
     """A table with neither audio nor text, beside clips, is about their speakers or the like."""
     if find_column(columns, TEXT_COLUMNS) or audio_column(columns, path, reading) or is_metadata(path):
         return
-    if always or (reading.options.audio and _has_audio(reading.root, reading)):
+    if always or (reading.options.audio and tree.has_clips(reading.root, reading.options)):
         raise NotManifest(f"{path}: no column names audio; if one does, use --audio-column")
 
 
@@ -215,7 +221,7 @@ def _detect_lines(path: Path, reading: Reading) -> str | None:
     lines = text.head(path, reading.options, 50)
     if path.suffix.lower() == ".stm" or transcripts.is_stm(lines):
         return "stm"
-    if _CHECKSUM.match(lines[0]):
+    if is_checksum(lines[0]):
         raise NotManifest(f"{path}: it lists checksums")
     if fairseq.is_manifest(lines):
         return "fairseq"

@@ -9,7 +9,7 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import compress, islice
+from itertools import compress, filterfalse, islice
 from pathlib import Path
 
 import numpy as np
@@ -19,7 +19,7 @@ from hedgerow.corpus import sound, tree
 from hedgerow.corpus.formats import TARS, parquet
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, Chunk, Command, Problem, Reading, Span, recording_of
-from hedgerow.corpus.names import TEXT_COLUMNS, is_audio_file
+from hedgerow.corpus.names import TEXT_COLUMNS, is_audio_file, is_checksum
 from hedgerow.errors import InvalidInput
 
 NAMES_SHOWN = 20  # for each suffix; the rest are counted
@@ -116,16 +116,28 @@ class Ledger:
             self._others[suffix].append(path)
 
     def _transcripts(self, chunks: Iterable[Chunk | Problem]) -> str | None:
-        """An unread text that is named after a clip with no transcript, or has such clips on most lines."""
-        lines = {path: said for paths in self._others.values() for path in paths if (said := _lines(path))}
-        if not lines or not any(len(each) for each in lines.values()):
+        """An unread file that seems to be about clips that have no transcript, by its name or by its words."""
+        paths = [path for paths in self._others.values() for path in paths if _may_be_transcripts(path)]
+        lines = {path: _lines(path) for path in paths}
+        if not any(lines[path] or _is_named_transcripts(path) for path in paths):
             return None
-        titles = {path: {Path(path).stem, Path(path).name.partition(".")[0]} for path in lines}
-        wanted = set[str]().union(*titles.values(), *(line for said in lines.values() for line in said))
-        bare = {name for chunk in chunks for name in _without_text(chunk) if name in wanted}
-        for path, said in lines.items():
-            about = sum(bool(line & bare) and any(map(str.isalpha, line - bare)) for line in said)
-            if titles[path] & bare or (about and 2 * about >= len(said)):
+        titles = {path: {Path(path).stem, Path(path).name.partition(".")[0]} for path in paths}
+        wanted = {tree.stem(word) for said in lines.values() for line in said for word in line}.union(
+            *titles.values()
+        )
+        bare = {name if name in wanted else "" for chunk in chunks for name in _without_text(chunk)}
+        for path, said in lines.items() if bare else ():
+            about = [line for line in said if not bare.isdisjoint(map(tree.stem, line))]
+            with_words = sum(any(map(str.isalpha, line - bare)) for line in about)
+            names_clips = any(
+                is_audio_file(word) and tree.stem(word) in bare for line in about for word in line
+            )
+            if (
+                _is_named_transcripts(path)
+                or (said and titles[path] & bare)
+                or (with_words and 2 * with_words >= len(said))
+                or (names_clips and Path(path) in self._reading.refused)
+            ):
                 return path
         return None
 
@@ -146,6 +158,9 @@ class Ledger:
             more = self._counts[suffix] - NAMES_SHOWN
             rest = f", and {more:,} more named *{suffix}" if more > 0 else ""
             yield f"not read: {', '.join(paths[:NAMES_SHOWN])}{rest}"
+        for path, cause in islice(self._reading.refused.items(), NAMES_SHOWN):
+            if path.suffix.lower() != ".txt":
+                yield f"not a manifest: {cause}"
 
 
 def _among(keys: np.ndarray, read: np.ndarray) -> np.ndarray:
@@ -176,15 +191,23 @@ def _holds_clips(path: str) -> bool:
         return True  # it cannot be shown to hold none
 
 
+def _may_be_transcripts(path: str) -> bool:
+    name = os.path.basename(path)
+    return name[:1] not in ("", ".") and not _NO_TRANSCRIPTS.fullmatch(name)
+
+
+def _is_named_transcripts(path: str) -> bool:
+    return re.search(r"(?i)transcript|\btrans\b", os.path.basename(path)) is not None
+
+
 def _lines(path: str) -> list[set[str]]:
-    """The words on each of the first lines, if this is text that could be transcripts."""
-    if (name := os.path.basename(path))[:1] in "." or _NO_TRANSCRIPTS.fullmatch(name):
-        return []
+    """The words on each of the first lines of a text. A number counts only where an id would be."""
     data = _start(path, 4096)
     wide = data.startswith((b"\xff\xfe", b"\xfe\xff"))
     text = data.decode("utf-16" if wide else "utf-8-sig", "replace")
-    lines = [] if "\0" in text else filter(str.strip, text.splitlines()[:50])
-    return [set(map(tree.stem, _BETWEEN_WORDS.split(line))) - {""} for line in lines]
+    lines = [] if "\0" in text else [line for line in text.splitlines()[:50] if not is_checksum(line)]
+    words = (list(filter(None, _BETWEEN_WORDS.split(line))) for line in lines)
+    return [{line[0], *filterfalse(str.isdigit, line)} for line in words if line]
 
 
 def _without_text(chunk: Chunk | Problem) -> Iterator[str]:

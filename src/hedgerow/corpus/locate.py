@@ -9,6 +9,7 @@ from pathlib import Path
 
 from hedgerow.corpus.model import Command, Options, Recording, Span, Unreadable
 
+_PLAIN = re.compile(r"\w[\w./-]*", re.ASCII)
 _URL = re.compile(r"[a-z][a-z0-9+]*://")
 _PLACEHOLDER = re.compile(r"^(\$[\w.]+|\$?\{\w+\})/+")  # SpeechBrain's $data_folder/ and {data_root}/
 _IN_ZIP = re.compile(r"(.+\.zip):(\d{1,18}):(\d{1,18})")  # fairseq's offset and size, in bytes
@@ -26,10 +27,13 @@ class Locator:
     def __init__(self, roots: list[Path], options: Options) -> None:
         chosen = roots if options.audio_root is None else [Path(options.audio_root)]
         self._roots = [os.path.join(root, "") for root in dict.fromkeys(map(os.path.realpath, chosen))]
+        self._only_root = self._roots[0] if len(self._roots) == 1 and not options.strip_path else None
         self._options = options
         self._roots_with = lru_cache(1024)(self._find_roots_with)
 
     def __call__(self, written: object) -> Recording:
+        if self._only_root and type(written) is str and _PLAIN.fullmatch(written):  # the usual case, quickly
+            return self._only_root + written
         if isinstance(written, list) and len(written) == 1:
             written = written[0]
         if isinstance(written, list) and written:

@@ -98,6 +98,7 @@ class Segment(msgspec.Struct, frozen=True):
     duration: float | None
     channels: tuple[int, ...] | None = None
     maybe_cut: bool = False  # the file may be this part alone, and the times say where it came from
+    slack: float = 0.0  # a file within this of the duration is the part alone, wherever that starts
     in_columns: bool = True  # the row's `duration`, or else its `end`, says in seconds where it stops
 
 
@@ -106,6 +107,7 @@ class Head(msgspec.Struct, frozen=True, gc=False):
 
     recording: Recording
     duration: float
+    doubt: str = ""  # if the recording is longer, why these seconds may be the wrong ones
 
 
 class Time(NamedTuple):

@@ -26,6 +26,7 @@ TRANSCRIPT_COLUMNS = (
 # Other toolkits' names for a transcript, which hold other things too often to be typed as one.
 TEXT_COLUMNS = (*TRANSCRIPT_COLUMNS, "wrd", "words", "raw_text", "src_text", "tgt_text")
 SPEAKER_COLUMNS = ("speaker", "speaker_id", "client_id", "spk", "spk_id")
+DURATION_KEY = "import/duration"
 SECONDS_COLUMNS = ("duration", "offset", "start", "end")
 AUDIO_SUFFIXES = (
     *(".wav", ".flac", ".mp3", ".ogg", ".opus", ".oga", ".m4a", ".aac", ".webm", ".wma", ".sph"),
@@ -51,6 +52,11 @@ def words_of(name: str) -> list[str]:
 
 def is_audio_file(name: str) -> bool:
     return name.lower().endswith(AUDIO_SUFFIXES)
+
+
+def is_checksum(line: str) -> bool:
+    """As md5sum and its like write them."""
+    return re.match(r"[0-9a-f]{32,128} [ *]\S+$", line) is not None
 
 
 def find_column(names: Iterable[str], wanted: Iterable[str]) -> str | None:

@@ -10,7 +10,6 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import replace
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -128,19 +127,14 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     used = data[: offsets[count]]
     if used.size < PIECE_BYTES // 2:
         used = pa.py_buffer(used.to_pybytes())  # a slice would hold on to the whole buffer
-    view = memoryview(used)
-    if any(
-        map(bounds.objection, audio, (view[at:end] for at, end in pairwise(offsets[: count + 1].tolist())))
-    ):
-        return None
     payloads = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
+    lengths, view = sound.lengths(payloads), memoryview(used)
+    doubtful = np.flatnonzero(np.isnan(lengths)).tolist()  # what has a length is audio
+    if any(bounds.objection(audio[row], view[offsets[row] : offsets[row + 1]]) for row in doubtful):
+        return None
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
-        lengths = sound.lengths(payloads)
-        unmeasured = offsets[:count][np.isnan(lengths)].tolist()
-        if (lengths > stated + sound.ROUNDING_S).any() or any(
-            sound.suffix_of(view[at : at + 64]) for at in unmeasured
-        ):
+        if (lengths > stated + sound.ROUNDING_S).any() or sound.unmeasured(payloads, lengths):
             return None
     return payloads
 
@@ -168,6 +162,8 @@ def _load(audio: Audio) -> bytes | None:
         shape = shape_of(source)
         if not shape or shape.seconds <= audio.duration + sound.ROUNDING_S:
             return _read(source)
+        if audio.doubt:
+            raise BadRow(audio.doubt)
         audio = Segment(source, 0.0, audio.duration)
     if not isinstance(audio, Segment):
         return None if audio is None else _read(audio)

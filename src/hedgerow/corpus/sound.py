@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hedgerow.corpus._lengths import measure
 from hedgerow.corpus.model import BadRow, Segment
@@ -32,6 +33,7 @@ _MAGIC = {
     "aiff": rb"FORM....AIF",
     "sph": rb"NIST_1A",
 }
+_RARER = "^(RIFF|RF64|fLaC|OggS|ID3|FORM|NIST_1A|caff|[.]snd)"  # which libsndfile may open
 _KINDS = re.compile(b"|".join(b"(?P<%b>%b)" % (kind.encode(), magic) for kind, magic in _MAGIC.items()), re.S)
 
 
@@ -60,6 +62,15 @@ def lengths(payloads: pa.Array) -> np.ndarray:
     seconds = np.full(len(found), np.nan)
     np.divide(found[:, 0], found[:, 1], out=seconds, where=found[:, 1] > 0)
     return seconds
+
+
+def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
+    """The rows that `lengths` could not measure, and that look like audio all the same."""
+    if not (rows := np.flatnonzero(np.isnan(seconds))).size:
+        return []
+    starts = pc.binary_slice(payloads, 0, 64).take(rows)
+    known = pc.match_substring_regex(starts, _RARER).fill_null(False)
+    return list(map(int, rows[known.to_numpy(zero_copy_only=False)]))
 
 
 def _counted_frames(data: Any) -> int:
@@ -121,9 +132,12 @@ def shape_of(source: str | bytes) -> Shape:
     return shape
 
 
-def is_cut_already(start: float, duration: float | None, length: float) -> bool:
+def is_cut_already(start: float, duration: float | None, length: float, slack: float = 0) -> bool:
     """Whether a file is as long as a segment that starts too late to lie within it."""
-    return start > WHOLE_WITHIN_S and abs(length - (duration or 0)) <= min(ROUNDING_S, start / 10)
+    if duration is None:
+        return False
+    apart = abs(length - duration)
+    return apart < slack or (start > WHOLE_WITHIN_S and apart <= min(ROUNDING_S, start / 10))
 
 
 def cut(source: str | bytes, segment: Segment) -> bytes | None:
@@ -136,7 +150,7 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
         start, length = segment.start, shape.seconds
         end = length if segment.duration is None else start + segment.duration
         misfit = f"it runs from {start:g} to {end:g} s, but its recording lasts {length:g} s"
-        if is_cut_already(start, segment.duration, length):
+        if is_cut_already(start, segment.duration, length, segment.slack):
             if segment.maybe_cut:
                 return None
             raise BadRow(f"{misfit}; if the files are already cut, use --times ignore")

@@ -61,8 +61,11 @@ class Stamp:
             return None
         if stamp := cls.decode(file.read_bytes(), manifest):
             reading.used.append(file)
-            reading.exact.update(stamp.types)
+            stamp.settle(reading)
         return stamp
+
+    def settle(self, reading: Reading) -> None:
+        reading.exact.update(self.types, id=pa.string())
 
     def row(self, sample: object, record: dict[str, Any], audio: Audio, line: int, reading: Reading) -> Row:
         """Takes the columns out of a JSON record. Their values are decoded by `reading.exact` later."""

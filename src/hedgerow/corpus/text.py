@@ -265,6 +265,10 @@ def _is_even(sample: list[str], dialect: Dialect) -> bool:
 
 def has_csv_quoting(path: Path, separator: str, options: Options) -> bool:
     """Whether a CSV writer saved this file: every quote is where one would put it, and some are doubled."""
+    with _open(path, options) as file:  # most files have none, which whole blocks show more quickly
+        blocks = iter(lambda: file.read(1 << 20), "")
+        if not any('""' in block or block.endswith('"') for block in blocks):
+            return False
     doubled = False
     for line in _raw_lines(path, options):
         for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
@@ -283,8 +287,8 @@ def _plain_cells(path: Path, dialect: Dialect, reading: Reading) -> Iterator[tup
     for item in lines(path, reading.options):
         if isinstance(item, Problem):
             yield item
-        elif any(row := _split(item[1], dialect.separator, False, dialect.spaced)):
-            yield item[0], row
+        elif any(row := item[1].split(dialect.separator)):
+            yield item[0], [cell.lstrip(" ") for cell in row] if dialect.spaced else row
 
 
 def _quoted_cells(

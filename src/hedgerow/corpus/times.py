@@ -36,8 +36,8 @@ ROWS_TRIED = 64  # against their audio, to settle a manifest's unit
 SHORTEST_S = 0.05  # a unit that leaves less than this of a clip is the wrong one
 
 _ROLE_WORDS = {
-    "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin"),
-    "end": ("end", "stop", "finish", "to", "until", "tmax", "xmax"),
+    "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin", "t0"),
+    "end": ("end", "stop", "finish", "to", "until", "tmax", "xmax", "t1"),
     "duration": ("duration", "dur", "length", "len"),
 }
 _UNIT_WORDS = {
@@ -87,6 +87,10 @@ def _columns(names: Collection[str], meanings: tuple[str, ...]) -> list[_Column]
     return [column for *_, column in sorted(found, key=lambda each: each[:2])]
 
 
+def start_column(names: Collection[str]) -> str | None:
+    return next((column.name for column in _columns(names, _ROLE_WORDS["start"])), None)
+
+
 class TimeColumns:
     """The start, end and duration among a table's columns."""
 
@@ -108,7 +112,7 @@ class TimeColumns:
         self.end = min(ends, key=lambda end: not self.start or end.rest != self.start.rest, default=None)
         self.duration = next(iter(durations), None)
         self.names = [column.name for column in (self.start, self.end, self.duration) if column]
-        self._speechbrain = {"wav", "duration", "start", "stop"} <= set(names)
+        self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in names}
         self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
         if self.start and len(starts) > 1:
             reading.note(f"clips are cut by {self.start.name!r}, not {starts[1].name!r}; see --time-columns")
@@ -156,6 +160,7 @@ class Timing:
     def __init__(self, reading: Reading) -> None:
         self._reading = reading
         self._unit: str | Unreadable | None = reading.options.times
+        self._slack = 0.0
         self._shape = lru_cache(8)(shape_of if reading.options.audio else lambda _: None)
 
     def __call__(self, chunk: Chunk) -> Chunk:
@@ -168,16 +173,20 @@ class Timing:
             chunk = replace(
                 chunk, audio=[self._segment(row, uses[recording_of(row)] > 1) for row in chunk.audio]
             )
+        elif kinds == {str} and len(set(chunk.audio)) < len(chunk):
+            self._reading.note(
+                "some rows share a file, and each was given all of it; if they are parts, use --time-columns"
+            )
         return self._uncut(chunk) if self._reading.options.whole_recordings else chunk
 
     def _settle(self, rows: list[Timed]) -> str | Unreadable | None:
         """The unit under which most rows lie within their audio. Seconds, unless the audio says otherwise."""
         if not rows:
             return None
-        fits, proofs = Counter[str](), Counter[str]()
+        fits, proofs, cuts = Counter[str](), Counter[str](), Counter[str]()
         whole = all(time.unit or time.value.is_integer() for row in rows for time in row.bounds())
         for row in rows[:: math.ceil(len(rows) / ROWS_TRIED)]:
-            if all(time.unit for time in row.bounds()) or not (shape := self._shape(row.recording)):
+            if not (shape := self._shape(row.recording)):
                 continue
             for unit in UNITS if whole else UNITS[:2]:
                 start, duration = _span(row, unit, shape.rate)
@@ -187,8 +196,11 @@ class Timing:
                     is_cut or start + duration <= shape.seconds + sound.OVERSHOOT_S
                 ):
                     fits[unit] += 1
+                    cuts[unit] += is_cut
                     stated = row.end and row.duration and _seconds(row.duration, "seconds", shape.rate)
                     proofs[unit] += is_cut or bool(stated and abs(stated - duration) <= 0.05 * duration)
+        if any(2 * cuts[unit] > fits[unit] for unit in UNITS):  # most clips are cut, and some may be padded
+            self._slack = sound.OVERSHOOT_S
         score = fits + proofs
         best = [unit for unit in UNITS if score[unit] == max(score.values(), default=0)]
         if "seconds" in best or 2 * fits["seconds"] > fits[best[0]]:
@@ -205,7 +217,7 @@ class Timing:
     def _segment(self, row: Audio, shared: bool) -> Audio:
         """A file that other rows take other parts of is a whole recording, never one clip."""
         if isinstance(row, Head) and shared:
-            row = Segment(row.recording, 0.0, row.duration) if not self._is_all(row) else row
+            row = row if row.doubt or self._is_all(row) else Segment(row.recording, 0.0, row.duration)
         if not isinstance(row, Timed):
             return row
         if not isinstance(unit := self._unit, str):
@@ -228,7 +240,14 @@ class Timing:
                 plain = False
         if duration is not None and duration <= 0:
             return Unreadable("it does not end after its start")
-        return Segment(row.recording, start, duration, maybe_cut=not shared, in_columns=plain)
+        return Segment(
+            row.recording,
+            start,
+            duration,
+            maybe_cut=not shared,
+            slack=0 if shared else self._slack,
+            in_columns=plain,
+        )
 
     def _is_all(self, head: Head) -> bool:
         shape = self._shape(head.recording)
@@ -237,6 +256,10 @@ class Timing:
     def _uncut(self, chunk: Chunk) -> Chunk:
         """Keeps each recording whole, and says in columns where the sample is in it."""
         table, parts = chunk.table, list(map(self._part, chunk.audio))
+        audio: list[Audio] = [
+            Unreadable(row.doubt) if part and isinstance(row, Head) and row.doubt else recording_of(row)
+            for row, part in zip(chunk.audio, parts, strict=True)
+        ]
         columns = {
             "payload_start": pa.array([part and part.start for part in parts], pa.float64()),
             "payload_duration": pa.array(
@@ -249,7 +272,7 @@ class Timing:
                 name == "payload_start" or column.null_count < len(column)
             ):
                 table = table.append_column(name, column)
-        return replace(chunk, table=table, audio=list(map(recording_of, chunk.audio)))
+        return replace(chunk, table=table, audio=audio)
 
     def _part(self, row: Audio) -> Segment | None:
         if isinstance(row, Head) and self._shape(row.recording) and not self._is_all(row):
@@ -257,7 +280,7 @@ class Timing:
         if not isinstance(row, Segment):
             return None
         shape = self._shape(row.recording) if row.maybe_cut else None
-        if shape and sound.is_cut_already(row.start, row.duration, shape.seconds):
+        if shape and sound.is_cut_already(row.start, row.duration, shape.seconds, row.slack):
             return msgspec.structs.replace(row, start=0.0, in_columns=False)
         return row
 

@@ -44,6 +44,17 @@ def clips_under(folder: Path, options: Options) -> Iterator[str]:
         yield from clips_under(child, options)
 
 
+def has_clips(folder: Path, options: Options) -> bool:
+    """Unlike `clips_under`, it need not list a whole folder."""
+    with os.scandir(folder) as found:
+        for entry in found:
+            if entry.name[0] == "." or any(fnmatch(entry.name, pattern) for pattern in options.skip):
+                continue
+            if not entry.is_dir() and is_audio_file(entry.name):
+                return True
+    return any(has_clips(child, options) for child in subfolders(folder, listing(folder, options)[1]))
+
+
 def stem(path: str) -> str:
     """A file's name, less any audio suffix."""
     name = path.rpartition("/")[2]

@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store, values
 from hedgerow.corpus.corpus import Corpus, PathLike
+from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.errors import Conflict, InvalidInput, NotFound
@@ -23,7 +24,7 @@ BATCH_ROWS = 1 << 16
 CONFLICTS_LISTED = 1000  # a refusal names at least this many
 WRITES_AT_ONCE = 4
 
-_Written = tuple[list[Commit], list[int]]
+_Written = tuple[list[Commit], list[int], pa.Table | None]  # commits, refused rows, durations
 
 
 def import_corpus(
@@ -52,10 +53,18 @@ def import_corpus(
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
-    items = with_payloads(corpus, jobs, corpus.bounds) if settings.audio and corpus.has_audio else corpus
+    has_audio = settings.audio and corpus.has_audio
+    items = with_payloads(corpus, jobs, corpus.bounds) if has_audio else corpus
+    durations = Durations(branch, message)
+
+    def write(table: pa.Table) -> _Written:
+        commits, refused = _write_rows(branch, table, message)
+        return commits, refused, unstated(table, refused) if has_audio and corpus.wants_durations else None
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
-        commits, refused = writing.result()
+        commits, refused, measured = writing.result()
+        if measured:
+            durations.add(measured)
         places = [(chunk, row) for chunk in batch for row in range(len(chunk))] if refused else []
         for chunk, row in (places[index] for index in sorted(refused)):
             tally.leave_out(
@@ -69,14 +78,15 @@ def import_corpus(
         for batch in _batches(items, tally):
             if len(pending) == writers:
                 finish(*pending.popleft())
-            pending.append((batch, pool.submit(_write_rows, branch, _concat(batch), message)))
+            pending.append((batch, pool.submit(write, _concat(batch))))
         while pending:
             finish(*pending.popleft())
+    durations.flush()
     # The clips of rows that were left out are unread too, and are not counted twice.
     for problem in corpus.ledger.lost(is_error=settings.audio and not report.left_out):
         report.total += 1
         tally.leave_out(problem)
-    report.notes = corpus.notes()
+    report.notes = [*corpus.notes(), *durations.notes]
     if report.commit:  # the last batch need not have landed last
         report.commit = store.snapshot(into).id
     return report
@@ -151,7 +161,7 @@ def _count(tally: Tally, commits: list[Commit], rows: int) -> None:
     tally.advance(rows)
 
 
-def _write_rows(branch: Branch, table: pa.Table, message: str) -> _Written:
+def _write_rows(branch: Branch, table: pa.Table, message: str) -> tuple[list[Commit], list[int]]:
     """Writes all that the branch will take. Returns the commits, and the rows that it refused."""
     commits, refused = [], _contradictions(table)
     todo = [np.delete(np.arange(len(table)), refused).tolist()]

@@ -22,8 +22,8 @@ _ENTRY = re.compile(r"([^\t]+)\t *(\d{1,15})\s*")
 
 def is_manifest(lines: list[str]) -> bool:
     root, *rest = lines
-    entry = _ENTRY.fullmatch(rest[0]) if rest else None
-    return "\t" not in root.strip() and not is_audio_file(root) and bool(entry and is_audio_file(entry[1]))
+    has_clips = any(is_audio_file(entry[1]) for entry in map(_ENTRY.fullmatch, rest) if entry)
+    return has_clips and "\t" not in root.strip() and not is_audio_file(root)
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:

@@ -69,16 +69,18 @@ def _read_folder(
 ) -> Iterator[Item]:
     """`splits` holds the ids that a list above has held out."""
     files, folders = tree.listing(folder, reading.options)
-    base, sidecars = os.path.join(folder, ""), sidecars_among(files)
+    clips = list(filter(is_audio_file, files))
+    others = sorted(set(files).difference(clips)) if len(clips) < len(files) else []
+    base, sidecars = os.path.join(folder, ""), sidecars_among(files) if others else {}
     described = {name for names in sidecars.values() for name in names}
-    others = [name for name in files if name not in described and not is_audio_file(name)]
+    others = [name for name in others if name not in described]
     if lists := held_out_lists(folder, others, reading.options):
         splits = dict(splits or {})
         yield from _read_splits(folder, prefix, lists, reading, splits)
     reading.used.extend([base + name for name in described])
     rest = None if folder.name.startswith("_") else "train"  # _background_noise_ is in no split
     label = {"label": folder.name} if prefix else {}
-    for name in filter(is_audio_file, files):
+    for name in clips:
         record: dict[str, Any] = dict(label)
         try:
             if not text.is_text(prefix + name):

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text
-from hedgerow.corpus.formats.jsonl import rows_of
+from hedgerow.corpus.formats.jsonl import first_keys, rows_of
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.formats.tars import Tar
 from hedgerow.corpus.locate import Locator
@@ -29,7 +29,7 @@ from hedgerow.corpus.model import (
     as_id,
 )
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.times import as_seconds
+from hedgerow.corpus.times import as_seconds, start_column
 
 _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 
@@ -37,15 +37,17 @@ _SLICE_SUFFIX = re.compile(r"-sub\d+(?=\.[^.]*$|$)")
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     locate = Locator([path.parent], reading.options)
     stamp = Stamp.beside(path, reading)
+    start = start_column(set(first_keys(path, reading)) - {"offset"})
+    doubt = f"NeMo would ignore its {start} and take the file's beginning; to cut there, use --format jsonl"
 
     def make(record: dict[str, Any], line: int) -> Row:
         if stamp and "audio_filepath" in record:
             return stamp.row(record["id"], record, locate(record["audio_filepath"]), line, reading)
         written = record.get("audio_filepath")
-        files: list[Any] = written if isinstance(written, list) else [written]
-        if not files or not all(isinstance(file, str) and file for file in files):
+        is_files = isinstance(written, list) and all(isinstance(file, str) and file for file in written)
+        if not written or not (is_files or isinstance(written, str)):
             raise BadRow("it has no audio_filepath")
-        record["audio_filepath"] = sample = ",".join(files)
+        record["audio_filepath"] = sample = ",".join(written) if is_files else str(written)
         tarred = "shard_id" in record and shards.exist
         recording = shards.find(str(record["shard_id"]), sample) if tarred else locate(written)
         audio: Audio = recording
@@ -58,7 +60,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         if offset is not None or (tarred and _SLICE_SUFFIX.search(sample)):
             audio = Segment(recording, offset or 0.0, duration or None)
         elif duration:
-            audio = Head(recording, duration)
+            audio = Head(recording, duration, doubt if start and record.get(start) else "")
         if record.get("text") is None and record.get("text_filepath"):
             record["text"] = _read_text(file := locate(record["text_filepath"]))
             reading.used.append(str(file))

@@ -32,6 +32,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         require_columns(first_values := _first_values(file, names), path, reading)
         roles = Roles(first_values, path, reading, Locator([path.parent], reading.options))
         embedded = _embedded_audio(schema, roles, reading)
+        roles.embedded = embedded
         if embedded and not reading.wants_audio_in(path):  # leave the bytes on disk
             place = names.index(str(roles.audio))
             kind = schema.field(roles.audio).type
@@ -61,7 +62,7 @@ def _is_as_exported(schema: pa.Schema, stamp: Stamp, reading: Reading) -> bool:
 
 
 def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator[Chunk]:
-    reading.exact.update(stamp.types)
+    stamp.settle(reading)
     names = ["id", *map(stamp.written, stamp.types)]
     audio = next(
         (name for name in ("payload", "audio") if name in file.schema_arrow.names and name not in names), None

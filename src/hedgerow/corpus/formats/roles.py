@@ -52,7 +52,9 @@ def audio_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     if reading.options.audio_column:
         return find_column(columns, [reading.options.audio_column])
     usual = find_column(columns, [*AUDIO_COLUMNS, *(name for name in columns if name.endswith("_file_name"))])
-    holding = [name for name, value in columns.items() if _names_audio(value)]
+    holding = [name for name, value in columns.items() if _names_audio(value) and name]
+    if any(map(is_audio_file, columns)):  # then that is a row, not a header
+        holding = []
     if (key := find_column(holding, ID_COLUMNS)) and (
         usual or len(holding) > 1 or not _is_beside(columns[key], path)
     ):
@@ -102,6 +104,7 @@ class Roles:
         self.id = id_column(columns, path, reading)
         self.audio = audio_column(columns, path, reading)
         self.locate = locate
+        self.embedded = False  # each row holds its own audio
         times = TimeColumns(columns if self.audio else (), reading)
         self.times = times if times.start else None
         self._options = f"{self.audio}_opts" if f"{self.audio}_opts" in columns else None
@@ -125,7 +128,9 @@ class Roles:
                 audio = _in_samples(recording, written)
             elif self.times:
                 audio = self.times.audio(record, recording)
-        if isinstance(audio, Timed) and self.id == self.audio and sample:
+        # A clip that is embedded has a path of its own. Its id has only ever had `start` or `offset` added.
+        is_own = self.embedded and not (self.times and self.times.names[0] in ("offset", "start"))
+        if isinstance(audio, Timed) and self.id == self.audio and sample and not is_own:
             start, stated = audio.start.value, audio.duration
             duration = stated.value if stated else audio.end and round(audio.end.value - start, 9)
             sample = segment_id(sample, start, duration)

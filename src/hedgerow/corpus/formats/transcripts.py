@@ -25,11 +25,11 @@ _NOT_SPEECH = "ignore_time_segment_in_scoring"
 def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
     """Whether these first lines each give the stem of a clip, in the file's folder or below, and its words."""
     entries = [match for line in lines if (match := _ENTRY.fullmatch(line))]
-    if not entries or is_audio_file(entries[0][1]) or re.search("[|,;]", entries[0][1]):
+    if not entries or is_audio_file(entries[0][1]) or re.match(r"\s*\S+?\s*[|,;]", entries[0][0]):
         return False
     keys = {entry[1] for entry in entries}
     if _LIST_NAME.search(path.name):
-        if any(re.fullmatch(r"\d+([-_]\d+){2,}", key) for key in keys if key == entries[0][1]):
+        if re.fullmatch(r"\d+([-_]\d+){2,}", entries[0][1]):
             return True  # LibriSpeech's ids, even if the audio is not here
         clips = tree.clips_under(path.parent, reading.options)
     elif 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries):
@@ -50,7 +50,7 @@ def read_list(path: Path, reading: Reading) -> Iterator[Item]:
             if isinstance(item, Problem):
                 yield item
             elif entry := _ENTRY.fullmatch(item[1]):
-                key, cells = entry[1], entry[2].split("\t")
+                key, cells = entry[1], entry[2].rstrip("\t").split("\t")
                 if len(cells) > 2:
                     yield Problem(
                         str(path), item[0], "it has more cells than a text and a normalised text", key

@@ -37,7 +37,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         if key is None and not tar.damage:
             reading.note(f"{path}: the tar holds no samples")
         if stamp := Stamp.decode(tar.comment):
-            reading.exact.update(stamp.types)
+            stamp.settle(reading)
         for number, (sample, entries) in enumerate(samples.items(), 1):
             try:
                 if tar.damage and (scattered or sample == key):
