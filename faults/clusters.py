@@ -49,6 +49,9 @@ class Cluster(ABC):
     @abstractmethod
     def data(self, node: int) -> Path: ...
 
+    def secrets(self, node: int) -> Path:
+        return self.folder / "secrets"
+
     def start_all(self) -> None:
         for node in self.nodes:
             self.start(node)
@@ -193,6 +196,9 @@ class IsolatedCluster(Cluster):
 
     def data(self, node: int) -> Path:
         return self.folder / f"node{node}" / "disk" / "data"
+
+    def secrets(self, node: int) -> Path:
+        return self.folder / f"node{node}" / "secrets"
 
     def resize_disk(self, node: int, size: int) -> bool:
         """Fails if more than that is in use."""

@@ -8,12 +8,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from faults import injuries
+from faults import injuries, mix_ups
 from faults.clusters import Cluster, IsolatedCluster
 from faults.scenarios import Plan
 
 RESTART = "restart all"
 RESTART_WITH_BAD_DISKS = "restart all, bad disks"
+RESTART_WITHOUT_REFS = "restart all, no refs"
+RESTARTS = (RESTART, RESTART_WITH_BAD_DISKS, RESTART_WITHOUT_REFS)
 WAKE = "wake while others are cut off"
 # Damage to etcd's leader, and then a fault on another node before anything need have noticed it.
 PAIRS = {
@@ -51,8 +53,8 @@ class Episode:
 class Nemesis:
     def __init__(self, cluster: Cluster, plan: Plan, only: tuple[str, ...] = ()) -> None:
         self._cluster, self._plan, self._rng = cluster, plan, random.Random(f"nemesis/{plan.seed}")
-        self._injuries = injuries.OUTAGES | injuries.DAMAGE
-        sequences = [RESTART, RESTART_WITH_BAD_DISKS]
+        self._injuries = injuries.OUTAGES | injuries.DAMAGE | mix_ups.MIX_UPS
+        sequences = list(RESTARTS)
         if isinstance(cluster, IsolatedCluster):
             self._injuries |= injuries.NEED_ISOLATION
             sequences.append(WAKE)
@@ -90,7 +92,7 @@ class Nemesis:
         if kind in PAIRS:
             return self._pair(episode, kind)
         alone = rng.random() < 0.5
-        if kind in (RESTART, RESTART_WITH_BAD_DISKS):
+        if kind in RESTARTS:
             self._restart_all(episode, kind)
             if not alone:
                 time.sleep(rng.uniform(0, 4))
@@ -192,5 +194,8 @@ class Nemesis:
         if kind == RESTART_WITH_BAD_DISKS:
             for node in self._fragile:
                 self._rng.choice((injuries.wipe, injuries.put_back))(cluster.data(node))
+        if kind == RESTART_WITHOUT_REFS:
+            with mix_ups.no_refs(cluster):
+                time.sleep(HOLD_S[0])
         cluster.start_all()
         fault.lifted = time.monotonic()

@@ -12,12 +12,13 @@ from faults import network
 TOO_SLOW = 3
 DISK_FAULTS = ["flip objects", "truncate objects", "old disk", "flip etcd"]
 """A short run draws few of the kinds, and each new kind changes which. These are asked for by name."""
+MIX_UPS = ["another store's objects", "another store's index", "restart all, no refs"]
 
 
 @pytest.mark.parametrize(
     ("isolated", "only"),
-    [(True, []), (False, []), (False, DISK_FAULTS)],
-    ids=["isolated", "loopback", "disks"],
+    [(True, []), (False, []), (False, DISK_FAULTS), (False, MIX_UPS)],
+    ids=["isolated", "loopback", "disks", "mix-ups"],
 )
 def test_promises_hold_through_faults(tmp_path, isolated, only):
     if isolated and not network.available():

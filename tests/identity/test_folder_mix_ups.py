@@ -13,6 +13,7 @@ import hedgerow
 from hedgerow.client import folder as folders
 from hedgerow.client import session
 from hedgerow.collect.routine import Collector
+from hedgerow.engine import identity
 from hedgerow.index import run, table
 from hedgerow.index.shard import Shard
 from hedgerow.storage import sqlite
@@ -277,6 +278,24 @@ def test_the_objects_of_a_store_that_another_was_copied_over_are_kept(tmp_path):
     with pytest.raises(hedgerow.WrongStore, match="lie among"):
         start(tmp_path / "a").gc()
     assert objects(tmp_path / "a") > before
+
+
+def test_marks_that_cannot_be_written_for_a_while_raise_no_alarm(tmp_path, monkeypatch):
+    async def fail(*_):
+        raise hedgerow.Unavailable("the disk is full")
+
+    async def stamp_often():
+        engine = await folders.open_folder(tmp_path)
+        for _ in range(50):
+            with pytest.raises(hedgerow.Unavailable):
+                await identity.stamp(engine.refs, engine.objects, engine.store)
+
+    write(tmp_path, "a")
+    with monkeypatch.context() as patch:
+        patch.setattr(folders.FolderObjects, "put_mark", fail)
+        asyncio.run(stamp_often())
+    write(tmp_path, "b")
+    assert start(tmp_path).check().kept == ""
 
 
 def with_the_index_of_a_copy(tmp_path, theirs):

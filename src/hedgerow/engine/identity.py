@@ -136,14 +136,15 @@ async def stamp(
     while True:
         found = await survey(refs, objects, store)
         history = _stamped(found, accept, salvaged)
-        if not history.mark.stamps:
-            await objects.put_mark(history.mark.name)
+        # Where marks cannot be written, the refs must not run on until they have forgotten the last that was.
+        needed = found.identity.history.mark if history.mark.stamps else history.mark
+        if needed not in found.marks and not (history.mark.stamps and found.strangers):
+            await objects.put_mark(needed.name)
         if await refs.commit({HISTORY: found.identity.revision}, {HISTORY: encode(history)}):
             if history.mark.stamps:
                 await objects.put_mark(history.mark.name)
-                await objects.delete_marks(
-                    [mark.name for mark in found.marks if not mark.stamps or history.includes(mark)]
-                )
+                spent = {mark for mark in (needed, *found.marks) if not mark.stamps or history.includes(mark)}
+                await objects.delete_marks(sorted(mark.name for mark in spent))
                 return found
         elif history.mark.stamps and not (accept or salvaged or found.strangers):
             return found  # Another's stamp does as well.

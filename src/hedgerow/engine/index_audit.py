@@ -39,7 +39,8 @@ async def mend(
     for name, index in copies.items():
         try:
             for exact in True, False:
-                if number := await _misplaced(index, [each for each in samples if each[0].exact == exact]):
+                number = await _misplaced(index, [each for each in samples if each[0].exact == exact])
+                if number and any((await engine.log.read(number, 1))[:1]):  # Or it was collected meanwhile.
                     logger.warning("%s is wrong about segment %d; rebuilding it from the log", name, number)
                     wrong[name] = number
                     await index.rebuild()

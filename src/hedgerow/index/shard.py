@@ -57,6 +57,7 @@ class Shard(Index):
         self._collected = collected
         self._anchors = anchors
         self._is_tied = anchors is None
+        self._unremovable: set[Path] = set()
         self._wanted = 0
         self._threaded_until = 0.0
         self._saved: list[Run] = []
@@ -133,13 +134,16 @@ class Shard(Index):
         return task
 
     def _files(self) -> list[Path]:
-        return list(self._folder.glob(f"*{run.SUFFIX}"))
+        return list(set(self._folder.glob(f"*{run.SUFFIX}")) - self._unremovable)
 
     def _discard(self, files: list[Path], trusted: int) -> None:
         """Start again from those files that end by this segment."""
         for path in files:
             if run.span_of(path)[1] > trusted:
-                path.unlink(missing_ok=True)
+                try:
+                    path.unlink(missing_ok=True)
+                except PermissionError:  # Another user made the folder.
+                    self._unremovable.add(path)
         if self._anchors:
             self._anchors.cut(trusted)
         self._saved, self._fresh = [], []
