@@ -15,7 +15,7 @@ from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import MOST_ATTEMPTS, Twist
 from hedgerow.bench.settings import Settings
 
-SETTINGS = Settings(run="r", base="b", mix="bad-day", rows=1000, batch_rows=100, rate=50)
+SETTINGS = Settings(run="r", base="b", mix="bad-day", rows=1000, batch_rows=100, rate=100)
 
 
 def first_job(twist):
@@ -40,10 +40,10 @@ def check(twist, log, told=None, refused=(), times=None):
 @pytest.mark.parametrize("seed", range(20))
 def test_a_burst_of_reruns_may_land_in_any_order_and_stop_anywhere(seed):
     plan, job, draws = plan_of(SETTINGS), first_job(Twist.RERUNS), random.Random(seed)
-    rows = [set(plan.numbers(job, attempt).tolist()) for attempt in range(10)]
+    rows = [set(plan.numbers(job, attempt).tolist()) for attempt in range(17)]
     trunk, log = set(), {}
-    for attempt in [0, 1, *draws.sample(range(2, 10), draws.randint(1, 8))]:
-        brought = rows[attempt] - (rows[0] | rows[1] if plan.script(job)[attempt].branches_late else set())
+    for attempt in [0, *draws.sample(range(1, 17), draws.randint(1, 16))]:
+        brought = rows[attempt] - (rows[0] if plan.script(job)[attempt].branches_late else set())
         log[attempt] = len(brought - trunk), len(brought & trunk)
         trunk |= brought
     check(Twist.RERUNS, log)

@@ -102,8 +102,8 @@ def test_a_wrong_answer_is_caught_on_the_bad_day(tmp_path, lie, complaint):
 
 
 def test_the_bad_day_needs_room_for_its_longest_job():
-    with pytest.raises(BenchError, match="at least 400 rows"):
-        small(mix="bad-day", rows=300)
+    with pytest.raises(BenchError, match="at least 800 rows"):
+        small(mix="bad-day", rows=700)
 
 
 def test_two_machines_share_a_run_over_several_trunks(connect):

@@ -143,16 +143,19 @@ class Producer:
 
     def numbers(self, slot: int) -> Words:
         """The rows of a slot: neighbours, or drawn evenly from all rows by a three-round Feistel network."""
+        return self.numbers_at(np.array([slot]), np.arange(self.batch_rows))
+
+    def numbers_at(self, slots: npt.NDArray[np.intp], positions: npt.NDArray[np.intp]) -> Words:
+        offset = positions.astype(np.uint64)
         if not self.scattered:
-            return count_from(int(self._block_of_slot[slot]) * self.batch_rows, self.batch_rows)
-        offset = count_from(0, self.batch_rows)
-        block = (slot + self._noise(offset, 1)) % self.blocks
+            return self._block_of_slot[slots].astype(np.uint64) * self.batch_rows + offset
+        block = (slots.astype(np.uint64) + self._noise(offset, 1)) % self.blocks
         offset = (offset + self._noise(block, 2)) % self.batch_rows
         block = (block + self._noise(offset, 3)) % self.blocks
         return block * self.batch_rows + offset
 
     def places(self, numbers: Words) -> tuple[npt.NDArray[np.intp], npt.NDArray[np.intp]]:
-        """The slot of each loaded row, and its position there."""
+        """The inverse of `numbers_at`: the slot of each loaded row, and its position there."""
         block, offset = np.divmod(numbers, np.uint64(self.batch_rows))
         if not self.scattered:
             return self._slot_of_block[block], offset.astype(np.intp)

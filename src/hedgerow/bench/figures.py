@@ -86,7 +86,8 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
         "trunk_merges": len(journals[0].crossings),
         "unanswered": (cycles["outcome"] < Outcome.MERGED).sum(),
     }
-    behind = not settings.saturate and whole.backlog > max(2, OVERLOAD_BACKLOG_SECONDS * settings.rate)
+    one_job = max(2, int(plan.cycles.max()))
+    behind = not settings.saturate and whole.backlog > max(one_job, OVERLOAD_BACKLOG_SECONDS * settings.rate)
     return Figures(
         whole=whole,
         first_fifth=_period(cycles, begin, begin + settings.seconds / 5),

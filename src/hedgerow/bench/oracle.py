@@ -51,16 +51,15 @@ def _sum_of_squares(first: int, count: int) -> int:
     return below(first + count) - below(first)
 
 
-def _pieces(plan: Plan, landed: bytes) -> tuple[Indices, Indices]:
-    """Edges that cut the places into pieces, and the version that each piece holds, or `ABSENT`."""
-    jobs, attempts = np.divmod(np.frombuffer(landed, np.uint32).astype(np.intp), MOST_ATTEMPTS)
+def _pieces(plan: Plan, jobs: Indices, attempts: Indices) -> tuple[Indices, Indices]:
+    """Edges that cut the places into pieces, and the version that each held before any replace, or `ABSENT`."""
     size, firsts = plan.settings.batch_rows, jobs * plan.stride
     starts = firsts + plan.offsets(jobs, attempts)
     wrapped = np.maximum(0, starts + size - firsts - plan.batches[jobs] * size)
     spans = np.array([[starts, firsts], [starts + size - wrapped, firsts + wrapped]])
     edges = np.union1d(spans, [0])
     held = np.full(len(edges), ABSENT)
-    for version in Version:
+    for version in (Version.FIRST, Version.CLASHING):
         chosen = spans[:, :, plan.versions(jobs, attempts) == version].reshape(2, -1)
         begun, ended = (np.searchsorted(np.sort(each), edges, side="right") for each in chosen)
         held[begun > ended] = version
@@ -71,7 +70,13 @@ class Oracle:
     def __init__(self, settings: Settings, target: Target) -> None:
         self._settings = settings
         self._plan = plan = plan_of(settings)
-        self._edges, self._held = _pieces(plan, target.landed)
+        jobs, attempts = np.divmod(np.frombuffer(target.landed, np.uint32).astype(np.intp), MOST_ATTEMPTS)
+        self._edges, self._held = _pieces(plan, jobs, attempts)
+        replaces = plan.versions(jobs, attempts) == Version.REPLACING
+        self._replaced_batches = np.zeros(plan.size, np.uint8)
+        """For each job, a bit for each of the batches into which its samples are dealt."""
+        for job, attempt in zip(jobs[replaces], attempts[replaces], strict=True):
+            self._replaced_batches[job] |= 1 << plan.script(job)[attempt].batch
         pieces = np.flatnonzero(self._held != ABSENT)
         starts, sizes = self._edges[pieces], np.diff(self._edges)[pieces]
         jobs = starts // plan.stride
@@ -80,7 +85,7 @@ class Oracle:
         self.rows = settings.rows + int(sizes[imported].sum())
         self.gained = int(sizes.sum())
         """Rows and values, beyond the loaded rows."""
-        self.replaced = int(sizes[self._held[pieces] == Version.REPLACING].sum())
+        self.replaced = int(replaces.sum()) * settings.batch_rows
         self._counts: dict[Producer, int] = {}
         self._slot_places: dict[Producer, Indices] = {}
         """The place at which each slot begins, or `ABSENT`."""
@@ -148,7 +153,11 @@ class Oracle:
         return pa.array(values, mask=absent)
 
     def _versions(self, places: Indices) -> Indices:
-        return self._held[np.searchsorted(self._edges, places, side="right") - 1]
+        jobs, positions = np.divmod(places, self._plan.stride)
+        replaced = self._replaced_batches[jobs] >> (positions % self._plan.batches[jobs]) & 1
+        return np.where(
+            replaced, Version.REPLACING, self._held[np.searchsorted(self._edges, places, "right") - 1]
+        )
 
 
 def _expect_column(batch: pa.RecordBatch, name: str, wanted: pa.Array) -> None:

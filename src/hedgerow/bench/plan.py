@@ -123,17 +123,12 @@ class Plan:
         return versions
 
     def offsets(self, jobs: Indices, attempts: Indices) -> Indices:
-        """Where each attempt's batch begins among its job's samples."""
+        """Where each attempt's batch begins among its job's samples, unless it replaces."""
         size, twists = self.settings.batch_rows, self.twist[jobs]
         cuts = _CUT[twists, attempts]
         shifts = self._noise("cut", jobs * MOST_ATTEMPTS + cuts, size) * (cuts > 0)
         offsets: Indices = _BATCH[twists, attempts] * size + shifts
         return offsets
-
-    def offset(self, job: int, attempt: int) -> int:
-        if self.batches[job] == 1:
-            return 0
-        return int(self.offsets(np.array([job]), np.array([attempt]))[0])
 
     def clashes(self, places: Indices) -> npt.NDArray[np.bool_]:
         """Whether a clashing attempt changes each value. It changes at least one."""
@@ -149,19 +144,26 @@ class Plan:
         changes[clashing] = self.clashes(places[clashing])
         return changes
 
-    def places(self, job: int, attempt: int = 0) -> Indices:
-        size = self.settings.batch_rows
-        positions = np.arange(size) + self.offset(job, attempt)
-        positions[positions >= self.batches[job] * size] -= self.batches[job] * size
-        return job * self.stride + positions
+    def positions(self, job: int, attempt: int) -> Indices:
+        """Which of its job's samples an attempt writes."""
+        size, batches, script = self.settings.batch_rows, int(self.batches[job]), self.script(job)[attempt]
+        if script.version == Version.REPLACING:
+            return np.arange(script.batch, batches * size, batches)
+        if not script.cut:
+            return np.arange(script.batch * size, (script.batch + 1) * size)
+        positions: Indices = np.arange(size) + self.offsets(np.array([job]), np.array([attempt]))
+        return positions % (batches * size)
+
+    def places(self, job: int, attempt: int) -> Indices:
+        return job * self.stride + self.positions(job, attempt)
 
     def numbers(self, job: int, attempt: int = 0) -> Words:
-        size, places = self.settings.batch_rows, self.places(job, attempt)
         if self.kind[job] == Kind.IMPORT:
-            return places.astype(np.uint64) + np.uint64(self.first_import)
-        batch, shift = divmod(self.offset(job, attempt), size)
-        slots = [int(self.slot[job] + (batch + n) % self.batches[job]) for n in range(1 + (shift > 0))]
-        return np.concatenate([self.producer(job).numbers(slot) for slot in slots])[shift : shift + size]
+            return self.places(job, attempt).astype(np.uint64) + np.uint64(self.first_import)
+        if self.batches[job] == 1:
+            return self.producer(job).numbers(int(self.slot[job]))
+        batches, positions = np.divmod(self.positions(job, attempt), self.settings.batch_rows)
+        return self.producer(job).numbers_at(self.slot[job] + batches, positions)
 
     def table(self, job: int, attempt: int = 0) -> pa.Table:
         numbers, version = self.numbers(job, attempt), self.script(job)[attempt].version

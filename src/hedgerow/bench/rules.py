@@ -2,9 +2,15 @@
 
 from collections.abc import Iterable
 
+import numpy as np
+
 from hedgerow.bench.calls import WrongAnswer, expect
-from hedgerow.bench.plan import Plan
+from hedgerow.bench.plan import Indices, Plan
 from hedgerow.bench.scripts import Attempt, Fate, Version
+
+
+def _as_set(positions: Indices) -> int:
+    return int.from_bytes(np.packbits(np.bincount(positions), bitorder="little").tobytes(), "little")
 
 
 class Rules:
@@ -13,9 +19,9 @@ class Rules:
     def __init__(self, plan: Plan, job: int) -> None:
         self._script = plan.script(job)
         self._size = plan.settings.batch_rows
-        width = int(plan.batches[job]) * self._size
-        spans = [((1 << self._size) - 1) << plan.offset(job, n) for n in range(len(self._script))]
-        self._spans = [span & ((1 << width) - 1) | span >> width for span in spans]
+        self._spans = [(1 << self._size) - 1] * len(self._script)
+        if plan.batches[job] > 1:
+            self._spans = [_as_set(plan.positions(job, n)) for n in range(len(self._script))]
 
     def earlier(self, attempt: int) -> list[int]:
         """The merges that had landed when its wave began."""

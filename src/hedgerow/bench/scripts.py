@@ -24,7 +24,7 @@ class Version(IntEnum):
     CLASHING = 1
     """Some differ from the first, and do not supersede them."""
     REPLACING = 2
-    """All differ from the first, and supersede them."""
+    """All differ from the first, and supersede them. The job's samples are dealt to such batches in turn."""
 
 
 class Fate(IntEnum):
@@ -50,35 +50,36 @@ class Attempt:
     """It branches as its wave begins, and so sees the earlier waves. Others branch as the job begins."""
 
 
-MOST_BATCHES = 4
-MOST_ATTEMPTS = 16
+MOST_BATCHES = 8
+MOST_ATTEMPTS = 32
 
-_CLEAN = [Attempt(batch=batch, overlaps=False) for batch in range(MOST_BATCHES)]
-
-
-def _again(cut: int, late: bool, version: Version = Version.FIRST) -> list[Attempt]:
-    return [Attempt(1, batch, cut, version, branches_late=late) for batch in range(MOST_BATCHES)]
-
+_CLEAN = Attempt(overlaps=False)
+_RERUNS = [Attempt(1, batch, cut, branches_late=cut > 4) for cut in range(1, 9) for batch in range(2)]
+_OLD_VALUES = [Attempt(batch // 2, batch, overlaps=False) for batch in range(MOST_BATCHES)]
+_NEW_VALUES = [
+    Attempt(MOST_BATCHES, batch, version=Version.REPLACING, branches_late=True)
+    for batch in range(MOST_BATCHES)
+]
 
 SCRIPTS = {
-    Twist.NONE: _CLEAN[:1],
-    Twist.RESUBMIT: _CLEAN[:1],
-    Twist.DUPLICATE: [_CLEAN[0], Attempt(wave=1)],
-    Twist.CONFLICT: [_CLEAN[0], Attempt(wave=1, version=Version.CLASHING)],
+    Twist.NONE: [_CLEAN],
+    Twist.RESUBMIT: [_CLEAN],
+    Twist.DUPLICATE: [_CLEAN, Attempt(wave=1)],
+    Twist.CONFLICT: [_CLEAN, Attempt(wave=1, version=Version.CLASHING)],
     Twist.RACING_TWINS: [Attempt(), Attempt()],
     Twist.RACING_CONFLICT: [Attempt(), Attempt(version=Version.CLASHING)],
     Twist.CRASHES: [Attempt(fate=Fate.LEAVE), Attempt(wave=1, fate=Fate.DISCARD), Attempt(wave=2)],
-    Twist.RERUNS: [*_CLEAN[:2], *_again(cut=1, late=False), *_again(cut=2, late=True)],
-    Twist.REPLACES: [*_CLEAN, *_again(cut=1, late=True, version=Version.REPLACING)],
+    Twist.RERUNS: [_CLEAN, *_RERUNS],
+    Twist.REPLACES: _OLD_VALUES + _NEW_VALUES,
 }
 
 BAD_DAY = {
-    Twist.NONE: 68,
-    Twist.RESUBMIT: 2,
-    Twist.RACING_TWINS: 10,
-    Twist.RACING_CONFLICT: 5,
-    Twist.CRASHES: 10,
-    Twist.RERUNS: 5,
-    Twist.REPLACES: 5,
+    Twist.NONE: 32,
+    Twist.RESUBMIT: 1,
+    Twist.RACING_TWINS: 4,
+    Twist.RACING_CONFLICT: 2,
+    Twist.CRASHES: 6,
+    Twist.RERUNS: 1,
+    Twist.REPLACES: 2,
 }
-"""The jobs that make 200 cycles, 100 of which overlap."""
+"""The jobs that make 100 cycles, half of which overlap."""
