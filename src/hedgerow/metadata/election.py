@@ -1,0 +1,94 @@
+"""One member's attempt to lead: it polls, is named by the arbiter, and fences."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from hedgerow.metadata.chain import BLANK
+from hedgerow.metadata.messages import Report
+
+_REPORT_TICKS = 5
+
+
+class Order(NamedTuple):
+    """What an operator allows a cold start."""
+
+    absent: frozenset[str] = frozenset()
+    """Members that are off, and that it need not wait for."""
+    salvage: bool = False
+    """Whether to go on though the sound journals are a minority, which may lose acknowledged batches."""
+
+
+def are_foreign(store: str, other: str) -> bool:
+    return bool(store and other and store != other)
+
+
+class Election:
+    def __init__(self, me: str, members: Sequence[str], order: Order, newcomer: str | None = None) -> None:
+        self.order = order
+        self.newcomer = newcomer
+        """For a sitting leader, the member for whose sake it wants a new epoch."""
+        self.reports: dict[str, Report] = {}
+        """Once the fences are sent, this is the epoch's roster, and no longer changes."""
+        self.epoch = 0
+        """Set when the fences are sent."""
+        self.fenced: set[str] = set()
+        self.ticks = 0
+        self._me = me
+        self._members = members
+        self._majority = len(members) // 2 + 1
+        self._heard_at: dict[str, int] = {}
+
+    def tick(self) -> None:
+        self.ticks += 1
+        if not self.epoch:
+            oldest = self.ticks - _REPORT_TICKS
+            self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
+
+    def hear(self, sender: str, report: Report) -> None:
+        if not self.epoch:
+            self.reports[sender], self._heard_at[sender] = report, self.ticks
+
+    def highest_promise(self) -> int:
+        return max(report.promise for report in self.reports.values())
+
+    def could_win(self) -> bool:
+        if self._me not in self.reports or (self.newcomer and self.newcomer not in self.reports):
+            return False
+        mine = self.reports[self._me]
+        return self._is_quorum(
+            {
+                name
+                for name, report in self.reports.items()
+                if report.is_free and (report.tail <= mine.tail or are_foreign(report.store, mine.store))
+            }
+        )
+
+    def has_won(self) -> bool:
+        return self._is_quorum(self.fenced)
+
+    def waiting_for(self) -> str:
+        if missing := [name for name in self._needed() if name not in self.reports]:
+            return f"the journal's member in {', '.join(missing)}, since there is no quorum"
+        if self._me in self.reports and not self._has_sound_majority():
+            lacking = sorted(set(self._members) - self._sound())
+            return f"an intact journal of this store in {', '.join(lacking)}"
+        return "a leader to be elected"
+
+    def _is_quorum(self, names: set[str]) -> bool:
+        """A majority of voters, or else everyone."""
+        voters = {name for name in names if self.reports[name].is_voter}
+        if self.reports[self._me].is_voter and len(voters) >= self._majority:
+            return True
+        return names.issuperset(self._needed()) and self._has_sound_majority()
+
+    def _needed(self) -> list[str]:
+        return [name for name in self._members if name not in self.order.absent]
+
+    def _has_sound_majority(self) -> bool:
+        if self.order.salvage:
+            return self.reports[self._me].tail != BLANK
+        return len(self._sound()) >= self._majority
+
+    def _sound(self) -> set[str]:
+        store = self.reports[self._me].store
+        return {name for name, r in self.reports.items() if r.is_sound and not are_foreign(r.store, store)}

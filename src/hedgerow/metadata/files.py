@@ -1,0 +1,250 @@
+"""A member's folder. Every call here blocks.
+
+    checkpoint-N   the map at a committed position. It appears by a rename, once it and `batches-N` are synced.
+    batches-N      one `_Record` for each sync. The first repeats the standing, and any batches after that position.
+    set-aside/     files that were damaged, or of another store
+
+A member starts from its newest checkpoint, and the batches of that generation and of all later ones. Nothing is ever
+overwritten: a batch whose parent is not the last one cuts off the fork.
+"""
+
+import os
+import shutil
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
+from hedgerow.metadata.election import are_foreign
+from hedgerow.metadata.frames import frame, unframe
+from hedgerow.metadata.member import Saved, store_id
+from hedgerow.metadata.messages import Standing, Write
+from hedgerow.metadata.table import Rows
+from hedgerow.storage.folder import sync_folder
+from hedgerow.storage.refs import Entry
+
+_CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
+_PAGE_ROWS = 1000
+
+
+class _Head(msgspec.Struct, frozen=True, array_like=True):
+    """The first frame of a checkpoint. Pages of rows follow."""
+
+    store: str
+    position: Position
+    count: int
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    standing: Standing
+    committed: Position
+    batches: list[Batch]
+
+
+_encode = msgspec.msgpack.encode
+_decode_record = msgspec.msgpack.Decoder(_Record).decode
+decode_page = msgspec.msgpack.Decoder(Rows).decode
+
+
+def pages(rows: Rows) -> Iterator[bytes]:
+    """The rows in pieces, each of which is quick to encode and to decode."""
+    items = iter(rows.items())
+    while page := dict(islice(items, _PAGE_ROWS)):
+        yield _encode(page)
+
+
+def exists(folder: Path) -> bool:
+    """Whether a journal has been founded or copied here, even if it is damaged now."""
+    return bool(_generations(folder, _CHECKPOINT) or _generations(folder, _BATCHES))
+
+
+def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int = 0) -> None:
+    """Make a journal that starts with these keys, and goes on after `revision`, unless there is one. It is atomic."""
+    if exists(folder):
+        return
+    rows: Rows = {key: (value, written) for key, (value, written) in sorted(entries)}
+    digest = blake3()
+    for page in pages(rows):
+        digest.update(page)
+    position = Position(0, max([revision, *(written for _, written in rows.values())]), digest.digest(16))
+    draft = folder.with_name(folder.name + ".new")
+    for leftover in (draft, folder):
+        shutil.rmtree(leftover, ignore_errors=True)
+    files = Files(draft)
+    files.replace_all(Standing(0, True, store_id(rows)), position, rows, [])
+    files.close()
+    draft.rename(folder)
+    sync_folder(folder.parent)
+
+
+class Files:
+    """Use it from one thread, except for `finish_checkpoint`."""
+
+    def __init__(self, folder: Path) -> None:
+        self.damage: str | None = None
+        """What `load` found wrong. If anything, `replace_all` must come before any `write`."""
+        self.checkpoint_bytes = self.batch_bytes = 0
+        self._folder = folder
+        self._standing = Standing()
+        self._generation = 0
+        self._descriptor = -1
+        self._offset = 0
+        self._finishing = threading.Lock()
+
+    def load(self) -> Saved:
+        """All that can be read. Of damaged files that is a true beginning of the journal, which is not sound."""
+        rows: Rows = {}
+        chain = Chain(BLANK)
+        checkpoints, logs = _generations(self._folder, _CHECKPOINT), _generations(self._folder, _BATCHES)
+        self._generation = max([0, *checkpoints, *logs])
+        try:
+            if not checkpoints:
+                raise _Damage("there is no checkpoint")
+            position, rows = self._load_checkpoint(checkpoints[-1])
+            chain = Chain(position)
+            for generation in range(checkpoints[-1], self._generation + 1):
+                self._load_batches(generation, chain)
+            self._descriptor = os.open(self._path(_BATCHES, self._generation), os.O_WRONLY)
+            os.ftruncate(self._descriptor, self._offset)
+            os.fsync(self._descriptor)  # The last life may have ended between a write and its sync.
+            sync_folder(self._folder)
+        except (_Damage, OSError, ValueError) as error:
+            self.damage = str(error)
+            self._standing = replace(self._standing, is_sound=False)
+        return Saved(self._standing, rows, chain)
+
+    def write(self, writes: Sequence[Write]) -> None:
+        """Make these durable, with one sync unless one has a snapshot."""
+        batches: list[Batch] = []
+        for at, write in enumerate(writes):
+            if snapshot := write.snapshot:
+                standing = writes[at - 1].standing if at else self._standing
+                is_sound = standing.is_sound and not are_foreign(standing.store, write.standing.store)
+                self.replace_all(
+                    replace(write.standing, is_sound=is_sound), snapshot.position, snapshot.state, []
+                )
+                batches.clear()
+            batches += write.batches
+        self._append(_Record(writes[-1].standing, writes[-1].committed, batches))
+
+    def replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+        """Put this journal in place of the one on disk, which stays whole until then."""
+        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_folder(self._folder.parent)
+        keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
+        generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
+        self.finish_checkpoint(generation, position, rows, keep)
+        self._append(_Record(standing, position, []))
+        self.damage = None
+
+    def begin_checkpoint(self, standing: Standing, position: Position, batches: list[Batch]) -> int:
+        """Start a generation, whose checkpoint will be at `position`. `batches` are all that follow that."""
+        generation = self._generation + 1
+        first = frame(_encode(_Record(standing, position, batches)), 0)
+        path = self._path(_BATCHES, generation)
+        _publish(path, [first])
+        self.close()
+        self._descriptor = os.open(path, os.O_WRONLY)
+        self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
+        return generation
+
+    def finish_checkpoint(self, generation: int, position: Position, rows: Rows, keep: bool = False) -> None:
+        """Write a generation's checkpoint, and remove or `keep` the older files. Writes may go on meanwhile."""
+
+        def frames() -> Iterator[bytes]:
+            yield (framed := frame(_encode(_Head(store_id(rows), position, len(rows))), 0))
+            offset = len(framed)
+            for page in pages(rows):
+                yield (framed := frame(page, offset))
+                offset += len(framed)
+
+        aside = self._folder / _ASIDE / str(generation)
+        with self._finishing:
+            self.checkpoint_bytes = _publish(self._path(_CHECKPOINT, generation), frames())
+            for path in self._folder.glob("*-[0-9]*"):
+                if int(path.stem.rpartition("-")[2]) >= generation:
+                    continue
+                if keep:
+                    aside.mkdir(parents=True, exist_ok=True)
+                    path.rename(aside / path.name)
+                else:
+                    path.unlink()
+
+    def are_in_place(self) -> bool:
+        """Whether the files are still where the next start will look, as against deleted or swapped."""
+        try:
+            current = os.stat(self._path(_BATCHES, self._generation))
+        except OSError:
+            return False
+        is_ours = os.path.samestat(current, os.fstat(self._descriptor)) and current.st_size == self._offset
+        return is_ours and bool(_generations(self._folder, _CHECKPOINT))
+
+    def close(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+            self._descriptor = -1
+
+    def _append(self, record: _Record) -> None:
+        data = memoryview(frame(_encode(record), self._offset))
+        self.batch_bytes += len(data)
+        while data:
+            written = os.pwrite(self._descriptor, data, self._offset)
+            data, self._offset = data[written:], self._offset + written
+        os.fdatasync(self._descriptor)
+        self._standing = record.standing
+
+    def _load_checkpoint(self, generation: int) -> tuple[Position, Rows]:
+        path = self._path(_CHECKPOINT, generation)
+        payloads, self.checkpoint_bytes, _ = unframe(path.read_bytes())
+        rows: Rows = {}
+        for page in payloads[1:]:
+            rows.update(decode_page(page))
+        if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
+            raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
+        return head.position, rows
+
+    def _load_batches(self, generation: int, chain: Chain) -> None:
+        path = self._path(_BATCHES, generation)
+        data = path.read_bytes()
+        payloads, self._offset, is_damaged = unframe(data)
+        for payload in payloads:
+            record = _decode_record(payload)
+            for batch in record.batches:
+                if not (batch.after in chain and batch.is_intact()):
+                    raise _Damage(f"{path} does not follow from the checkpoint")
+                chain.add(batch)
+            chain.commit(record.committed)
+            self._standing = record.standing
+        self.batch_bytes += self._offset
+        if is_damaged or not payloads or (self._offset < len(data) and generation < self._generation):
+            raise _Damage(f"{path} is damaged at byte {self._offset}")
+
+    def _path(self, kind: str, generation: int) -> Path:
+        return self._folder / f"{kind}{generation:08d}"
+
+
+class _Damage(Exception):
+    pass
+
+
+def _generations(folder: Path, kind: str) -> list[int]:
+    return sorted(int(path.name.removeprefix(kind)) for path in folder.glob(kind + "[0-9]" * 8))
+
+
+def _publish(path: Path, pieces: Iterable[bytes]) -> int:
+    """Make a file appear whole, or not at all. Returns its size."""
+    draft = path.with_suffix(".new")
+    with draft.open("wb") as file:
+        for piece in pieces:
+            file.write(piece)
+        file.flush()
+        os.fsync(file.fileno())
+        size = file.tell()
+    draft.rename(path)
+    sync_folder(path.parent)
+    return size

@@ -1,0 +1,195 @@
+"""A member of the journal: a replica, the map that its committed batches make, and the callers that wait on it.
+
+It does no I/O. Whoever runs it passes in calls, messages and ticks, and then takes a `turn`.
+"""
+
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+from msgspec.structs import replace
+
+from hedgerow.format import records
+from hedgerow.metadata.chain import Chain, Position
+from hedgerow.metadata.messages import Letter, Message, Snapshot, Standing, Write
+from hedgerow.metadata.replica import Replica
+from hedgerow.metadata.table import Changes, Draft, Rows, Table
+from hedgerow.storage.refs import Guard
+
+MAX_BATCHES_IN_FLIGHT = 2
+"""While this many are not yet committed, transactions gather for the next."""
+_WAIT_TICKS = 30
+
+Answer: TypeAlias = Callable[[Any], object]
+"""Called once, with a result or with `FAILED`."""
+FAILED = object()
+"""The leader lost its majority. A transaction may or may not be applied."""
+
+
+class Saved(NamedTuple):
+    """What a member starts from."""
+
+    standing: Standing
+    rows: Rows
+    chain: Chain
+    """Its base is the position of `rows`."""
+
+
+@dataclass(slots=True)
+class _Flight:
+    """Verdicts, which are given once the journal is committed up to `position` and `round` is confirmed."""
+
+    position: Position
+    round: int
+    since: int
+    transactions: list[Changes]
+    verdicts: list[tuple[Answer, int | None]]
+
+
+@dataclass(slots=True)
+class _Reads:
+    round: int = 0
+    since: int = 0
+    waiting: list[tuple[Answer, Callable[[Table], object]]] = field(default_factory=list)
+
+
+class Member:
+    def __init__(self, me: str, members: Sequence[str], life: int, saved: Saved) -> None:
+        self.replica = Replica(me, members, life, saved.standing, saved.chain)
+        self.table = Table(saved.rows)
+        self.applied = saved.chain.base
+        self._draft: Draft | None = None
+        self._reign = 0
+        self._verdicts: list[tuple[Answer, int | None]] = []
+        self._flights: deque[_Flight] = deque()
+        self._new_reads = _Reads()
+        self._reads: deque[_Reads] = deque()
+        self._ticks = 0
+        self._apply()
+        self._learn_store()
+
+    @property
+    def is_serving(self) -> bool:
+        """Whether it leads, and takes calls."""
+        return self._draft is not None
+
+    def commit(self, guards: Mapping[str, Guard], changes: Changes, answer: Answer) -> None:
+        """Decide now, and answer with the revision or None once the decision cannot be undone."""
+        assert self._draft
+        self._verdicts.append((answer, self._draft.decide(guards, changes)))
+
+    def read(self, look: Callable[[Table], object], answer: Answer) -> None:
+        """Answer with what `look` finds, once the table is known to be current."""
+        assert self._draft
+        self._new_reads.waiting.append((answer, look))
+
+    def receive(self, sender: str, message: Message) -> None:
+        chain = self.replica.chain
+        self.replica.receive(sender, message)
+        if self.replica.chain is not chain:
+            assert isinstance(message, Snapshot)
+            self.table, self.applied = Table(dict(message.state)), message.position
+            self._learn_store()
+        self._check_reign()
+
+    def tick(self) -> None:
+        self._ticks += 1
+        self.replica.tick()
+        self._check_reign()
+        if any(
+            queue and self._ticks - queue[0].since > _WAIT_TICKS for queue in (self._flights, self._reads)
+        ):
+            self._fail_callers()
+
+    def turn(self) -> tuple[list[Letter], Write | None]:
+        """Answer whoever can be answered. Returns the messages to send now, and what to write.
+
+        A `Snapshot` among the messages has no state. Give it one with `fill`, before anything else is passed in.
+        """
+        self._check_reign()
+        self._apply()
+        leadership = self.replica.leadership
+        if leadership and leadership.is_established and not self._draft:
+            self._draft, self._reign = Draft(self.table, self.applied.revision), self.replica.reign
+        if self._draft:
+            self._answer()
+            self._launch(self._draft)
+            self._answer()
+        return self.replica.flush()
+
+    def fill(self, snapshot: Snapshot) -> Snapshot:
+        assert snapshot.position == self.applied
+        return replace(snapshot, state=self.table.rows.copy())
+
+    def _apply(self) -> None:
+        chain = self.replica.chain
+        if self.applied == chain.committed:
+            return
+        own = {flight.position: flight.transactions for flight in self._flights if flight.transactions}
+        for batch in chain.between(self.applied, chain.committed):
+            if self._draft and (transactions := own.get(batch.end)):
+                self._draft.settle(transactions, batch)
+            else:
+                self.table.apply(batch)
+        self.applied = chain.committed
+        if not self.replica.standing.store:
+            self._learn_store()
+
+    def _learn_store(self) -> None:
+        self.replica.learn_store(store_id(self.table.rows))
+
+    def _launch(self, draft: Draft) -> None:
+        replica, round_ = self.replica, 0
+        if self._new_reads.waiting and len(self._reads) < MAX_BATCHES_IN_FLIGHT:
+            reads, self._new_reads = self._new_reads, _Reads()
+            reads.round = round_ = replica.begin_round()
+            reads.since = self._ticks
+            self._reads.append(reads)
+        if self._verdicts and replica.leadership and len(self._flights) < MAX_BATCHES_IN_FLIGHT:
+            verdicts, self._verdicts = self._verdicts, []
+            if draft.unsealed:
+                transactions, body = draft.seal()
+                flight = _Flight(
+                    replica.propose(draft.revision, body), 0, self._ticks, transactions, verdicts
+                )
+            else:  # A failed guard is a read, of what may not be committed yet.
+                flight = _Flight(
+                    replica.chain.tail, round_ or replica.begin_round(), self._ticks, [], verdicts
+                )
+            self._flights.append(flight)
+
+    def _answer(self) -> None:
+        flights, reads = self._flights, self._reads
+        if not (flights or reads):
+            return
+        confirmed = self.replica.confirmed()
+        while flights and flights[0].position <= self.applied and flights[0].round <= confirmed:
+            for answer, revision in flights.popleft().verdicts:
+                answer(revision)
+        while reads and reads[0].round <= confirmed:
+            for answer, look in reads.popleft().waiting:
+                answer(look(self.table))
+
+    def _check_reign(self) -> None:
+        if self._draft and self._reign != self.replica.reign:
+            self._fail_callers()
+            self._draft = None
+            self._flights.clear()
+            self._reads.clear()
+
+    def _fail_callers(self) -> None:
+        for verdicts in (*(flight.verdicts for flight in self._flights), self._verdicts):
+            for answer, _ in verdicts:
+                answer(FAILED)
+            verdicts.clear()
+        for reads in (*self._reads, self._new_reads):
+            for answer, _ in reads.waiting:
+                answer(FAILED)
+            reads.waiting.clear()
+
+
+def store_id(rows: Rows) -> str:
+    """The id in the store's record, or nothing while there is none."""
+    row = rows.get(records.STORE)
+    return str(records.decode(row[0])[1]) if row else ""

@@ -1,0 +1,365 @@
+"""Replication and recovery of the journal, as a state machine: messages and ticks in, messages and writes out.
+
+An *epoch* has at most one leader. A member *promises* an epoch, and from then on refuses all earlier ones. The leader
+sends its batches to all, and one is *committed* once a majority of voters have synced it, or a later batch, of the
+leader's own epoch. So far this is Raft. The rest is there because no member trusts its own disk, which may have been
+emptied, damaged, or put back to last week while its process was not running.
+
+1. A member that starts is not a *voter*. It follows the leader, but counts towards no majority.
+2. It becomes one by syncing the opening batch of an epoch that was fenced after it started. Copying the leader of an
+   older epoch is not enough: an acknowledgement from its last life may still be on its way, and count. A sitting
+   leader therefore holds a new election for each newcomer.
+3. A candidate first collects reports, and then sends fences that each name a report. A member accepts only if its
+   life and its promise are still those of the report, and its journal is no better than the candidate's. The new
+   epoch exceeds every reported promise.
+4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members, of
+   which a majority must have found their files intact. That is a *cold start*.
+5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
+   that they have promised no later epoch.
+
+Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
+that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
+can still matter. Its acknowledgements were for epochs that had been won before it started. The epoch that made it a
+voter was fenced later, at a majority that had promised those, so it is a later epoch, whose journal has all that they
+can ever commit. Its promises may have gone to a candidate that is still collecting. But that one had all its reports
+before the restart, and needs one of the majority that has been fenced since. Either that member had already promised,
+so the new epoch is higher; or its promise has changed since its report, and it refuses. So majorities of voters behave
+as Raft's do. In a cold start, every committed batch and every won epoch is known to a majority, of which at least one
+is not bad, and that one refuses a candidate that knows less.
+
+Ticks and the arbiter only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively, and
+this code in a simulator.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from hedgerow.metadata.arbiter import Claim
+from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
+from hedgerow.metadata.election import Election, Order, are_foreign
+from hedgerow.metadata.leadership import Leadership
+from hedgerow.metadata.messages import (
+    Ack,
+    Append,
+    Fence,
+    Fenced,
+    Letter,
+    Message,
+    Missed,
+    Poll,
+    Report,
+    Snapshot,
+    Standing,
+    Synced,
+    Write,
+)
+
+TICK_SECONDS = 0.1
+PATIENCE_TICKS = 6
+"""A member that has heard no leader for this long tries to lead."""
+_FREE_TICKS = 4
+_RESIGN_TICKS = 10
+_OUTBID_TICKS = 3
+_ORDER_TICKS = 300
+_MOST_FENCE_TICKS = 48
+_SALVAGE_LEAP = 1 << 32
+"""A salvage skips this many epochs and revisions, so that it does not use again those of the batches that it loses."""
+
+
+class Replica:
+    """Call `receive`, `tick`, `named` and `propose` in any order, and then `flush`."""
+
+    def __init__(self, me: str, members: Sequence[str], life: int, standing: Standing, chain: Chain) -> None:
+        self.me = me
+        self.standing = standing
+        self.chain = chain
+        self.is_voter = False
+        self.leader: str | None = None
+        self.reign = 0
+        """Nonzero while this member leads. It stays the same across its own elections, in which no batch is lost."""
+        self.leadership: Leadership | None = None
+        self.election: Election | None = None
+        self.wants_claim: int | None = None
+        """If set, ask the arbiter for a claim after this epoch, and pass its answer to `named`."""
+        self._members = members
+        self._life = life
+        self._silence = PATIENCE_TICKS
+        self._fence_ticks = PATIENCE_TICKS
+        self._outbid = 0
+        self._order, self._order_ticks = Order(), 0
+        self._own_round = 0
+        self._round = 0
+        self._matched = BLANK
+        self._stored: Position | None = None
+        """With `_round` and `_matched`, how far this member has followed the leader of the epoch that it promised."""
+        self._letters: list[Letter] = []
+        self._snapshot: Snapshot | None = None
+        self._batches: list[Batch] = []
+        self._held: list[Letter] = []
+        """With `_snapshot` and `_batches`, the next `Write`."""
+
+    def receive(self, sender: str, message: Message) -> None:
+        match message:
+            case Append():
+                self._on_append(sender, message)
+            case Ack():
+                self._on_ack(sender, message)
+            case Synced():
+                self._on_synced(message)
+            case Missed() if self.leadership and message.epoch == self.leadership.epoch:
+                self.leadership.on_missed(sender, message)
+            case Snapshot():
+                self._on_snapshot(sender, message)
+            case Poll():
+                self._letters.append((sender, self._report(sender)))
+            case Report() if self.election:
+                self.election.hear(sender, message)
+                self._consider(self.election)
+            case Fence():
+                self._on_fence(sender, message)
+            case Fenced():
+                self._on_fenced(sender, message)
+
+    def tick(self) -> None:
+        self._silence += 1
+        self._order_ticks -= 1
+        if self.leadership:
+            self.leadership.tick()
+            if self.leadership.silence() >= _RESIGN_TICKS:
+                self._stand_down()
+        if self.election:
+            self._tick_election(self.election)
+        elif not self.reign and self._silence >= PATIENCE_TICKS:
+            self._stand()
+
+    def lose_leader(self) -> None:
+        """Do not wait out the silence of a leader whose process is known to have ended."""
+        self._silence = max(self._silence, PATIENCE_TICKS)
+
+    def named(self, claim: Claim | None) -> None:
+        """Take the arbiter's answer. None means that it gave none."""
+        self.wants_claim = None
+        election = self.election
+        if not claim or not election or election.epoch or self.reign:
+            return
+        if claim.zone != self.me:
+            self._outbid, self.election = claim.epoch, None
+            self._silence = PATIENCE_TICKS - _OUTBID_TICKS
+        elif election.could_win():
+            self._fence(election, claim.epoch)
+
+    def allow(self, order: Order) -> None:
+        """Apply an operator's order to the next cold start, if that comes soon."""
+        self._order, self._order_ticks = order, _ORDER_TICKS
+        self._stand_down()
+
+    def propose(self, revision: int, body: bytes) -> Position:
+        assert self.leadership
+        epoch = self.leadership.epoch
+        self._add(Batch.make(self.chain.tail, epoch, revision, body))
+        self._once_synced(self.me, Synced(epoch, self.chain.tail, True))
+        return self.chain.tail
+
+    def begin_round(self) -> int:
+        """Ask whether this member still leads. It does, as of now, once `confirmed` reaches the result."""
+        self._own_round += 1
+        return self._own_round
+
+    def confirmed(self) -> int:
+        if not (self.leadership and self.leadership.is_established):
+            return 0
+        return self.leadership.confirmed(self._own_round if self.is_voter else 0)
+
+    def learn_store(self, store: str) -> None:
+        is_sound = self.standing.is_sound and not are_foreign(store, self.standing.store)
+        self.standing = replace(self.standing, store=store, is_sound=is_sound)
+
+    def flush(self) -> tuple[list[Letter], Write | None]:
+        """The messages to send now, and what to write."""
+        letters, self._letters = self._letters, []
+        if self.leadership:
+            letters += self.leadership.letters(self._own_round)
+        if not self._held:
+            return letters, None
+        write = Write(self._snapshot, self.standing, self._batches, self.chain.committed, self._held)
+        self._snapshot, self._batches, self._held = None, [], []
+        return letters, write
+
+    # Following
+
+    def _on_append(self, sender: str, append: Append) -> None:
+        if not self._follow(sender, append.epoch):
+            return
+        chain = self.chain
+        if append.after not in chain:
+            self._letters.append((sender, Missed(append.epoch, self._life, chain.tail, chain.committed)))
+            return
+        for batch in append.batches:
+            self._add(batch)
+        end = append.batches[-1].end if append.batches else append.after
+        chain.commit(min(append.committed, end))
+        self._match(end, append.welcome == self._life and end.epoch == append.epoch)
+        if append.round > self._round or not append.batches:
+            self._round = max(self._round, append.round)
+            self._acknowledge(sender)
+
+    def _on_snapshot(self, sender: str, snapshot: Snapshot) -> None:
+        if not self._follow(sender, snapshot.epoch):
+            return
+        if snapshot.position in self.chain:
+            self.chain.commit(snapshot.position)
+        elif (snapshot.life, snapshot.replaces) == (self._life, self.chain.committed):
+            self.chain, self._snapshot, self._batches = Chain(snapshot.position), snapshot, []
+            self._matched = BLANK
+        else:
+            return
+        self._match(snapshot.position, False)
+
+    def _follow(self, sender: str, epoch: int) -> bool:
+        if epoch < self.standing.promise:
+            self._acknowledge(sender)
+            return False
+        if epoch > self.standing.promise:
+            self._promise(epoch)
+        if self.leader != sender or self.election:
+            self._stand_down()
+            self.leader, self._fence_ticks = sender, PATIENCE_TICKS
+        self._silence = 0
+        return True
+
+    def _match(self, position: Position, is_welcome: bool) -> None:
+        """The journal is the leader's up to `position`. Say so once that is on disk."""
+        if position > self._matched or (is_welcome and not self.is_voter):
+            self._matched = max(self._matched, position)
+            if is_welcome:
+                self._mark_sound()
+            self._once_synced(self.me, Synced(self.standing.promise, position, is_welcome))
+
+    def _on_synced(self, synced: Synced) -> None:
+        if synced.epoch != self.standing.promise:
+            return
+        self._stored = max(self._stored or BLANK, synced.position)
+        if synced.is_welcome and not self.is_voter:
+            self.is_voter, self._order_ticks = True, 0
+        if self.leadership:
+            self.leadership.on_ack(self.me, self._ack())
+        elif self.leader and self.leader != self.me:
+            self._acknowledge(self.leader)
+
+    def _ack(self) -> Ack:
+        return Ack(self.standing.promise, self._life, self.is_voter, self._round, self._stored)
+
+    def _acknowledge(self, leader: str) -> None:
+        if self._letters and self._letters[-1][0] == leader and isinstance(self._letters[-1][1], Ack):
+            self._letters.pop()
+        self._letters.append((leader, self._ack()))
+
+    # Leading
+
+    def _on_ack(self, sender: str, ack: Ack) -> None:
+        leadership = self.leadership
+        if not leadership or ack.epoch < leadership.epoch:
+            return
+        if ack.epoch == leadership.epoch:
+            leadership.on_ack(sender, ack)
+            if ack.is_voter or not ack.stored or leadership.has_welcomed(sender, ack.life):
+                return
+        if not self.election:
+            self._stand(newcomer=sender)
+
+    def _stand_down(self) -> None:
+        self.reign, self.leader, self.leadership, self.election = 0, None, None, None
+
+    # Electing
+
+    def _report(self, asker: str) -> Report:
+        is_free = self.leader in (None, asker) or (not self.reign and self._silence >= _FREE_TICKS)
+        promise, is_sound, store = self.standing.promise, self.standing.is_sound, self.standing.store
+        return Report(self._life, promise, self.chain.tail, store, self.is_voter, is_sound, is_free)
+
+    def _stand(self, newcomer: str | None = None) -> None:
+        order = self._order if self._order_ticks > 0 else Order()
+        self.election = Election(self.me, self._members, order, newcomer)
+        self._poll(self.election)
+
+    def _poll(self, election: Election) -> None:
+        self._letters += [(name, Poll()) for name in self._members if name != self.me]
+        self._consider(election)
+
+    def _tick_election(self, election: Election) -> None:
+        election.tick()
+        if election.epoch and election.ticks >= self._fence_ticks:
+            self._fence_ticks = min(2 * self._fence_ticks, _MOST_FENCE_TICKS)  # The disks may be slow.
+            self._stand_down()
+        elif election.epoch:
+            self._send_fences(election)
+        elif election.newcomer and election.ticks >= PATIENCE_TICKS:
+            self.election = None
+        else:
+            self._poll(election)
+
+    def _consider(self, election: Election) -> None:
+        election.hear(self.me, self._report(self.me))
+        if election.epoch or not election.could_win():
+            return
+        if self.reign or len(self._members) == 1:
+            self._fence(election, 0)
+        elif self.wants_claim is None:
+            self.wants_claim = max(election.highest_promise(), self._outbid)
+
+    def _fence(self, election: Election, least_epoch: int) -> None:
+        election.hear(self.me, self._report(self.me))
+        leap = _SALVAGE_LEAP if election.order.salvage else 1
+        election.epoch, election.ticks = max(election.highest_promise() + leap, least_epoch), 0
+        self.leadership, self.leader = None, self.me
+        self._promise(election.epoch)
+        self._once_synced(self.me, Fenced(election.epoch, self._life))
+        self._send_fences(election)
+
+    def _send_fences(self, election: Election) -> None:
+        tail, store = self.chain.tail, self.standing.store
+        for name, report in election.reports.items():
+            if name != self.me:
+                fence = Fence(election.epoch, self._life, tail, store, report.life, report.promise)
+                self._letters.append((name, fence))
+
+    def _on_fence(self, sender: str, fence: Fence) -> None:
+        if (sender, fence.epoch) == (self.leader, self.standing.promise):
+            self._silence = 0
+        if (fence.life, fence.promise) != (self._life, self.standing.promise):
+            return
+        counts_for_nothing = not self.is_voter and are_foreign(fence.store, self.standing.store)
+        if self.chain.tail <= fence.tail or counts_for_nothing:
+            self._follow(sender, fence.epoch)
+            self._once_synced(sender, Fenced(fence.epoch, fence.candidate_life))
+
+    def _on_fenced(self, sender: str, fenced: Fenced) -> None:
+        election = self.election
+        if not election or (fenced.epoch, fenced.candidate_life) != (election.epoch, self._life):
+            return
+        election.fenced.add(sender)
+        if election.has_won():
+            roster = {name: report.life for name, report in election.reports.items()}
+            self.leadership = Leadership(self.me, self._members, election.epoch, roster, self.chain)
+            self.reign, self.election = self.reign or election.epoch, None
+            self._fence_ticks, self._order_ticks = PATIENCE_TICKS, 0
+            self._mark_sound()
+            self.propose(self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage, b"")
+
+    # Writing
+
+    def _promise(self, epoch: int) -> None:
+        self.standing = replace(self.standing, promise=epoch)
+        self._round, self._matched, self._stored = 0, BLANK, None
+
+    def _mark_sound(self) -> None:
+        if not self.standing.is_sound:
+            self.standing = replace(self.standing, is_sound=True)
+
+    def _add(self, batch: Batch) -> None:
+        if self.chain.add(batch):
+            self._batches.append(batch)
+
+    def _once_synced(self, receiver: str, message: Message) -> None:
+        self._held.append((receiver, message))

@@ -1,0 +1,104 @@
+"""The map of the refs in memory, and the transactions that a leader has decided on top of it."""
+
+from collections.abc import Iterable, Mapping
+from itertools import islice
+from typing import TypeAlias
+
+import msgspec
+from sortedcontainers import SortedList
+
+from hedgerow.metadata.chain import Batch
+from hedgerow.storage.refs import Guard
+
+Row: TypeAlias = tuple[bytes, int]
+"""A value and its revision: an `Entry`, as a plain tuple that Python's collector of cycles can leave alone."""
+Rows: TypeAlias = dict[str, Row]
+Changes: TypeAlias = Mapping[str, bytes | None]
+
+_encode = msgspec.msgpack.encode
+_decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
+
+
+class Table:
+    """The committed map. Keys are put in order only when someone scans, so a follower never pays for that."""
+
+    def __init__(self, rows: Rows) -> None:
+        self.rows = rows
+        self._sorted: SortedList | None = None
+        self._unsorted: set[str] = set()
+        """The keys that have been added or deleted since the last scan."""
+
+    def apply(self, batch: Batch) -> None:
+        if batch.body:
+            self.apply_all(_decode(batch.body), batch.after.revision)
+
+    def apply_all(self, transactions: Iterable[Changes], revision: int) -> None:
+        """Apply transactions whose revisions follow `revision`."""
+        rows = self.rows
+        moved: list[str] = []
+        for changes in transactions:
+            revision += 1
+            for key, value in changes.items():
+                if value is None:
+                    if rows.pop(key, None):
+                        moved.append(key)
+                else:
+                    if key not in rows:
+                        moved.append(key)
+                    rows[key] = value, revision
+        if self._sorted is not None:
+            self._unsorted.update(moved)
+            if len(self._unsorted) > len(rows) + 1000:  # Nobody scans here any more.
+                self._sorted, self._unsorted = None, set()
+
+    def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Row]]:
+        rows = self.rows
+        if self._sorted is None:
+            self._sorted = SortedList(rows)
+        for key in self._unsorted:
+            self._sorted.discard(key)
+            if key in rows:
+                self._sorted.add(key)
+        self._unsorted.clear()
+        keys = self._sorted.irange(start, end, inclusive=(True, False))
+        return [(key, rows[key]) for key in islice(keys, max(limit, 0))]
+
+
+class Draft:
+    """What a leader has decided and not yet seen committed. Later transactions are judged on top of it."""
+
+    def __init__(self, table: Table, revision: int) -> None:
+        self.revision = revision
+        self.unsealed: list[Changes] = []
+        self._table = table
+        self._rows: dict[str, tuple[bytes | None, int]] = {}
+
+    def decide(self, guards: Mapping[str, Guard], changes: Changes) -> int | None:
+        """The transaction's revision, or None if a guard fails."""
+        drafted, rows = self._rows, self._table.rows
+        for key, guard in guards.items():
+            row = drafted.get(key) or rows.get(key)
+            if row is None or row[0] is None:
+                if guard != 0:
+                    return None
+            elif guard not in row:
+                return None
+        self.revision = revision = self.revision + 1
+        for key, value in changes.items():
+            drafted[key] = value, revision
+        self.unsealed.append(changes)
+        return revision
+
+    def seal(self) -> tuple[list[Changes], bytes]:
+        """The transactions since the last call, and the body of their batch."""
+        sealed, self.unsealed = self.unsealed, []
+        return sealed, _encode(sealed)
+
+    def settle(self, transactions: list[Changes], batch: Batch) -> None:
+        """Move the transactions of a committed batch into the table."""
+        self._table.apply_all(transactions, batch.after.revision)
+        last = batch.end.revision
+        if last == self.revision:
+            self._rows.clear()
+        else:
+            self._rows = {key: row for key, row in self._rows.items() if row[1] > last}
