@@ -7,10 +7,11 @@ from itertools import count
 import msgspec
 import pytest
 
+from hedgerow.format import records
 from hedgerow.metadata import files as files_module
 from hedgerow.metadata.chain import BLANK, Batch, Position
 from hedgerow.metadata.files import Files, exists, found
-from hedgerow.metadata.member import Member
+from hedgerow.metadata.member import Member, store_id
 from hedgerow.metadata.messages import Snapshot, Standing, Write
 from hedgerow.storage.refs import Entry
 
@@ -163,3 +164,7 @@ def test_a_snapshot_replaces_the_journal_whole_or_not_at_all(monkeypatch, folder
         assert files.damage is None and saved.standing.promise >= 3
         assert rows_of(saved) in ([state] if is_done else [before, state])
         assert not is_done or (copy / "set-aside").exists() == (store == "theirs")
+
+
+def test_the_store_id_is_read_from_the_record_that_the_engine_writes():
+    assert store_id({records.STORE: (records.encode(records.Store(1, "ours", b"")), 1)}) == "ours"

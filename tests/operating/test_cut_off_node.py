@@ -93,7 +93,7 @@ def test_a_home_that_was_away_comes_after_the_healthy_for_a_while(role, away, wa
     async def main():
         nonlocal now
         for node in back, gone:
-            peers._link(node, role, b"")._give_up("does not answer")
+            peers._link(node, role, b"").give_up("does not answer")
         now += away
         peers._link(back, role, b"").hear()
         if waits:

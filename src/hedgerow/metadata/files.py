@@ -100,8 +100,8 @@ class Files:
         """All that can be read. Of damaged files that is a true beginning of the journal, which is not sound."""
         rows: Rows = {}
         chain = Chain(BLANK)
-        checkpoints, logs = _generations(self._folder, _CHECKPOINT), _generations(self._folder, _BATCHES)
-        self._generation = max([0, *checkpoints, *logs])
+        checkpoints = _generations(self._folder, _CHECKPOINT)
+        self._generation = self._newest_generation()
         try:
             if not checkpoints:
                 raise _Damage("there is no checkpoint")
@@ -136,6 +136,7 @@ class Files:
         """Put this journal in place of the one on disk, which stays whole until then."""
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_folder(self._folder.parent)
+        self._generation = self._newest_generation()
         keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
         generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
         self.finish_checkpoint(generation, position, rows, keep)
@@ -223,6 +224,10 @@ class Files:
         self.batch_bytes += self._offset
         if is_damaged or not payloads or (self._offset < len(data) and generation < self._generation):
             raise _Damage(f"{path} is damaged at byte {self._offset}")
+
+    def _newest_generation(self) -> int:
+        on_disk = _generations(self._folder, _CHECKPOINT) + _generations(self._folder, _BATCHES)
+        return max([self._generation, *on_disk])
 
     def _path(self, kind: str, generation: int) -> Path:
         return self._folder / f"{kind}{generation:08d}"

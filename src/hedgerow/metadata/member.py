@@ -8,9 +8,9 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from hedgerow.format import records
 from hedgerow.metadata.chain import Chain, Position
 from hedgerow.metadata.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.metadata.replica import Replica
@@ -190,6 +190,6 @@ class Member:
 
 
 def store_id(rows: Rows) -> str:
-    """The id in the store's record, or nothing while there is none."""
-    row = rows.get(records.STORE)
-    return str(records.decode(row[0])[1]) if row else ""
+    """The id in the `Store` record, or nothing while there is none. Importing `format` would bring in Arrow."""
+    row = rows.get("store")
+    return str(msgpack.decode(row[0])[1]) if row else ""

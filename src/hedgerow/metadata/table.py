@@ -20,13 +20,11 @@ _decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
 
 
 class Table:
-    """The committed map. Keys are put in order only when someone scans, so a follower never pays for that."""
+    """The committed map."""
 
     def __init__(self, rows: Rows) -> None:
         self.rows = rows
-        self._sorted: SortedList | None = None
-        self._unsorted: set[str] = set()
-        """The keys that have been added or deleted since the last scan."""
+        self._keys = SortedList(rows)
 
     def apply(self, batch: Batch) -> None:
         if batch.body:
@@ -34,34 +32,24 @@ class Table:
 
     def apply_all(self, transactions: Iterable[Changes], revision: int) -> None:
         """Apply transactions whose revisions follow `revision`."""
-        rows = self.rows
-        moved: list[str] = []
+        rows, keys = self.rows, self._keys
         for changes in transactions:
             revision += 1
             for key, value in changes.items():
                 if value is None:
                     if rows.pop(key, None):
-                        moved.append(key)
+                        keys.remove(key)
                 else:
                     if key not in rows:
-                        moved.append(key)
+                        keys.add(key)
                     rows[key] = value, revision
-        if self._sorted is not None:
-            self._unsorted.update(moved)
-            if len(self._unsorted) > len(rows) + 1000:  # Nobody scans here any more.
-                self._sorted, self._unsorted = None, set()
+
+    def get(self, keys: Iterable[str]) -> list[Row | None]:
+        return list(map(self.rows.get, keys))
 
     def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Row]]:
-        rows = self.rows
-        if self._sorted is None:
-            self._sorted = SortedList(rows)
-        for key in self._unsorted:
-            self._sorted.discard(key)
-            if key in rows:
-                self._sorted.add(key)
-        self._unsorted.clear()
-        keys = self._sorted.irange(start, end, inclusive=(True, False))
-        return [(key, rows[key]) for key in islice(keys, max(limit, 0))]
+        keys = self._keys.irange(start, end, inclusive=(True, False))
+        return [(key, self.rows[key]) for key in islice(keys, max(limit, 0))]
 
 
 class Draft:

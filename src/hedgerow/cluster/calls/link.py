@@ -124,7 +124,7 @@ class Link:
     def lose(self, connection: "_Connection") -> None:
         if connection is self._connection:
             self._connection = None
-            self._give_up("closed the connection", Disconnected)
+            self.give_up("closed the connection", Disconnected)
 
     def _ping(self) -> None:
         if self._connection:
@@ -141,7 +141,7 @@ class Link:
             if connection.transport is None:
                 raise ConnectionResetError("it closed the connection")
         except OSError as error:
-            return self._give_up(f"cannot be reached: {error or 'no answer'}")
+            return self.give_up(f"cannot be reached: {error or 'no answer'}")
         finally:
             self._connecting = None
         self._connection = connection
@@ -155,7 +155,7 @@ class Link:
         if connection:
             connection.abort()
 
-    def _give_up(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
+    def give_up(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         if not self.suspect:
             self.suspect, self._suspect_since = True, monotonic()
         self._fail_all(reason, kind)
@@ -189,10 +189,10 @@ class Link:
                 silence, unanswered = silence + step, unanswered + step
                 if unanswered >= QUIET_SECONDS + PING_SECONDS:
                     unanswered = 0.0
-                    self._give_up("does not answer")
+                    self.give_up("does not answer")
                 if silence >= RECONNECT_SECONDS and self._connection:
                     silence = 0.0
-                    self._give_up("does not answer")
+                    self.give_up("does not answer")
                     self._disconnect()
                 if self.suspect or silence >= QUIET_SECONDS:
                     self._ping()

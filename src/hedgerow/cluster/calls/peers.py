@@ -52,6 +52,11 @@ class Peers:
         """Give a node a hint, which may never arrive."""
         self._link(node, role, body).tell(method, body)
 
+    def give_up(self, node: Node, role: Role, reason: str) -> None:
+        """Fail the calls that wait for a process, without waiting for it to miss a ping."""
+        if link := self._links.get((node.name, role, False)):
+            link.give_up(reason)
+
     def is_suspect(self, node: Node, role: Role) -> bool:
         """Whether the process failed to answer, and has not been heard from since."""
         usual, bulk = self._links.get((node.name, role, False)), self._links.get((node.name, role, True))
@@ -88,7 +93,11 @@ class Peers:
         await asyncio.gather(*(link.close() for link in links.values()))
 
     def _link(self, node: Node, role: Role, body: Bytes) -> Link:
-        key = node.name, role, len(body) > BULK_BYTES
+        key = (
+            node.name,
+            role,
+            len(body) > BULK_BYTES and role != "journal",
+        )  # Its batches must keep their order.
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)

@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import logging
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
@@ -17,6 +18,9 @@ from hedgerow.tasks import spawn
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Bytes]]
 Hint: TypeAlias = Callable[[bytes], None]
+Reply: TypeAlias = Callable[[Bytes | Unavailable], None]
+Prompt: TypeAlias = Callable[[bytes, Reply], None]
+"""A handler for small and frequent calls, which needs no task. It replies once, now or later."""
 
 HELD_BYTES = 512 << 20
 """Once the requests in progress, or one caller's unsent answers, add up to this, more are refused."""
@@ -28,10 +32,17 @@ log = logging.getLogger(__name__)
 
 
 class Listener:
-    def __init__(self, secret: str, handlers: Mapping[str, Handler], hints: Mapping[str, Hint]) -> None:
+    def __init__(
+        self,
+        secret: str,
+        handlers: Mapping[str, Handler],
+        hints: Mapping[str, Hint],
+        prompts: Mapping[str, Prompt] = {},
+    ) -> None:
         self.secret = secret.encode()
         self.handlers = {method.encode(): handler for method, handler in handlers.items()}
         self.hints = {method.encode(): hint for method, hint in hints.items()}
+        self.prompts = {method.encode(): prompt for method, prompt in prompts.items()}
         self.held_bytes = 0
         self.is_closed = False
         self.callers: set[_Caller] = set()
@@ -77,12 +88,20 @@ class _Caller(Framed):
                 return self.abort()
             self._stranger.cancel()
             self._stranger, self.max_body_bytes = None, Framed.max_body_bytes
-        if kind == Kind.CALL:
+        if kind == Kind.CALL and (prompt := self._listener.prompts.get(method)):
+            prompt(body, partial(self._reply, number))
+        elif kind == Kind.CALL:
             spawn(self._answer(number, method, body))
         elif kind != Kind.TELL:
             self.send(Kind.ALIVE)
         elif hint := self._listener.hints.get(method):
             hint(body)
+
+    def _reply(self, number: int, answer: Bytes | Unavailable) -> None:
+        if isinstance(answer, Unavailable):
+            self.send(Kind.UNAVAILABLE, number, body=str(answer).encode())
+        else:
+            self.send(Kind.ANSWER, number, body=answer)
 
     async def _answer(self, number: int, method: bytes, body: bytes) -> None:
         listener = self._listener
@@ -105,11 +124,16 @@ class _Caller(Framed):
 
 
 async def serve(
-    cluster: Cluster, me: Node, role: Role, handlers: Mapping[str, Handler], hints: Mapping[str, Hint] = {}
+    cluster: Cluster,
+    me: Node,
+    role: Role,
+    handlers: Mapping[str, Handler],
+    hints: Mapping[str, Hint] = {},
+    prompts: Mapping[str, Prompt] = {},
 ) -> Listener:
     """Start listening, and return. Several processes may serve the same role on one port."""
     secrets = Secrets(Path(cluster.secrets))
-    listener = Listener(secrets.peer_secret, handlers, hints)
+    listener = Listener(secrets.peer_secret, handlers, hints, prompts)
     listener.server = await asyncio.get_running_loop().create_server(
         lambda: _Caller(listener),
         me.listen_host(),

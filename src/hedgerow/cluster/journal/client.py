@@ -1,0 +1,151 @@
+"""Calls to the journal's leader, whoever that is now."""
+
+import asyncio
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from time import monotonic
+
+from msgspec import msgpack
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.journal.protocol import NOT_LEADING, Status
+from hedgerow.cluster.reach import Reach
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.metadata.election import Order
+from hedgerow.storage.refs import Entry, Guard
+from hedgerow.tasks import abandon, spawn
+
+_SEARCH_SECONDS = 2.5
+_RETRY_SECONDS = 0.05
+_WATCH_SECONDS = 0.2
+_ATTEMPTS = 3
+_RECOVERY_SECONDS = 20
+
+_encode = msgpack.encode
+_ENTRIES = msgpack.Decoder(list[Entry | None])
+_PAGE = msgpack.Decoder(list[tuple[str, Entry]])
+_REVISION = msgpack.Decoder(int | None)
+
+
+class JournalRefs:
+    def __init__(self, cluster: Cluster, peers: Peers) -> None:
+        self._peers = peers
+        self._members = cluster.members()
+        self._leader: Node | None = None
+        self._search: asyncio.Task[None] | None = None
+        self._calls = 0
+        self._is_watched = False
+        self.reach = Reach(peers, self._members)
+
+    async def get(self, *keys: str) -> list[Entry | None]:
+        return _ENTRIES.decode(await self.call("get", _encode(keys)))
+
+    async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
+        return _PAGE.decode(await self.call("scan", _encode((start, end, limit))))
+
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        """It is sent once only: a second try would report a failed guard if the first had been applied."""
+        revision: int | None = _REVISION.decode(await self.call("commit", _encode((guards, changes)), 1))
+        return revision
+
+    async def call(self, method: str, body: bytes, attempts: int = _ATTEMPTS) -> bytes:
+        """Run a handler of the leader. An attempt that fails may have run."""
+        self._calls += 1
+        if not self._is_watched:
+            self._watch_later()
+        try:
+            while True:
+                leader = self._leader or await self._find()
+                try:
+                    if (answer := await self._peers.call(leader, "journal", method, body)) != NOT_LEADING:
+                        self.reach.prove()
+                        return answer
+                except Unavailable:
+                    self._doubt(leader)
+                    if not (attempts := attempts - 1):
+                        raise
+                else:
+                    self._doubt(leader)
+        finally:
+            self._calls -= 1
+
+    def _doubt(self, leader: Node) -> None:
+        if self._leader is leader:
+            self._leader = None
+            if self._search:  # It is not asking that member.
+                self._search.cancel()
+                self._search = None
+
+    async def _find(self) -> Node:
+        deadline = monotonic() + _SEARCH_SECONDS
+        while not self._leader:
+            if (left := deadline - monotonic()) <= 0:
+                raise Unavailable("the refs have no leader that this node can reach")
+            await asyncio.wait([self._searching()], timeout=left)
+        return self._leader
+
+    def _watch_later(self) -> None:
+        self._is_watched = True
+        asyncio.get_running_loop().call_later(_WATCH_SECONDS, self._watch)
+
+    def _watch(self) -> None:
+        """A leader that is paused or cut off refuses nothing. So while calls are slow, ask for its successor."""
+        self._is_watched = False
+        if self._calls:
+            self._watch_later()
+            if self._leader and len(self._members) > 1 and self._peers.is_behind(self._leader, "journal"):
+                self._searching()
+
+    def _searching(self) -> asyncio.Task[None]:
+        if not self._search or self._search.done():
+            self._search = spawn(self._ask_around())
+        return self._search
+
+    async def _ask_around(self) -> None:
+        known = self._leader
+        asks = [spawn(self._await_lead(node)) for node in self._members if node is not known]
+        try:
+            done, _ = await asyncio.wait(asks, timeout=_SEARCH_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            abandon(asks)
+        if done:
+            self._leader = done.pop().result()
+            if known:
+                self._peers.give_up(known, "journal", "no longer leads")
+
+    async def _await_lead(self, node: Node) -> Node:
+        while True:
+            with suppress(Unavailable):
+                if await self._peers.call(node, "journal", "leads", b"") != NOT_LEADING:
+                    return node
+            await asyncio.sleep(_RETRY_SECONDS)
+
+
+async def ask_status(peers: Peers, node: Node) -> Status:
+    return msgpack.decode(await peers.call(node, "journal", "status", b""), type=Status)
+
+
+async def recover(cluster: Cluster, peers: Peers, without: Collection[str], salvage: bool) -> None:
+    """Allow a cold start that does not wait for the nodes `without`, and return once it has a leader.
+
+    With `salvage` it takes the best journal even if the sound ones are a minority.
+    """
+    present = [node for node in cluster.members() if node.name not in without]
+    absent = frozenset(node.zone for node in cluster.members() if node not in present)
+    statuses = await asyncio.gather(*(ask_status(peers, node) for node in present))
+    if salvage and len(stores := {status.store for status in statuses} - {""}) > 1:
+        raise InvalidInput(
+            f"the journals are of different stores, {' and '.join(sorted(stores))}: move the wrong ones away"
+        )
+    order = _encode(Order(absent, salvage))
+    await asyncio.gather(*(peers.call(node, "journal", "allow", order) for node in present))
+    deadline = monotonic() + _RECOVERY_SECONDS
+    while not any(status.state == "leading" for status in statuses):
+        reason = next((status.waiting_for for status in statuses if status.waiting_for), "a leader")
+        if monotonic() > deadline:
+            raise Unavailable(f"the refs are waiting for {reason}")
+        await asyncio.sleep(2 * _RETRY_SECONDS)
+        statuses = await asyncio.gather(*(ask_status(peers, node) for node in present))
+        if any(status.state == "catching up" for status in statuses):
+            deadline = monotonic() + _RECOVERY_SECONDS

@@ -1,0 +1,134 @@
+"""Does a member's writing in a thread, in order, with one sync for all that has gathered meanwhile."""
+
+import asyncio
+import logging
+import queue
+import threading
+from collections.abc import Callable
+from functools import partial
+from typing import TypeAlias
+
+from hedgerow.metadata.chain import Batch, Position
+from hedgerow.metadata.files import Files
+from hedgerow.metadata.member import Member
+from hedgerow.metadata.messages import Letter, Standing, Synced, Write
+from hedgerow.metadata.table import Rows
+
+LEAST_BATCH_BYTES = 16 << 20
+"""A checkpoint is written once the batches since the last one take this much, and as much as it did."""
+_REFRESH_TICKS = 36_000
+"""It is also written every hour, since only a restart would otherwise find that the files have rotted."""
+_INSPECT_TICKS = 10
+
+_Job: TypeAlias = Write | Callable[[], None]
+
+logger = logging.getLogger(__name__)
+
+
+class Disk:
+    def __init__(
+        self,
+        files: Files,
+        member: Member,
+        synced: Callable[[list[Letter]], None],
+        joining: Callable[[], None],
+    ) -> None:
+        """`synced` gets the letters of finished writes. `joining` runs before the member first becomes a voter."""
+        self._loop = asyncio.get_running_loop()
+        self.failure: asyncio.Future[None] = self._loop.create_future()
+        """After a failed write nothing is known of the files, so the process must end and read them again."""
+        self._files = files
+        self._member = member
+        self._synced = synced
+        self._joining: Callable[[], None] | None = joining
+        self._jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
+        self._needs_repair = bool(files.damage)
+        self._is_checkpointing = self._are_files_lost = False
+        self._ticks = self._checkpointed_at = 0
+        self._written_at: int | None = None
+        threading.Thread(target=self._guarded, args=[self._work], name="journal", daemon=True).start()
+
+    def write(self, write: Write) -> None:
+        """Call it straight after the turn that gave the write."""
+        if self._needs_repair:
+            self._needs_repair = False
+            self._jobs.put(partial(self._files.replace_all, *self._state()))
+            write = Write(None, write.standing, [], write.committed, write.letters)
+        self._jobs.put(write)
+        self._written_at = self._ticks
+
+    def tick(self) -> None:
+        """Call it straight after a turn."""
+        self._ticks += 1
+        if self._are_files_lost:
+            logger.warning("the journal's files were deleted or changed, and are written again")
+            self._are_files_lost, self._needs_repair = False, True
+            self.write(self._empty_write())
+        if self._needs_repair:
+            return
+        if self._written_at is not None and self._ticks - self._written_at > 1:
+            # Damage to the last record looks like a torn write, so let that be one that does not matter.
+            self._jobs.put(self._empty_write())
+            self._written_at = None
+        if self._is_checkpointing:
+            return
+        is_long = self._files.batch_bytes > max(LEAST_BATCH_BYTES, self._files.checkpoint_bytes)
+        if is_long or self._ticks - self._checkpointed_at > _REFRESH_TICKS:
+            self._is_checkpointing, self._checkpointed_at = True, self._ticks
+            self._jobs.put(partial(self._checkpoint, *self._state()))
+        elif self._ticks % _INSPECT_TICKS == 0:
+            self._jobs.put(self._inspect)
+
+    def _empty_write(self) -> Write:
+        return Write(None, self._member.replica.standing, [], self._member.applied, [])
+
+    def _state(self) -> tuple[Standing, Position, Rows, list[Batch]]:
+        replica, applied = self._member.replica, self._member.applied
+        unapplied = replica.chain.between(applied, replica.chain.tail)
+        return replica.standing, applied, self._member.table.rows.copy(), unapplied
+
+    # In threads
+
+    def _guarded(self, work: Callable[[], None]) -> None:
+        try:
+            work()
+        except Exception as error:
+            self._loop.call_soon_threadsafe(self.failure.set_exception, error)
+
+    def _work(self) -> None:
+        while True:
+            jobs = [self._jobs.get()]
+            jobs += [self._jobs.get() for _ in range(self._jobs.qsize())]
+            writes: list[Write] = []
+            for job in jobs:
+                if isinstance(job, Write):
+                    writes.append(job)
+                else:
+                    self._write(writes)
+                    writes = []
+                    job()
+            self._write(writes)
+
+    def _write(self, writes: list[Write]) -> None:
+        if not writes:
+            return
+        self._files.write(writes)
+        if letters := [letter for write in writes for letter in write.letters]:
+            if self._joining and any(isinstance(it, Synced) and it.is_welcome for _, it in letters):
+                self._joining()
+                self._joining = None
+            self._loop.call_soon_threadsafe(self._synced, letters)
+
+    def _checkpoint(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+        generation = self._files.begin_checkpoint(standing, position, batches)
+
+        def finish() -> None:
+            self._files.finish_checkpoint(generation, position, rows)
+            self._is_checkpointing = False
+
+        threading.Thread(target=self._guarded, args=[finish], name="checkpoint", daemon=True).start()
+
+    def _inspect(self) -> None:
+        if not self._files.damage and not self._files.are_in_place():
+            self._files.damage = "its files were deleted or changed"
+            self._are_files_lost = True

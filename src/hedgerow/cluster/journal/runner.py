@@ -1,0 +1,195 @@
+"""Runs a member of the journal: gives it its ticks, its messages and the arbiter's answers, and sends what it says."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+from msgspec import msgpack
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.journal.disk import Disk
+from hedgerow.cluster.journal.protocol import State, Status, folder_of
+from hedgerow.cluster.journal.transfers import Transfers
+from hedgerow.errors import Unavailable
+from hedgerow.metadata.arbiter import Arbiter
+from hedgerow.metadata.election import Order
+from hedgerow.metadata.files import Files
+from hedgerow.metadata.member import Member
+from hedgerow.metadata.messages import Append, Letter, Message, Snapshot
+from hedgerow.metadata.replica import TICK_SECONDS
+from hedgerow.tasks import spawn
+
+KEPT_BYTES = 32 << 20
+"""Of committed batches, in memory. A member that is further behind gets a snapshot."""
+_SECOND_TICKS = 10
+_ARBITER_RETRY_SECONDS = 0.02
+
+_LETTER = msgpack.Decoder(tuple[str, Message])
+
+logger = logging.getLogger(__name__)
+
+
+class Runner:
+    def __init__(
+        self, cluster: Cluster, me: Node, peers: Peers, arbiter: Arbiter, joining: Callable[[], None]
+    ) -> None:
+        self._zone = me.zone
+        self._nodes = {node.zone: node for node in cluster.members()}
+        self._peers = peers
+        self._arbiter = arbiter
+        self._files = Files(folder_of(me))
+        self.member = Member(me.zone, list(self._nodes), secrets.randbits(62) + 1, self._files.load())
+        if self._files.damage:
+            logger.warning("this journal counts for nothing until it has caught up: %s", self._files.damage)
+        self.transfers = Transfers(me.zone, peers, self._receive)
+        self.serving = asyncio.Event()
+        """Set while the member leads and takes calls."""
+        self.is_fit: Callable[[], bool] = lambda: True
+        """Whether the node can do a leader's other work. If not, it leads only to end a cold start."""
+        self._disk = Disk(self._files, self.member, self._on_synced, joining)
+        self._loop = asyncio.get_running_loop()
+        self._is_awake = self._is_claiming = False
+        self._arbiter_failure: str | None = None
+        self._said: tuple[object, ...] = ()
+        self._seconds_waited = 0
+
+    async def run(self) -> None:
+        """Raises if a write fails."""
+        await asyncio.gather(self._disk.failure, self._tick_forever())
+
+    def wake(self) -> None:
+        """Take a turn once all that has arrived has been passed in."""
+        if not self._is_awake:
+            self._is_awake = True
+            self._loop.call_soon(self._turn)
+
+    def on_letter(self, body: bytes) -> None:
+        sender, message = _LETTER.decode(body)
+        is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
+        if sender in self._nodes and is_intact:
+            self._receive(sender, message)
+
+    def allow(self, order: Order) -> None:
+        self.member.replica.allow(order)
+        self.wake()
+
+    def status(self, queues: dict[str, int]) -> Status:
+        member, replica = self.member, self.member.replica
+        return Status(
+            state=self._state(),
+            is_voter=replica.is_voter,
+            leader=replica.leader if self._state() != "waiting" else None,
+            epoch=replica.standing.promise,
+            revision=member.applied.revision,
+            keys=len(member.table.rows),
+            disk_bytes=self._files.checkpoint_bytes + self._files.batch_bytes,
+            store=replica.standing.store,
+            waiting_for=self._waiting_for(),
+            queues=queues,
+        )
+
+    def _state(self) -> State:
+        replica = self.member.replica
+        if self.member.is_serving:
+            return "leading"
+        if replica.election or not replica.leader:
+            return "waiting"
+        return "following" if replica.is_voter and not replica.reign else "catching up"
+
+    def _waiting_for(self) -> str | None:
+        election = self.member.replica.election
+        if self._state() != "waiting" or not election:
+            return None
+        if election.could_win() and self._arbiter_failure:
+            return f"a leader to be named: {self._arbiter_failure}"
+        return election.waiting_for()
+
+    def _receive(self, sender: str, message: Message) -> None:
+        self.member.receive(sender, message)
+        self.wake()
+
+    def _on_synced(self, letters: list[Letter]) -> None:
+        for zone, message in letters:
+            if zone == self._zone:
+                self.member.receive(zone, message)
+            else:
+                self._send(zone, message)
+        self._turn()
+
+    def _turn(self) -> None:
+        self._is_awake = False
+        letters, write = self.member.turn()
+        for zone, message in letters:
+            self._send(zone, message)
+        if write:
+            self._disk.write(write)
+        if self.member.replica.wants_claim is not None and not self._is_claiming:
+            self._is_claiming = True
+            spawn(self._claim(self.member.replica.wants_claim))
+        if self.member.is_serving:
+            self.serving.set()
+        else:
+            self.serving.clear()
+
+    def _send(self, zone: str, message: Message) -> None:
+        node = self._nodes[zone]
+        if not isinstance(message, Snapshot):
+            self._peers.tell(node, "journal", "letter", msgpack.encode((self._zone, message)))
+        elif node not in self.transfers.receivers:
+            self.transfers.send(node, self.member.fill(message))
+
+    async def _claim(self, after: int) -> None:
+        claim = None
+        try:
+            if self.member.replica.is_voter and not self.is_fit():
+                await asyncio.sleep(TICK_SECONDS * _SECOND_TICKS)  # Any other member comes first.
+            claim, self._arbiter_failure = await self._arbiter.claim(after, self._zone), None
+        except Unavailable as error:
+            self._arbiter_failure = str(error)
+            await asyncio.sleep(_ARBITER_RETRY_SECONDS)
+        finally:
+            self._is_claiming = False
+            self.member.replica.named(claim)
+            self.wake()
+
+    async def _tick_forever(self) -> NoReturn:
+        replica = self.member.replica
+        while True:
+            self._every_second()
+            for _ in range(_SECOND_TICKS):
+                leader = self._nodes.get(replica.leader or "")
+                if leader and leader.zone != self._zone and self._peers.is_suspect(leader, "journal"):
+                    replica.lose_leader()
+                self.member.tick()
+                self._turn()
+                self._disk.tick()
+                if not self.transfers.receivers:  # Their receivers need all that follows.
+                    replica.chain.trim(KEPT_BYTES)
+                self._log_changes()
+                await asyncio.sleep(TICK_SECONDS)
+
+    def _every_second(self) -> None:
+        for zone, node in self._nodes.items():
+            if zone != self._zone and not self._peers.is_suspect(node, "journal"):
+                spawn(self._greet(node))
+        if self.member.is_serving and len(self._nodes) > 1 and not self.is_fit():
+            self.allow(Order())
+        reason = self._waiting_for()
+        self._seconds_waited = self._seconds_waited + 1 if reason else 0
+        if self._seconds_waited % 60 == 3:
+            logger.warning("waiting for %s", reason)
+
+    async def _greet(self, node: Node) -> None:
+        """Letters get no answers, so they would neither keep a connection ready nor show that it is dead."""
+        with suppress(Unavailable):
+            await self._peers.call(node, "journal", "alive", b"")
+
+    def _log_changes(self) -> None:
+        replica = self.member.replica
+        if (now := (self._state(), replica.standing.promise, replica.leader)) != self._said:
+            self._said = now
+            logger.info("the journal is %s, in epoch %d, under %s", *now)

@@ -1,0 +1,126 @@
+"""What a member of the journal answers to its callers, in other processes and in its own."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from msgspec import msgpack
+
+from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
+from hedgerow.cluster.journal.protocol import HOLD_SECONDS, NOT_LEADING
+from hedgerow.cluster.journal.runner import Runner
+from hedgerow.errors import Unavailable
+from hedgerow.metadata.election import Order
+from hedgerow.metadata.member import FAILED
+from hedgerow.metadata.table import Table
+from hedgerow.storage.refs import Entry, Guard
+
+_LOST = "the leader of the refs has lost its majority"
+
+_encode = msgpack.encode
+_KEYS = msgpack.Decoder(list[str])
+_RANGE = msgpack.Decoder(tuple[str, str, int])
+_TRANSACTION = msgpack.Decoder(tuple[dict[str, Guard], dict[str, bytes | None]])
+
+
+class Service:
+    def __init__(self, runner: Runner, queues: Callable[[], dict[str, int]]) -> None:
+        self._runner = runner
+        self._member = runner.member
+        self._queues = queues
+
+    def handlers(self) -> Mapping[str, Handler]:
+        own = {"leads": self._leads, "status": self._status, "allow": self._allow}
+        return {**own, **self._runner.transfers.handlers()}
+
+    def hints(self) -> Mapping[str, Hint]:
+        return {"letter": self._runner.on_letter}
+
+    def prompts(self) -> Mapping[str, Prompt]:
+        return {"get": self._get, "scan": self._scan, "commit": self._commit, "alive": _alive}
+
+    def _get(self, body: bytes, reply: Reply) -> None:
+        keys = _KEYS.decode(body)
+        self._read(lambda table: table.get(keys), reply)
+
+    def _scan(self, body: bytes, reply: Reply) -> None:
+        bounds = _RANGE.decode(body)
+        self._read(lambda table: table.scan(*bounds), reply)
+
+    def _read(self, look: Callable[[Table], object], reply: Reply) -> None:
+        if not self._member.is_serving:
+            return reply(NOT_LEADING)
+        self._member.read(look, partial(_answer, reply))
+        self._runner.wake()
+
+    def _commit(self, body: bytes, reply: Reply) -> None:
+        if not self._member.is_serving:
+            return reply(NOT_LEADING)
+        self._member.commit(*_TRANSACTION.decode(body), partial(_answer, reply))
+        self._runner.wake()
+
+    async def _leads(self, _: bytes) -> bytes:
+        """A read confirms it, since a deposed leader may not know yet."""
+        with suppress(TimeoutError, Unavailable):
+            async with asyncio.timeout(HOLD_SECONDS):
+                await self._runner.serving.wait()
+            await LeaderRefs(self._runner).get()
+            return b"yes"
+        return NOT_LEADING
+
+    async def _status(self, _: bytes) -> bytes:
+        return _encode(self._runner.status(self._queues()))
+
+    async def _allow(self, body: bytes) -> bytes:
+        self._runner.allow(msgpack.decode(body, type=Order))
+        return b""
+
+
+def _alive(_: bytes, reply: Reply) -> None:
+    reply(b"")
+
+
+def _answer(reply: Reply, result: object) -> None:
+    reply(Unavailable(_LOST) if result is FAILED else _encode(result))
+
+
+class LeaderRefs:
+    """The refs for work in the leader's own process. They fail once the reign in which they were made has ended."""
+
+    def __init__(self, runner: Runner) -> None:
+        self._runner = runner
+        self._member = runner.member
+        self._reign = runner.member.replica.reign
+
+    @property
+    def is_current(self) -> bool:
+        return self._member.is_serving and self._member.replica.reign == self._reign
+
+    async def get(self, *keys: str) -> list[Entry | None]:
+        rows = await self._ask(self._member.read, lambda table: table.get(keys))
+        return [row and Entry(*row) for row in rows]
+
+    async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
+        rows = await self._ask(self._member.read, lambda table: table.scan(start, end, limit))
+        return [(key, Entry(*row)) for key, row in rows]
+
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        revision: int | None = await self._ask(self._member.commit, guards, dict(changes))
+        return revision
+
+    async def _ask(self, method: Callable[..., None], *request: object) -> Any:
+        if not self.is_current:
+            raise Unavailable(_LOST)
+        answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+        method(*request, partial(_settle, answer))
+        self._runner.wake()
+        if (result := await answer) is FAILED:
+            raise Unavailable(_LOST)
+        return result
+
+
+def _settle(answer: asyncio.Future[Any], result: object) -> None:
+    if not answer.done():
+        answer.set_result(result)
