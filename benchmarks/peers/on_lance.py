@@ -8,7 +8,7 @@ import pyarrow as pa
 from benchmarks.peers.peer import PRODUCERS, Peer, id_filter, with_empty_keys
 
 
-def _keyed(table: pa.Table) -> pa.Table:
+def keyed(table: pa.Table) -> pa.Table:
     key = pa.field("id", pa.string(), False, {"lance-schema:unenforced-primary-key": "true"})
     return table.cast(table.schema.set(0, key))
 
@@ -17,7 +17,7 @@ class Lance(Peer):
     writers = (1, 8)
 
     def load(self, chunks: Iterator[pa.Table]) -> None:
-        table = _keyed(with_empty_keys(pa.concat_tables(chunks)))
+        table = keyed(with_empty_keys(pa.concat_tables(chunks)))
         lance.write_dataset(table, self.folder).create_scalar_index("id", "BTREE", name="ids")
 
     def open(self) -> None:
@@ -26,11 +26,11 @@ class Lance(Peer):
 
     def import_rows(self, table: pa.Table) -> None:
         self._dataset.checkout_latest()
-        self._dataset.merge_insert("id").when_not_matched_insert_all().execute(_keyed(with_empty_keys(table)))
+        self._dataset.merge_insert("id").when_not_matched_insert_all().execute(keyed(with_empty_keys(table)))
 
     def attach(self, producer: str, version: int, table: pa.Table) -> None:
         self._dataset.checkout_latest()
-        values = _keyed(table.rename_columns(["id", producer]))
+        values = keyed(table.rename_columns(["id", producer]))
         self._dataset.merge_insert("id").when_matched_update_all().execute(values)
 
     def lost_a_race(self, error: Exception) -> bool:

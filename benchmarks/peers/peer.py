@@ -9,7 +9,7 @@ from typing import Any, ClassVar
 
 import pyarrow as pa
 
-PEERS = ("lance", "delta", "doltlite", "postgres", "hedgerow", "folder")
+PEERS = ("lance", "delta", "doltlite", "postgres", "duckdb", "rocksdb", "memwal", "hedgerow", "folder")
 PRODUCERS = ("contiguous", "scattered")
 """The two producers, named for the rows that each attach of theirs goes to."""
 
@@ -19,6 +19,8 @@ class Peer(ABC):
 
     writers: ClassVar[tuple[int, ...]]
     """The numbers of writing processes to try."""
+    one_process: ClassVar[bool] = False
+    """Only one process can open the store, so the writers are its threads."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder

@@ -6,6 +6,7 @@ import random
 import statistics
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.synchronize import Barrier
@@ -109,7 +110,8 @@ def write(case: Case, ledger: Ledger, writers: int, seconds: float) -> Writes:
     """Writers run jobs back to back. Any that are still stuck soon after the end are killed."""
     first, barrier = ledger.taken.value, SPAWN.Barrier(writers + 1)
     arguments = case, ledger, SPAWN.Lock(), barrier, seconds
-    processes = [SPAWN.Process(target=_writer, args=arguments) for _ in range(writers)]
+    threads = [writers] if case.peer().one_process else [1] * writers
+    processes = [SPAWN.Process(target=_writers, args=(count, *arguments)) for count in threads]
     try:
         for process in processes:
             process.start()
@@ -129,6 +131,12 @@ def write(case: Case, ledger: Ledger, writers: int, seconds: float) -> Writes:
         rate = max(rate, len(ended) / (ended.max() - start))
     delays = np.where(ended > 0, ended, start + seconds + DRAIN_SECONDS) - began
     return Writes(writers, float(rate), 1e3 * float(np.percentile(delays, 99, method="higher")))
+
+
+def _writers(count: int, *arguments: Any) -> None:
+    with ThreadPoolExecutor(count) as threads:
+        for writer in [threads.submit(_writer, *arguments) for _ in range(count)]:
+            writer.result()
 
 
 def _writer(case: Case, ledger: Ledger, lock: Any, barrier: Barrier, seconds: float) -> None:
