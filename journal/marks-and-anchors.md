@@ -72,3 +72,6 @@ Its first version called a right index wrong: archive segments have a producer, 
 
 With the anchors believed blindly, 20 s of `another store's index` gave 3 violations. With the check of the disk taken out,
 `another store's objects` gave 6 failures. With both in place, two runs of 70 s made 27 of the three new faults, with no violation.
+
+Races to found and stamp a store, with one call in ten lost or late, were clean in 600 seeds of each of three simulations:
+one store's processes, two clusters on one set of refs, and two on one bucket. The tests run 40 of each.
