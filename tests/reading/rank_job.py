@@ -12,7 +12,7 @@ import torch.distributed as dist
 from torch.utils.data import DataLoader
 
 import hedgerow
-from hedgerow.torch import IterableDataset
+from hedgerow.torch import Batches, IterableDataset
 
 
 def numbers(loader):
@@ -62,6 +62,9 @@ def accelerate(pin):
     yield "refused: odd", numbers(accelerator.prepare(loader(7)))
     yield "refused: padded", numbers(undispatched(loader(32)))
     yield "refused: divided twice", numbers(accelerator.prepare(loader(shard=(accelerator.process_index, 2))))
+    batches = Batches(pin, ["n"], batch_size=10)
+    yield "Batches", numbers(DataLoader(batches, None, num_workers=2))
+    yield "refused: Batches", numbers(accelerator.prepare(DataLoader(batches, None)))
     yield "even", numbers(accelerator.prepare(loader(7, even=True)))
     prepared = accelerator.prepare(loader(32, workers=2))
     assert len(prepared) == len(list(prepared))
@@ -85,6 +88,7 @@ def lightning(pin):
     loaders = {
         "rows": DataLoader(IterableDataset(pin, ["n"], shuffle=0), 32, num_workers=3),
         "batches": DataLoader(IterableDataset(pin, ["n"], shuffle=0, batch_size=32), None, num_workers=3),
+        "Batches": DataLoader(Batches(pin, ["n"], batch_size=10), None, num_workers=3),
     }
     for name, loader in loaders.items():
         quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}

@@ -33,7 +33,7 @@ def torchrun(ranks, script, *arguments):
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
 
 
-@pytest.mark.parametrize(("library", "cases"), [("plain", 6), ("accelerate", 10), ("lightning", 4)])
+@pytest.mark.parametrize(("library", "cases"), [("plain", 6), ("accelerate", 12), ("lightning", 6)])
 def test_two_ranks(tmp_path, library, cases):
     if library != "plain" and not find_spec(library):
         pytest.skip(f"{library} is not installed")
@@ -54,3 +54,20 @@ def test_two_ranks(tmp_path, library, cases):
             assert len(first[case]) == len(second[case]) and len(both) == len(set(both)) == ROWS - ROWS % 14
         else:
             assert sorted(both) == list(range(ROWS)) and len(first[case]) == ROWS // 2, case
+
+
+def test_a_job_that_is_killed_on_two_ranks_finishes_on_three(tmp_path):
+    store = hedgerow.connect(tmp_path / "store")
+    seconds = [1 + n * 7919 % 2901 / 100 for n in range(ROWS)]
+    store.create_branch("main").import_rows(
+        {"id": list(map(str, range(ROWS))), "n": range(ROWS), "duration": seconds}
+    )
+    store.pin("main", "run")
+
+    assert "SIGKILL" in torchrun(2, "killed_job.py", tmp_path, "2", "10").stderr
+    assert len(json.loads((tmp_path / "checkpoint.json").read_text())) == 16
+    resumed = torchrun(3, "killed_job.py", tmp_path, "1")
+
+    assert resumed.returncode == 0, resumed.stderr
+    taken = json.loads((tmp_path / "checkpoint.json").read_text())
+    assert sorted(n for batch in taken for n in batch) == list(range(ROWS))

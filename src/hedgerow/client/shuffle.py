@@ -18,6 +18,9 @@ _MAX_BUFFER_ROWS = 1 << 20
 _BLOCKS_A_BUFFER = 128
 _MIN_BLOCKS = 1024
 _ROUNDS = 6
+_STRATA = 256
+_GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
+_MOST_STRATUM_BLOCK_ROWS = 64
 
 
 class Buffer(NamedTuple):
@@ -46,10 +49,38 @@ def buffers(count: int, seed: int, buffer_rows: int, shard: range, skip: int) ->
         rows = rows[start % block_rows :][: stop - start] + rotation
         rows[rows >= count] -= count
         rows.sort(kind="stable")
-        order = np.argsort(_mix(np.arange(len(rows), dtype=np.uint64) + _keys(seed, f"rows {start}")[0]))
+        order = np.argsort(noise(seed, f"rows {start}", len(rows)))
         return Buffer(rows, order[max(shard.start + skip - start, 0) :])
 
     return prefetch(plan, shard[skip - skip % buffer_rows :: buffer_rows] if skip < len(shard) else (), 2)
+
+
+def stratified(count: int, seed: int, start: int, stop: int) -> I64:
+    """Part of another permutation of blocks, in which each turn takes one block from every stratum of the rows.
+
+    A turn goes round by golden steps, so any long stretch is a fair sample, even of rows that are sorted.
+    """
+    block_rows = min(_MOST_STRATUM_BLOCK_ROWS, _power_of_two(count // _MIN_BLOCKS))
+    blocks = count // block_rows
+    strata = min(_STRATA, blocks)
+    sizes = blocks // strata + (np.arange(strata) < blocks % strata)
+    order = np.argsort(np.arange(strata, dtype=np.uint64) * _GOLDEN_RATIO)
+    firsts = np.empty(strata, np.int64)
+    firsts[order] = np.cumsum(sizes[order]) - sizes[order]
+    shifts = (noise(seed, "shifts", strata) >> np.uint64(2)).view(np.int64)
+    places = np.arange(start // block_rows, (stop - 1) // block_rows + 1)
+    turns, stratum = np.divmod(places, strata)
+    for size in {int(sizes[0]), int(sizes[-1])}:
+        at = (sizes[stratum] == size) & (turns < size)
+        within = _permute(turns[at], size, _keys(seed, "turns")) + shifts[stratum[at]]
+        places[at] = firsts[stratum[at]] + within % size
+    rows: I64 = (places[:, None] * block_rows + np.arange(block_rows)).reshape(-1)
+    return (rows[start % block_rows :][: stop - start] + int(_keys(seed, "rotation")[0]) % count) % count
+
+
+def noise(seed: int, purpose: str, count: int) -> U64:
+    """Distinct numbers that look random."""
+    return _mix(np.arange(count, dtype=np.uint64) + _keys(seed, purpose)[0])
 
 
 def _power_of_two(at_most: int) -> int:

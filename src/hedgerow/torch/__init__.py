@@ -1,5 +1,6 @@
 """PyTorch datasets over a snapshot. They need the `torch` extra."""
 
+from hedgerow.torch.batches import Batches
 from hedgerow.torch.datasets import IterableDataset, MapDataset
 
-__all__ = ["IterableDataset", "MapDataset"]
+__all__ = ["Batches", "IterableDataset", "MapDataset"]

@@ -1,0 +1,91 @@
+"""Cutting clips into batches of like length."""
+
+from bisect import insort
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+from pyarrow import types
+
+from hedgerow.client.snapshot import Snapshot
+from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.claims import I64, U64
+
+Seconds = NDArray[np.float64]
+
+_MEASURED = "import/duration"
+"""What `hedgerow import` attaches where a row's own `duration` is absent or wrong."""
+_NUMBER_TESTS = types.is_floating, types.is_integer, types.is_decimal, types.is_duration
+_MOST_JITTER = 0.02
+_JITTER_ROWS = 64
+"""Clips are sorted as if they were a little longer, by about this many places, so that each epoch joins other clips."""
+_MOST_PADDING = 0.045
+_TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+def columns_of(snapshot: Snapshot, column: str) -> list[str]:
+    """The columns that give a clip's seconds. The first that is not null counts."""
+    schema = snapshot.schema
+    present = [
+        name for name in ([_MEASURED] if column == "duration" else []) + [column] if name in schema.names
+    ]
+    if not present:
+        alike = [name for name in schema.names if "dur" in name.lower()]
+        hint = f", such as {alike[0]!r}" if alike else ""
+        raise NotFound(f"there is no column {column!r}: give duration= the one that holds seconds{hint}")
+    usable = [name for name in present if any(test(schema.field(name).type) for test in _NUMBER_TESTS)]
+    if not usable:
+        raise InvalidInput(
+            f"the column {present[-1]!r} must hold seconds, not {schema.field(present[-1]).type}"
+        )
+    return usable
+
+
+def read(snapshot: Snapshot, positions: I64, column: str, max_duration: float) -> Seconds:
+    found = snapshot.take(positions, columns_of(snapshot, column))
+    given = pc.coalesce(*map(_as_seconds, found.columns))
+    seconds: Seconds = given.to_numpy()
+    if len(unfit := np.flatnonzero(~((seconds >= 0) & (seconds <= max_duration)))):
+        at = int(unfit[0])
+        sample = snapshot.take([positions[at]], ["id"])["id"][0].as_py()
+        raise InvalidInput(
+            f"{column!r} is {given[at]} for {sample!r}, but must be from 0 to max_duration, {max_duration:g}:"
+            " train on a pin whose filter leaves such rows out"
+        )
+    return seconds
+
+
+def _as_seconds(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    if types.is_duration(column.type):
+        return pc.divide(_as_seconds(column.cast(pa.int64())), _TICKS_A_SECOND[column.type.unit])
+    return column.cast(pa.float64(), safe=False)
+
+
+def longest_first(seconds: Seconds, noise: U64) -> I64:
+    jitter = min(_JITTER_ROWS / len(seconds), _MOST_JITTER)
+    return np.argsort(-seconds * (1 + (noise >> np.uint64(11)) * (jitter / 2**53)), kind="stable")
+
+
+def cut(seconds: Seconds, max_duration: float, most_rows: int, least_batches: int) -> list[int]:
+    """Where each batch starts, then where the last ends, for clips in the order of `longest_first`."""
+    longest = np.maximum.accumulate(seconds[::-1])[::-1]
+    bounds = [0]
+    while (start := bounds[-1]) < len(seconds):
+        rows, padded = min(most_rows, len(seconds) - start), float(longest[start])
+        if rows * padded > max_duration:
+            rows = int(max_duration / padded)
+            rows -= rows * padded > max_duration  # The division may have rounded up.
+        bounds.append(start + rows)
+
+    # Where clips are few, full batches would span too many lengths.
+    heard = np.cumsum(seconds)[-1]
+    while heard < (1 - _MOST_PADDING) * np.cumsum(longest[bounds[:-1]] * np.diff(bounds))[-1]:
+        starts, stops = (np.repeat(ends, np.diff(bounds)) for ends in (bounds[:-1], bounds[1:]))
+        insort(bounds, int(np.argmax((longest[starts] - longest) * (stops - np.arange(len(seconds))))))
+
+    while (lacking := least_batches - (len(bounds) - 1)) > 0:
+        sizes = np.diff(bounds)
+        largest = np.argsort(-sizes, kind="stable")[: min(lacking, np.count_nonzero(sizes > 1))]
+        bounds = sorted(bounds + (np.take(bounds, largest) + sizes[largest] // 2).tolist())
+    return bounds

@@ -1,0 +1,230 @@
+"""`Batches` makes one sequence for any ranks and workers, by size or by duration, from one corpus or several."""
+
+import hashlib
+import itertools
+import pickle
+from collections import Counter
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import hedgerow
+from hedgerow import InvalidInput, NotFound, Snapshot
+from hedgerow.client import shuffle
+from hedgerow.client.batching import plan
+
+torch = pytest.importorskip("torch")
+
+from torch.utils.data import DataLoader  # noqa: E402
+
+from hedgerow.torch import Batches  # noqa: E402
+
+MODES = [{"batch_size": 7}, {"max_duration": 100}]
+
+
+def clips(count):
+    """From 1 to 30 s, in no order."""
+    return 1 + np.arange(count) * 7919 % 2901 / 100
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    store, names = hedgerow.connect(tmp_path), itertools.count()
+
+    def make(seconds, first=0, **columns):
+        branch, numbers = store.create_branch(f"c{next(names)}"), range(first, first + len(seconds))
+        ids = pa.array(map(str, numbers), pa.string())
+        branch.import_rows({"id": ids, "n": numbers, "duration": seconds, **columns})
+        return store.snapshot(branch.name)
+
+    return make
+
+
+@pytest.fixture
+def small_windows(monkeypatch):
+    monkeypatch.setattr(plan, "_WINDOW_ROWS", 64)
+
+
+def numbers(batches, workers=0):
+    return [batch["n"].tolist() for batch in DataLoader(batches, batch_size=None, num_workers=workers)]
+
+
+def flat(batches):
+    return list(itertools.chain.from_iterable(batches))
+
+
+@pytest.mark.parametrize("count", [1, 2, 255, 257, 1023, 2049, 70_001])
+def test_the_stratified_order_is_a_permutation_however_it_is_cut(count):
+    whole = shuffle.stratified(count, 5, 0, count)
+    assert np.array_equal(np.sort(whole), np.arange(count))
+    assert np.array_equal(shuffle.stratified(count, 5, count // 3, count), whole[count // 3 :])
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_any_ranks_and_workers_take_one_sequence_from_any_point(corpus, small_windows, mode):
+    pin = corpus(clips(500))
+    batches = Batches(pin, ["n"], **mode)
+    first = numbers(batches)
+    batches.seek(1)
+    whole = numbers(batches)
+    assert sorted(flat(first)) == sorted(flat(whole)) == list(range(500))
+    assert len(whole) == batches.count(1) and len({*map(frozenset, first)} & {*map(frozenset, whole)}) < 20
+    for ranks, workers, done in (2, 3, 0), (3, 2, 17), (5, 0, len(whole) - 3), (1, 0, len(whole) + 1):
+        for rank in range(ranks):
+            batches = Batches(pin, ["n"], shard=(rank, ranks), **mode)
+            batches.seek(1, done)
+            assert numbers(pickle.loads(pickle.dumps(batches)), workers) == whole[done + rank :: ranks]
+    assert [numbers(batches), numbers(batches)] == [[], whole]
+
+
+@pytest.mark.parametrize("even", [False, True])
+def test_windows_that_need_more_batches_than_the_sample_lose_no_row(corpus, small_windows, monkeypatch, even):
+    monkeypatch.setattr(plan, "_SAMPLED_WINDOWS", 1)
+    seconds = np.ones(640)
+    seconds[::40] = 40
+    pin = corpus(seconds)
+
+    def read(done=0, **options):
+        batches = Batches(pin, ["n"], max_duration=40, **options)
+        batches.seek(0, done)
+        return numbers(batches)
+
+    whole = read()
+    assert sorted(flat(whole)) == list(range(640))
+    regular = Batches(pin, ["n"], max_duration=40)._plan.regular
+    assert len(whole) > regular + 6
+    assert max(seconds[batch].max() * len(batch) for batch in whole) == 40
+    for done in 0, 7, regular - 1, regular, regular + 4:
+        left = whole[done : len(whole) - (len(whole) - done) % 3 * even]
+        assert [read(done, shard=(rank, 3), even=even) for rank in range(3)] == [left[r::3] for r in range(3)]
+
+
+@pytest.mark.parametrize(
+    ("seconds", "limit", "least_fill"),
+    [
+        (clips(40_000), 600, 0.95),
+        (np.sort(clips(70_000)), 600, 0.95),
+        (clips(300), 600, 0.3),
+        (clips(900), 30, 0.7),
+    ],
+    ids=["many", "sorted", "few", "tight"],
+)
+def test_batches_are_full_and_have_little_padding(corpus, seconds, limit, least_fill):
+    batches = [batch["duration"] for batch in Batches(corpus(seconds), ["duration"], max_duration=limit)]
+    padded = [float(batch.max()) * len(batch) for batch in batches]
+    assert sum(map(len, batches)) == len(seconds) and max(padded) <= limit
+    assert seconds.sum() > 0.95 * sum(padded) and seconds.sum() > least_fill * limit * len(batches)
+    longest = [float(batch.max()) for batch in batches]
+    assert longest not in (sorted(longest), sorted(longest, reverse=True))
+
+
+def test_batch_size_caps_clips_of_no_length(corpus):
+    batches = numbers(Batches(corpus([0.0] * 9 + [5.0] * 3), ["n"], max_duration=10, batch_size=4))
+    assert sorted(flat(batches)) == list(range(12)) and max(map(len, batches)) == 4
+
+
+def test_the_first_batch_reads_no_more_of_a_larger_pin(corpus, small_windows, monkeypatch):
+    read, take = [], Snapshot.take
+    monkeypatch.setattr(
+        Snapshot, "take", lambda pin, rows, columns: read.append(len(rows)) or take(pin, rows, columns)
+    )
+    for count in 6_400, 64_000:
+        read.clear()
+        batches = Batches(corpus(clips(count)), ["n"], max_duration=100, shard=(63, 64))
+        batches.seek(3, count // 10)
+        next(iter(batches))
+        assert sum(read) < 10 * 64
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_corpora_mix_by_weight_all_through_an_epoch(corpus, small_windows, mode):
+    large, small = corpus(clips(900), note=pa.nulls(900)), corpus(clips(120), 1000, note=["x"] * 120)
+    batches = list(Batches([(large, 3), (small, 1)], ["n", "id", "note"], **mode))
+    rows = flat(batch["n"].tolist() for batch in batches)
+    seen = Counter(rows)
+    assert len(rows) == 1200 and len(seen) == 1020
+    assert {seen[n] for n in range(900)} == {1} and {seen[n] for n in range(1000, 1120)} == {2, 3}
+    assert all(60 <= sum(n >= 1000 for n in rows[at : at + 300]) <= 90 for at in range(0, 1200, 300))
+    assert flat(batch["id"] for batch in batches) == list(map(str, rows))
+    assert flat(batch["note"] for batch in batches) == ["x" if n >= 1000 else None for n in rows]
+    by_size = numbers(Batches([(large, 0.9), (small, 0.12)], ["n"], **mode))
+    assert sorted(flat(by_size)) == sorted(seen)
+
+
+def test_by_size_only_the_last_batch_is_short(corpus, small_windows):
+    pin = corpus(clips(500))
+    assert list(map(len, numbers(Batches(pin, ["n"], batch_size=7)))) == [7] * 71 + [3]
+    assert flat(numbers(Batches(pin, ["n"], batch_size=7, shuffle=None))) == list(range(500))
+    for even, lengths in (False, [15, 14]), (True, [14, 14]):
+        parts = [Batches(pin, ["n"], batch_size=7, shard=(rank, 5), even=even) for rank in (1, 2)]
+        assert [len(DataLoader(part, None, num_workers=2)) for part in parts] == lengths
+        assert [len(numbers(part)) for part in parts] == lengths
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_an_empty_pin_has_no_batches(corpus, mode):
+    assert list(Batches(corpus(pa.array([], pa.float64())), ["id"], **mode)) == []
+
+
+def test_the_duration_is_any_column_of_seconds(store, n):
+    main, ids = store.create_branch(n.main), list("abcd")
+    main.import_rows({"id": ids})
+    kinds = {
+        "whole": [1, 5, 1, 5],
+        "exact": list(map(Decimal, "1515")),
+        "ms": pa.array([1000, 5000] * 2, pa.duration("ms")),
+    }
+    main.attach("audio", {"id": ids, **kinds})
+    for key in kinds:
+        batches = Batches(store.snapshot(n.main), ["id"], max_duration=10, duration=f"audio/{key}")
+        assert sorted(sorted(batch["id"]) for batch in batches) == [["a", "c"], ["b", "d"]]
+
+
+def test_a_duration_that_import_measured_comes_first(store, n):
+    main = store.create_branch(n.main)
+    main.import_rows({"id": list("ac")})
+    main.attach("import", {"id": list("ac"), "duration": [1.0, 1.0]})
+    assert [sorted(batch["id"]) for batch in Batches(store.snapshot(n.main), ["id"], max_duration=2)] == [
+        ["a", "c"]
+    ]
+    main.import_rows({"id": list("bd"), "duration": [5, 5000]})
+    main.attach("import", {"id": ["d"], "duration": [5.0]})
+    batches = Batches(store.snapshot(n.main), ["id"], max_duration=10)
+    assert sorted(sorted(batch["id"]) for batch in batches) == [["a", "c"], ["b", "d"]]
+
+
+@pytest.mark.parametrize("bad", [None, float("nan"), -1.0, 10.5])
+def test_a_clip_that_fits_no_batch_is_named(corpus, bad):
+    with pytest.raises(InvalidInput, match="for '1'"):
+        Batches(corpus([1.0, bad, 10.0]), ["n"], max_duration=10)
+
+
+def test_bad_arguments_are_refused(corpus):
+    pin, other, empty = corpus([1.0], x=[1]), corpus([1.0], x=["a"]), corpus([])
+    for sources in [], "run", [pin], [(pin, 0)], [(pin, "1")], [(pin, 1), (other, 1)], [(pin, 1), (empty, 1)]:
+        with pytest.raises(InvalidInput):
+            Batches(sources, ["x"], batch_size=1)
+    for options in (
+        {},
+        {"max_duration": 0},
+        {"batch_size": 1, "shard": (2, 2)},
+        {"max_duration": 1, "duration": "id"},
+    ):
+        with pytest.raises(InvalidInput):
+            Batches(pin, ["x"], **options)
+    with pytest.raises(NotFound, match="such as 'duration'"):
+        Batches(pin, ["x"], max_duration=1, duration="seconds")
+    with pytest.raises(InvalidInput):
+        Batches(pin, ["x"], batch_size=1).seek(0, -1)
+
+
+def test_the_sequence_never_changes(corpus):
+    sources = [(corpus(clips(70_000)), 0.9), (corpus(clips(3000), 100_000), 0.1)]
+    found = []
+    for mode in {"batch_size": 32}, {"max_duration": 600}:
+        batches = Batches(sources, ["n"], shuffle=7, shard=(3, 50), **mode)
+        batches.seek(2, 100)
+        found.append(numbers(batches))
+    assert hashlib.sha256(repr(found).encode()).hexdigest()[:16] == "0d41104623e907e5"
