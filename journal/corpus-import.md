@@ -17,7 +17,7 @@ notice a clip that changed, or a branch that was made again.
 Storing the recording under each of its segments multiplies its size by their number, and a trainer that reads
 `payload` and `text` gets the wrong audio. So the payload is the cut, and `--whole-recordings` is the explicit
 alternative. The WAV header is our own, so that a rerun gives the same bytes. Cuts of an MP3 at three offsets matched a full
-decode to within half a 16-bit step.
+decode, which was luck: see `the-audio-meant.md`.
 
 ## Where the time goes
 

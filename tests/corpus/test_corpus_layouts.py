@@ -39,6 +39,18 @@ def test_a_list_of_transcripts_finds_its_clips_below_it(lab):
     assert rows == {"a": {"payload": b"1", "text": "hello there"}, "b": {"payload": b"2", "text": ""}}
 
 
+def test_a_list_of_transcripts_may_have_speakers(lab):
+    rows = lab.load(
+        {"transcripts.tsv": "a\tann\thello there\nb\tann\tgood day\n", "a.wav": "1", "b.wav": "2"}
+    )
+    assert rows["a"] == {"payload": b"1", "speaker": "ann", "text": "hello there"}
+
+
+def test_embedded_audio_is_preferred_to_a_path_that_is_not_here(lab):
+    rows = lab.load({"t.parquet": parquet(path=["/old/a.wav"], speech=[{"bytes": b"1"}])})
+    assert rows == {"/old/a.wav": {"payload": b"1"}}
+
+
 @pytest.mark.parametrize("path", ["", "stm", "stm/all.STM"])
 def test_stm_cuts_each_channel(lab, path):
     lines = [

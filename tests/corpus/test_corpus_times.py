@@ -35,6 +35,8 @@ def spans(rows):
         ("start_ms,end_ms", "1000,2000"),
         ("start_sample,duration_sec", "8000,1"),
         ("start,end", "8000,16000"),
+        ("start_frame,end_frame", "8000,16000"),
+        ("start,end,length", "1,2,57"),
         ("start,end,duration", "1000,2000,1.0"),
         ("start,stop,duration", "8000,16000,4.0"),
         ("start,end,duration", "8000,16000,8000"),
@@ -66,6 +68,7 @@ def test_samples_are_counted_in_typed_tables_too(lab, name):
             {"time_columns": ["start", "end"]},
             (8000, 8000),
         ),
+        ("start_frame,end_frame", "1,2", "frames", {"times": "seconds"}, (8000, 8000)),
         ("start,end", "100,200", "not seconds", {"times": "ignore"}, (0, 32000)),
     ],
 )
@@ -82,9 +85,19 @@ def test_one_wild_row_does_not_change_the_unit(lab):
     assert (spans(rows), lab.left_out()) == ([(0, 8000), (8000, 8000)], [("t.csv", 4)])
 
 
-def test_a_date_is_not_a_place_in_the_audio(lab):
-    table = "id,wav,start_time,end_time\nu,r.wav,2024-01-01 10:00:00,2024-01-01 10:00:04\n"
-    assert lab.load({"t.csv": table, "r.wav": TALK})["u"]["payload"] == TALK
+@pytest.mark.parametrize(
+    ("names", "cells"),
+    [("start_time,end_time", "2024-01-01 10:00:00,2024-01-01 10:00:04"), ("from,to", "en,de")],
+)
+def test_what_is_not_a_place_in_the_audio_does_not_cut_it(lab, names, cells):
+    assert lab.load({"t.csv": f"id,wav,{names}\nu,r.wav,{cells}\n", "r.wav": TALK})["u"]["payload"] == TALK
+
+
+def test_lhotse_is_checked_against_its_files(lab):
+    sources = [{"type": "file", "channels": [0], "source": "r.wav"}]
+    recording = {"id": "r", "sources": sources, "sampling_rate": RATE, "duration": 1}
+    assert lab.load({"recordings.jsonl": jsonl(recording), "r.wav": TALK}) == {}
+    assert "lasts longer" in lab.complaints()
 
 
 @pytest.mark.parametrize("times", ["0.3,4.3", "61.5,65.52", "800000,832000"])

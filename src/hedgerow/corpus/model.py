@@ -123,7 +123,7 @@ class Timed(msgspec.Struct, frozen=True):
     end: Time | None
     duration: Time | None
     plain: bool = False  # the last two are from columns of those very names
-    usual_unit: str | None = None  # of the toolkit whose columns these are
+    usual_unit: str | None = None  # that the columns' names suggest
 
     def bounds(self) -> list[Time]:
         return [time for time in (self.start, self.end or self.duration) if time]

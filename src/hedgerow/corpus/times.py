@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import re
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from datetime import date, timedelta
 from functools import lru_cache
@@ -28,7 +28,7 @@ from hedgerow.corpus.model import (
     Unreadable,
     recording_of,
 )
-from hedgerow.corpus.names import words_of
+from hedgerow.corpus.names import SECONDS_COLUMNS, words_of
 from hedgerow.corpus.payloads import shape_of
 
 UNITS = ("seconds", "ms", "samples")
@@ -47,7 +47,7 @@ _UNIT_WORDS = {
 }
 _FILLERS = {
     *("time", "timestamp", "ts", "t", "in", "at", "pos", "position", "frame", "frames"),
-    *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio", "speech"),
+    *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio"),
 }
 _CLOCK = re.compile(r"\s*(?:(\d{1,4}):)?(\d{1,4}):(\d\d(?:[.,]\d{1,9})?)\s*")
 _DATE = re.compile(r"\s*\d{4}-\d\d-\d\d")
@@ -94,8 +94,10 @@ def start_column(names: Collection[str]) -> str | None:
 class TimeColumns:
     """The start, end and duration among a table's columns."""
 
-    def __init__(self, names: Collection[str], reading: Reading) -> None:
+    def __init__(self, columns: Mapping[str, Any], reading: Reading) -> None:
+        """Each column comes with one of its values, or None."""
         options = reading.options
+        names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
         starts, ends, durations = (_columns(names, words) for words in _ROLE_WORDS.values())
         if any("onset" in column.name.lower() for column in starts):  # then an offset is where a sound ends
             ends += (offsets := _columns(names, ("offset",)))
@@ -110,9 +112,13 @@ class TimeColumns:
             None if options.times == "ignore" or "payload_start" in names else next(iter(starts), None)
         )
         self.end = min(ends, key=lambda end: not self.start or end.rest != self.start.rest, default=None)
-        self.duration = next(iter(durations), None)
+        # Beside an end, a `length` is as likely the transcript's.
+        self.duration = next((each for each in durations if not self.end or "dur" in each.name.lower()), None)
         self.names = [column.name for column in (self.start, self.end, self.duration) if column]
         self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in names}
+        self._usual_unit = "samples" if self._speechbrain else None
+        if self.start and "frame" in self.start.name.lower():
+            self._usual_unit = "frames"
         self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
         if self.start and len(starts) > 1:
             reading.note(f"clips are cut by {self.start.name!r}, not {starts[1].name!r}; see --time-columns")
@@ -135,7 +141,12 @@ class TimeColumns:
         plain = set(self.names[1:]) <= {"end", "duration"} and not any(
             time and time.unit for time in (end, duration)
         )
-        return Timed(recording, start, end, duration, plain, "samples" if self._speechbrain else None)
+        return Timed(recording, start, end, duration, plain, self._usual_unit)
+
+
+def _may_be_time(value: Any) -> bool:
+    """`from` and `to` are as often languages."""
+    return not isinstance(value, list | dict) and (not isinstance(value, str) or any(map(str.isdigit, value)))
 
 
 def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False) -> Time | None:
@@ -203,6 +214,8 @@ class Timing:
             self._slack = sound.OVERSHOOT_S
         score = fits + proofs
         best = [unit for unit in UNITS if score[unit] == max(score.values(), default=0)]
+        if rows[0].usual_unit == "frames":  # of audio, or of video or features at some rate that is not given
+            return "samples" if fits["samples"] else Unreadable("its frames are not samples of its audio")
         if "seconds" in best or 2 * fits["seconds"] > fits[best[0]]:
             return "seconds"
         if rows[0].usual_unit in best:

@@ -19,7 +19,8 @@ from hedgerow.corpus.payloads import with_payloads
 from hedgerow.errors import Conflict, InvalidInput, NotFound
 from hedgerow.threads import Pool
 
-BATCH_BYTES = 32 << 20
+# With one more piece of audio it stays under 32 MiB, above which malloc maps fresh pages for every copy.
+BATCH_BYTES = 22 << 20
 BATCH_ROWS = 1 << 16
 CONFLICTS_LISTED = 1000  # a refusal names at least this many
 WRITES_AT_ONCE = 4

@@ -150,7 +150,7 @@ def _headerless(
     fitting = (n for size in (len(dialect.first), dialect.width) for n in layouts if len(n) == size)
     names = reading.options.header or next(fitting, ())
     if names is _THREE_CELLS:
-        names = _second_and_third(text.first_rows(path, dialect, reading.options), needed)
+        names = second_and_third(text.first_rows(path, dialect, reading.options), needed)
     if needed not in names:
         raise InvalidInput(
             f"{path}: its first line has {len(dialect.first)} cells, split on {dialect.separator!r}, "
@@ -159,7 +159,7 @@ def _headerless(
     return _rows(path, reading, _with_quoting(dialect, path, reading), names, make, header=False)
 
 
-def _second_and_third(rows: list[list[str]], first: str) -> Sequence[str]:
+def second_and_third(rows: list[list[str]], first: str) -> Sequence[str]:
     """LJSpeech has a text and the same text normalised. Piper and VITS have a speaker in the place of one."""
     pairs = [(row[1], row[2]) for row in rows if len(row) >= 3]
     alike = sum(

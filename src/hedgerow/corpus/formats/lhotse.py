@@ -16,8 +16,8 @@ from hedgerow.corpus.formats.jsonl import first_keys, rows_of
 from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Segment, Unreadable
-from hedgerow.corpus.sound import WHOLE_WITHIN_S
+from hedgerow.corpus.model import Audio, BadRow, Head, Item, Problem, Reading, Row, Segment, Unreadable
+from hedgerow.corpus.sound import OVERSHOOT_S, WHOLE_WITHIN_S
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
@@ -237,7 +237,8 @@ def _audio(
     found = locate.command(str(source.source)) if source.type == "command" else locate(source.source)
     whole = start == 0 and (duration is None or duration >= recording.duration - WHOLE_WITHIN_S)
     if whole and wanted == source.channels:
-        return found
+        doubt = f"its file lasts longer than the {recording.duration:g} s that its recording states"
+        return Head(found, recording.duration + OVERSHOOT_S, doubt)
     duration = None if duration is None else as_seconds(duration, "duration")
     picked = None if wanted == source.channels else tuple(map(source.channels.index, wanted))
     return Segment(found, as_seconds(start, "start"), duration, picked)

@@ -59,6 +59,14 @@ def audio_column(columns: Columns, path: Path, reading: Reading) -> str | None:
         usual or len(holding) > 1 or not _is_beside(columns[key], path)
     ):
         holding.remove(key)
+    embedded = [name for name in holding if isinstance(columns[name], dict) and "bytes" in columns[name]]
+    if (
+        usual
+        and len(embedded) == 1
+        and isinstance(columns[usual], str)
+        and not _is_beside(columns[usual], path)
+    ):
+        return embedded[0]  # the path is where it once was
     if usual and (usual in holding or not holding or not isinstance(columns[usual], str)):
         return usual
     if usual and (_is_beside(columns[usual], path) or columns[usual].rstrip().endswith("|")):
@@ -105,7 +113,7 @@ class Roles:
         self.audio = audio_column(columns, path, reading)
         self.locate = locate
         self.embedded = False  # each row holds its own audio
-        times = TimeColumns(columns if self.audio else (), reading)
+        times = TimeColumns(columns if self.audio else {}, reading)
         self.times = times if times.start else None
         self._options = f"{self.audio}_opts" if f"{self.audio}_opts" in columns else None
         # Audio folders repeat their file names from one split to the next.

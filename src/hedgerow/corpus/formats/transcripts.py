@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats.delimited import second_and_third
 from hedgerow.corpus.formats.roles import segment_id
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Recording, Row, Segment, Unreadable
-from hedgerow.corpus.names import is_audio_file
+from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, TEXT_COLUMNS, find_column, is_audio_file
 from hedgerow.corpus.times import as_seconds
+from hedgerow.errors import InvalidInput
 
 _ENTRY = re.compile(r"[ \t]*([^ \t]+)(?:\t| +|$)(.*)", re.S)
+_LIBRI_ID = re.compile(r"(\d+)[-_](\d+)[-_][\d_]+")  # a speaker, a chapter and a clip
 _LIST_NAME = re.compile(r"(?i)trans|text|prompt")
 _STM = re.compile(
     r"\s*(\S+)\s+(\S+)\s+(\S+)\s+(-?[\d.]+)\s+(-?[\d.]+)(?:\s+<(?!(?i:unk|sil|noise)>)([^>\s]*)>)?(?:\s+(.*))?",
@@ -29,19 +32,20 @@ def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
         return False
     keys = {entry[1] for entry in entries}
     if _LIST_NAME.search(path.name):
-        if re.fullmatch(r"\d+([-_]\d+){2,}", entries[0][1]):
+        if _LIBRI_ID.fullmatch(entries[0][1]):
             return True  # LibriSpeech's ids, even if the audio is not here
         clips = tree.clips_under(path.parent, reading.options)
     elif 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries):
         clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0])
     else:
         return False
-    is_header = entries[0][1].lower() in ("id", "key", "utt_id", "file", "path", "name")
+    is_header = find_column(lines[0].split("\t"), (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS))
     return not is_header and any(tree.stem(clip) in keys for clip in clips)
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:
     folder = Path(reading.options.audio_root or path.parent)
+    names = _columns(path, reading)
     with Lookup() as clips:
         for clip in filter(text.is_text, tree.clips_under(folder, reading.options)):
             if not clips.add(tree.stem(clip), [clip]):
@@ -56,10 +60,19 @@ def read_list(path: Path, reading: Reading) -> Iterator[Item]:
                         str(path), item[0], "it has more cells than a text and a normalised text", key
                     )
                     continue
-                record = dict(zip(("text", "normalized_text"), cells, strict=False))
-                if ids := re.fullmatch(r"(\d+)[-_](\d+)[-_][\d_]+", key):
+                record = dict(zip(names, cells, strict=False))
+                if ids := _LIBRI_ID.fullmatch(key):
                     record |= {"speaker": ids[1], "chapter_id": ids[2]}
                 yield Row(key, record, _only(clips.get(key) or [], key, folder), item[0], len(item[1]))
+
+
+def _columns(path: Path, reading: Reading) -> Sequence[str]:
+    rows = [line.rstrip("\t").split("\t") for line in text.head(path, reading.options, 50)]
+    if len(rows[0]) != 3 or _LIBRI_ID.fullmatch(rows[0][0]):
+        return "text", "normalized_text"
+    if not (names := second_and_third(rows, "id")):
+        raise InvalidInput(f"{path}: its lines have three cells, and nothing says which is the text")
+    return names[1:]
 
 
 def _only(files: list[str], key: str, folder: Path) -> Recording:

@@ -1,0 +1,85 @@
+# Storing the audio that a row means, and losing nothing
+
+Real corpora showed the importer storing wrong answers with exit status 0: a 1 s segment as 10 s, 7 of 13 clips,
+LibriSpeech with no text. Each came from knowing a fixed list of names and treating everything else as harmless. Rows never
+change, so a wrong row costs more than a refused one. This page has the rule that replaced each list, and what lost.
+
+## Times
+
+What the toolkits mean, from their sources:
+
+| toolkit | meaning |
+| --- | --- |
+| SpeechBrain, `read_audio` | `start` and `stop` count samples. No `stop`, or one equal to `start`, is the end of the file. Its own sample CSV has a `duration` that is the whole file's. |
+| NeMo, `AudioSegment.from_file` | It reads `duration` seconds from `offset`, which is 0 if absent. It reads no other time. |
+| Piper, `preprocess` | Three cells are file, speaker and text. LJSpeech's three are file, text and normalised text. Only a flag tells them apart. |
+| Lhotse's TED-LIUM recipe | `ignore_time_segment_in_scoring` is not a segment. |
+| fairseq, `libri_labels` | Line n of `.wrd` belongs to clip n of the TSV. |
+
+**A manifest has one unit, settled by trying up to 64 rows against their audio.** The options that lost:
+
+- By name (`stop` means samples). Tables with `start,stop` in seconds exist too.
+- Row by row, taking the first unit that fits. In an hour's recording, 500 to 3000 ms fits as seconds and the next row does
+  not, so one file would mix units. And a row that is simply wrong would be rescued as a sliver of samples.
+- Accepting milliseconds whenever they alone fit. A test of a truncated MP3 showed why not: `0,20` on 10 s of audio fitted as 20 ms.
+  So a clip must last 50 ms to count, and milliseconds need a second witness, a `duration` or the file's own length.
+
+What is left open: a manifest in milliseconds whose few rows all fit as seconds is read as seconds.
+
+**A file as long as its segment is that segment,** unless a neighbouring row takes another part of it. The tolerance is a
+tenth of the start, up to 0.1 s, because Kaldi lets a segment overshoot: 0.1 s to just past the end is a real segment. For
+formats that define times as within the file, the same sign is reported instead of obeyed.
+
+## MP3
+
+A frame keeps up to 511 bytes in earlier frames, and libsndfile's seek does not go back for them. An earlier check at three
+offsets had passed by luck. The largest error over 48 cuts of noise and tones, against a full decode, with full scale at 1:
+
+| decoding starts this many samples early | 8 kHz | 16 kHz | 44.1 kHz |
+| --- | --- | --- | --- |
+| 0 | 0.37 | 0.33 | 0.30 |
+| 2,304 | 6e-8 | 0.36 | 0.36 |
+| 5,760 | 9e-8 | 6e-8 | 6e-8 |
+
+We start 51,840 early, since at 8 kbit/s the reservoir can span 85 frames. Vorbis and Opus needed nothing. Reading on from
+the start in blocks lost: soundfile seeks after every read, and the error was 0.36 again. Keeping a whole decode for each
+thread would take 635 MB for an hour of stereo. Keeping the decoder open would make the last bit depend on what was cut before,
+and a rerun must give the same bytes. The decoder still prints complaints about the first frames that it discards.
+
+Lengths were worse than we had guessed. With no Xing header, a 30 s file of variable bit rate was said to last 4.6 s, and
+libsndfile will not read past its estimate. A file cut in half was still said to last 30 s. So `_lengths.c` counts frames, and
+when the count is larger, libsndfile is given a file that claims to be longer. The same code reads WAV, FLAC and Ogg headers
+without the GIL, so checking every NeMo `duration` costs about 0.04 s for 100,000 clips.
+
+## A ledger instead of notes in each reader
+
+Each reader used to note what it knew it had skipped, which misses exactly what it does not know. Now readers say which files
+they used, and one walk names the rest. It keeps a 64-bit hash for each file, not its path.
+
+Lost clips are reported at the end, since they can be added later. Lost transcripts stop the import first, since they cannot.
+Whether a file holds transcripts is a guess from its name and its first 4 KiB. Failing on every unread text file lost, because
+nearly every corpus has a README or a table of speakers. Reading any file that mentions clips lost too: `utt2spk` would become text.
+Damaged variants of manifests found the hole in the first version: a manifest that failed to parse let its folder be read as bare clips.
+
+## Exports state their schema
+
+Guessing better could not make an export come back: JSON has no timestamps, NeMo needs `duration` for itself, and a column
+may be named `audio` or `offset`. So an export carries its Arrow schema and the names that it changed. A file beside the shards
+lost for Parquet and tars, where people pass every file in the folder to a reader; those hold it inside. Beside a manifest it has
+the manifest's hash, so that an edit is never overruled.
+
+The property test, with random nested types under awkward names, found three faults that no report had: a NeMo export of
+Lhotse cuts was detected as Lhotse, Arrow's cast of a list of nulls to its own type gives an invalid array, and so does its `view`.
+
+## Durations are a key
+
+A row column is free, but changes the row: a rerun of an older import would conflict. Retrying without the column would hide
+that, and then fail when a fresh import is merged with an old one. A key conflicts with nothing, and a rerun fills it in.
+Attaching 100,000 took 0.03 s at once and 0.17 s batch by batch, so they are gathered.
+
+## Paying for it
+
+The ledger and the durations added about 0.15 s to 100,000 clips, of about 3 s. Trimming the first pass won back only part.
+`gc.freeze`, eight writers and a shorter switch interval won nothing that showed above the noise. The size of a batch did: the
+store copies each batch, and glibc maps fresh pages for anything of 32 MiB or more. Batches of 22 MiB, which stay below that,
+cut page faults from 269,000 to 122,000 and CPU time from 8.1 to 7.4 s (medians of five, on a busy machine).
