@@ -5,6 +5,8 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable
 
+from hedgerow.client.batching import DURATION_KEY as DURATION_KEY
+
 # In order of preference.
 ID_COLUMNS = ("id", "utt_id", "utterance_id", "sample_id", "clip_id", "uttid", "utt", "key")
 AUDIO_COLUMNS = (
@@ -26,7 +28,6 @@ TRANSCRIPT_COLUMNS = (
 # Other toolkits' names for a transcript, which hold other things too often to be typed as one.
 TEXT_COLUMNS = (*TRANSCRIPT_COLUMNS, "wrd", "words", "raw_text", "src_text", "tgt_text")
 SPEAKER_COLUMNS = ("speaker", "speaker_id", "client_id", "spk", "spk_id")
-DURATION_KEY = "import/duration"
 SECONDS_COLUMNS = ("duration", "offset", "start", "end")
 AUDIO_SUFFIXES = (
     *(".wav", ".flac", ".mp3", ".ogg", ".opus", ".oga", ".m4a", ".aac", ".webm", ".wma", ".sph"),

@@ -8,14 +8,13 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 from pyarrow import types
 
+from hedgerow.client.batching import DURATION_KEY
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, U64
 
 Seconds = NDArray[np.float64]
 
-_MEASURED = "import/duration"
-"""What `hedgerow import` attaches where a row's own `duration` is absent or wrong."""
 _NUMBER_TESTS = types.is_floating, types.is_integer, types.is_decimal, types.is_duration
 _MOST_JITTER = 0.02
 _JITTER_ROWS = 64
@@ -28,7 +27,7 @@ def columns_of(snapshot: Snapshot, column: str) -> list[str]:
     """The columns that give a clip's seconds. The first that is not null counts."""
     schema = snapshot.schema
     present = [
-        name for name in ([_MEASURED] if column == "duration" else []) + [column] if name in schema.names
+        name for name in ([DURATION_KEY] if column == "duration" else []) + [column] if name in schema.names
     ]
     if not present:
         alike = [name for name in schema.names if "dur" in name.lower()]
