@@ -21,14 +21,14 @@ from hedgerow.errors import (
 
 if TYPE_CHECKING:
     from hedgerow.client.snapshot import Snapshot
-    from hedgerow.client.store import Branch, Store, accept_refs, connect
+    from hedgerow.client.store import Branch, Store, accept_refs, connect, restore
     from hedgerow.differences import Origin
     from hedgerow.outcomes import Commit, RefInfo
     from hedgerow.report import EnrichmentReport
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
-        **dict.fromkeys(("Branch", "Store", "accept_refs", "connect"), "client.store"),
+        **dict.fromkeys(("Branch", "Store", "accept_refs", "connect", "restore"), "client.store"),
         **dict.fromkeys(("Commit", "RefInfo"), "outcomes"),
         "EnrichmentReport": "report",
         "Origin": "differences",
@@ -65,4 +65,5 @@ __all__ = [
     "WrongStore",
     "accept_refs",
     "connect",
+    "restore",
 ]

@@ -96,6 +96,13 @@ class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):
     """It dealt with everything from before this epoch."""
 
 
+class Copied(msgspec.Struct, frozen=True):
+    """What one run of a backup or a restore sent."""
+
+    objects: int = 0
+    bytes: int = 0
+
+
 class Finding(msgspec.Struct, frozen=True):
     problem: Literal["missing", "damaged"]
     object: str

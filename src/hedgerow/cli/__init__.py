@@ -23,6 +23,8 @@ COMMANDS = {
     "diff": ("changes:diff", "Show the rows and keys that differ between two refs."),
     "history": ("changes:history", "Show which commit gave a sample each of its values."),
     "copy": ("copy:copy", "Copy a pin to another store, with the same digest."),
+    "backup": ("backup:backup", "Copy the whole store, with its history, to a folder."),
+    "restore": ("backup:restore", "Fill an empty store from a backup."),
     "import": ("corpus:import_", "Import a corpus from disk."),
     "attach": ("corpus:attach", "Attach keys from a CSV, JSON Lines or Parquet file."),
     "export": ("corpus:export", "Write a snapshot as Parquet, WebDataset, Lhotse or NeMo."),

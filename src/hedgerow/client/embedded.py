@@ -9,6 +9,7 @@ from typing import Any
 import pyarrow as pa
 
 import hedgerow.service.handlers  # noqa: F401
+from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.folder import OpenFolder
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.request import Request
@@ -27,10 +28,10 @@ class Embedded:
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
-        return asyncio.run_coroutine_threadsafe(self._serve(request, data), _loop(os.getpid())).result()
+        return asyncio.run_coroutine_threadsafe(self._serve(request, data), event_loop(os.getpid())).result()
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
-        if isinstance(request, Operation | Collect | AcceptRefs) and not may_write(self._path):
+        if isinstance(request, Operation | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
         async with self._opening:
             folder = await self._ready_for(request)
@@ -55,7 +56,7 @@ class Embedded:
             self._open = None
 
 
-def _loop(pid: int) -> asyncio.AbstractEventLoop:
+def event_loop(pid: int) -> asyncio.AbstractEventLoop:
     if pid not in _loops:
         loop = asyncio.new_event_loop()
         loop.set_default_executor(Pool(thread_name_prefix="hedgerow"))

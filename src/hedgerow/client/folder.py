@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 from time import monotonic
 
+from hedgerow.backup.sealed import SealedObjects, SealedRefs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
@@ -13,6 +14,7 @@ from hedgerow.engine.log import Log
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.enrich.folder import FolderCoordinator
 from hedgerow.errors import InvalidInput, Unavailable, WrongStore
+from hedgerow.format import records
 from hedgerow.format.claims import SLOTS
 from hedgerow.index.anchors import Anchors
 from hedgerow.index.shard import Shard
@@ -21,6 +23,7 @@ from hedgerow.storage.mounts import may_write, working_folder
 from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.tasks import spawn
 
+BACKUP_LOCK = "backup.lock"
 CACHE_BYTES = 2 << 30
 STAMP_SECONDS = 1.0
 """A process stamps before its first write, and before any other that comes this long after a stamp."""
@@ -55,6 +58,11 @@ class OpenFolder:
         refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
         try:
             await _check_place(path, objects)
+            if (opening := await identity.read(refs)) is None and (path / BACKUP_LOCK).exists():
+                raise WrongStore(identity.UNFINISHED)
+            if opening and opening.role == records.BACKUP:
+                await refs.close()
+                refs, objects = SealedRefs(path / "refs.sqlite"), SealedObjects(path / "objects")
             found = await identity.survey(refs, objects, (await identity.open_store(refs, objects)).store)
             if found.is_torn and not even_torn:
                 raise WrongStore(f"{identity.advice(found.kept)}. Look for a newer refs.sqlite, or its -wal")
@@ -66,12 +74,13 @@ class OpenFolder:
             raise InvalidInput(f"{path} cannot hold a store: {error.strerror}") from None
         except OSError as error:
             raise Unavailable(f"{path} cannot be opened: {error}") from None
-        if may_write(path):
+        if may_write(path) and not engine.role:
             engine.bundles.on_miss = Bundler(engine, "embedded").nudge
         return cls(path, engine, opened[0])
 
     async def is_current(self, *, writes: bool) -> bool:
         """Whether the folder still holds the store, and the history, that were opened. It stamps if that is due."""
+        writes = writes and not self.engine.role
         is_first = writes and not self._has_stamped
         is_due = writes and self._seen.is_older_than(STAMP_SECONDS)
         if self._is_there() and (is_first or is_due or monotonic() - self._seen_at > STAMP_SECONDS):
@@ -85,7 +94,7 @@ class OpenFolder:
         return self._is_there()
 
     def start_collector(self) -> None:
-        if not self._is_collecting and may_write(self._path):
+        if not (self._is_collecting or self.engine.role) and may_write(self._path):
             self._is_collecting = True
             spawn(Collector(self.engine).run(wanted=self._is_there))
 

@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from numbers import Real
+from pathlib import Path
 from typing import Any, Literal, TypeVar
 
 import pyarrow as pa
@@ -17,7 +18,7 @@ from hedgerow.client.snapshot import Snapshot
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
-from hedgerow.outcomes import Checked, Collected, Commit, Failure, RefInfo, RefKind, RefOutcome
+from hedgerow.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.report import EnrichmentReport
 from hedgerow.request import Request
 from hedgerow.service import messages
@@ -55,6 +56,30 @@ def accept_refs(
     Returns why those objects had been kept, or empty text if there were none.
     """
     return _session(target, token, timeout, ca_file).call(messages.AcceptRefs())
+
+
+def restore(
+    folder: str | os.PathLike[str],
+    target: str | os.PathLike[str],
+    token: str | None = None,
+    timeout: float = 60.0,
+    ca_file: str | None = None,
+    *,
+    progress: Callable[[int], object] = lambda _: None,
+) -> Copied:
+    """Fill the empty store `target`, given as to `connect`, from a backup. Safe to rerun.
+
+    If the target is the backup's own folder, that becomes a store which can be written to.
+    """
+    from hedgerow.client import backups
+
+    return backups.restore(_folder(folder), _session(target, token, timeout, ca_file), progress)
+
+
+def _folder(given: object) -> Path:
+    if not (path := _path("the backup's folder", given)) or "://" in path:
+        raise InvalidInput(f"a backup is a folder, not {path!r}")
+    return Path(os.path.abspath(path))
 
 
 def _session(
@@ -184,6 +209,21 @@ class Store:
         if not isinstance(to, Store):
             raise InvalidInput(f"a pin is copied to a store from hedgerow.connect, not to {to!r:.80}")
         return copy(self, pin, to, pin if name is None else name, progress)
+
+    def backup(
+        self,
+        to: str | os.PathLike[str],
+        *,
+        verify: bool = False,
+        progress: Callable[[int], object] = lambda _: None,
+    ) -> Copied:
+        """Copy one instant of the store, with its history, to a folder. Run again, it sends what is new.
+
+        `verify` also reads all that the folder holds, and replaces what is damaged. `progress` gets the bytes sent.
+        """
+        from hedgerow.client import backups
+
+        return backups.back_up(self.session, _folder(to), bool(verify), progress)
 
     def result(self, op_id: str) -> "Commit | Branch | Snapshot | str | HedgerowError | None":
         """What an operation returned, or the error that it raised, or None if the op id is unused."""

@@ -86,6 +86,8 @@ async def run_keeper(cluster: Cluster, me: Node, peers: Peers, belonging: Belong
 
     async def collect() -> None:
         engine = await open_engine(cluster, me, peers, relayed_refs(cluster, me, peers), _SMALL_CACHE_BYTES)
+        if engine.role:  # The process starts again when the restore ends.
+            return
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
         await asyncio.gather(maintain(engine, candidates(cluster, "\tcollector").index(me)), *bundling)
 

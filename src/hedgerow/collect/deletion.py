@@ -13,7 +13,10 @@ async def why_kept(engine: Engine) -> str:
 
 async def delete(engine: Engine, names: Sequence[str]) -> int:
     """Returns how many went. Whoever else wrote one of them had left a mark before, which is looked for now."""
-    if not names or await why_kept(engine):
+    if not names:
+        return 0
+    found = await identity.survey(engine.refs, engine.objects, engine.store)
+    if found.kept or found.identity.role:
         return 0
     await engine.objects.delete(names)
     return len(names)

@@ -6,6 +6,7 @@ from hedgerow.collect import keys
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import has_lapsed
 from hedgerow.engine.log import Fence
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Table, decode, encode
 from hedgerow.storage.objects import Bytes, object_name
@@ -19,7 +20,9 @@ async def current(refs: Refs) -> Fence:
 
 
 async def oldest_open(refs: Refs) -> Fence:
-    [(key, entry)] = await refs.scan(records.OPEN, records.open_key(10**10 - 1), 1)
+    if not (found := await refs.scan(records.OPEN, records.open_key(10**10 - 1), 1)):
+        raise Unavailable("no epoch is open, as in a store that is being restored")
+    [(key, entry)] = found
     return Fence(int(key.removeprefix(records.OPEN)), entry.revision)
 
 
@@ -35,8 +38,10 @@ async def open_next(
         last, revision = await keys.load(refs, records.EPOCH, Epoch(0))
         epoch = Epoch(last.number + 1, max(last.archived, archived), parked or last.parked)
         changes = {records.EPOCH: encode(epoch), records.open_key(epoch.number): b"", **beside(epoch.number)}
-        if opened := await refs.commit({records.EPOCH: revision, **guards}, changes):
+        if opened := await refs.commit({records.EPOCH: revision, records.ROLE: 0, **guards}, changes):
             return Fence(epoch.number, opened)
+        if (await refs.get(records.ROLE))[0]:
+            raise Unavailable("the store is being restored")
         if guards and (await current(refs)).revision == revision:
             raise keys.Overtaken
 

@@ -26,7 +26,7 @@ from hedgerow.storage.refs import Entry, prefix_end
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
-_UNDECIDED = b"undecided"
+UNDECIDED = b"undecided"
 """The value of `keys.FULL` while every doubt may be withdrawn. Once some are final, the others' parents may be gone."""
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
@@ -68,11 +68,11 @@ async def _collect_unless_running(
 ) -> Collected | None:
     if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease.revision):
         return None
-    stage = running.value if running and await _has_doubts(engine) else _UNDECIDED
+    stage = running.value if running and await _has_doubts(engine) else UNDECIDED
     guards = {keys.FULL: running.revision if running else 0}
     with suppress(keys.Overtaken):
         taken = await keys.swap(engine.refs, guards, {keys.FULL: stage, keys.FULL_LEASE: b""})
-        return await _Collection(engine, {keys.FULL: taken}).run(withdraw=stage == _UNDECIDED)
+        return await _Collection(engine, {keys.FULL: taken}).run(withdraw=stage == UNDECIDED)
     return None
 
 
@@ -99,7 +99,7 @@ class _Collection:
     async def _withdraw(self) -> None:
         async for page in keys.pages(self._refs, records.DOUBT):
             await keys.delete_paced(self._refs, (key for key, _ in page), self._guard)
-            await self._enter(_UNDECIDED)
+            await self._enter(UNDECIDED)
 
     async def _collect(self) -> Collected:
         began = asyncio.get_running_loop().time()

@@ -15,7 +15,7 @@ from hedgerow.collect import deletion, epochs, full, keys, ledger, logparts
 from hedgerow.collect.archive import Archived, Archiver
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
-from hedgerow.engine import directory
+from hedgerow.engine import directory, identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
 from hedgerow.errors import Unavailable
@@ -64,6 +64,7 @@ class Collector:
         while wanted():
             began = clock()
             with _logging_failure():
+                await identity.require_in_service(self._engine.refs, self._engine.store)
                 turn, revision = await keys.load(self._engine.refs, keys.TURN, Turn())
                 if revision != seen:
                     seen, seen_at = revision, clock()

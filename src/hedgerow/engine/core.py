@@ -65,6 +65,8 @@ class Engine:
     tables: Tables
     merged: Cache[Fence]
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
+    role: bytes = b""
+    """As it was at the opening. A process opens the store again when it changes."""
 
     @classmethod
     async def open(
@@ -93,6 +95,7 @@ class Engine:
             Cache(cache_bytes // 32),
             Tables(objects, cache_bytes // 16),
             Cache(_MERGES_REMEMBERED),
+            role=identity.role,
         )
 
     async def read(

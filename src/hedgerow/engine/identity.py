@@ -15,6 +15,7 @@ from hedgerow.format.records import Epoch, LogPart, Store, decode, encode, ref_i
 from hedgerow.storage.objects import Objects, epoch_of
 from hedgerow.storage.refs import Refs, prefix_end
 
+UNFINISHED = "this is a backup that was never finished: run `hedgerow backup` again"
 _WITNESSES = 8
 _NONCES_KEPT = 32
 _SALVAGED = "the refs were salvaged, and may lack the last writes"
@@ -29,11 +30,13 @@ class Identity:
     revision: int
     """That of the history's record, or 0 if the store has never been stamped."""
     progress: tuple[int, int]
+    role: bytes = b""
+    """Empty, `records.BACKUP` or `records.RESTORING`."""
 
     def continues(self, earlier: "Identity") -> bool:
         """Whether what a process has remembered since `earlier` still holds."""
         old, new = earlier.history.mark, self.history.mark
-        if (old.store, old.history) != (new.store, new.history):
+        if (old.store, old.history, earlier.role) != (new.store, new.history, self.role):
             return False
         has_kept_up = all(now >= then for now, then in zip(self.progress, earlier.progress, strict=True))
         return has_kept_up and (not earlier.revision or self.history.includes(old))
@@ -57,7 +60,10 @@ class Survey:
 
 
 async def read(refs: Refs) -> Identity | None:
-    stored, history, epoch, end = await refs.get(records.STORE, HISTORY, records.EPOCH, records.LOG_END)
+    keys = records.STORE, HISTORY, records.EPOCH, records.LOG_END, records.ROLE
+    stored, history, epoch, end, noted = await refs.get(*keys)
+    if (role := noted.value.partition(b" ")[0] if noted else b"") == records.UNFINISHED:
+        raise WrongStore(UNFINISHED)
     if stored is None:
         return None
     check_version(decode(stored.value)[0])
@@ -65,8 +71,15 @@ async def read(refs: Refs) -> Identity | None:
     store = decode(stored.value, type=Store)
     progress = decode(epoch.value, type=Epoch).number, decode(end.value, type=int) if end else 0
     if history is None:
-        return Identity(store, History(Mark(store.id, store.id, 0, "")), 0, progress)
-    return Identity(store, decode(history.value, type=History), history.revision, progress)
+        return Identity(store, History(Mark(store.id, store.id, 0, "")), 0, progress, role)
+    return Identity(store, decode(history.value, type=History), history.revision, progress, role)
+
+
+async def require_in_service(refs: Refs, store: Store) -> None:
+    """For work in the background, which must not go on into a restore, or past one."""
+    found = await read(refs)
+    if found is None or found.role or found.store.secret != store.secret:
+        raise Unavailable("the store is being restored, or has been replaced")
 
 
 async def open_store(refs: Refs, objects: Objects) -> Identity:
@@ -89,7 +102,7 @@ async def survey(refs: Refs, objects: Objects, store: Store) -> Survey:
     while True:
         listed = marks.parse(await objects.marks())  # First, since a mark follows its record.
         identity = await read(refs)
-        if identity is None or identity.store.id != store.id:
+        if identity is None or (identity.store.id, identity.store.secret) != (store.id, store.secret):
             raise WrongStore(f"the refs of store {store.id} have been emptied or replaced")
         history = identity.history
         made = [mark for mark in listed if mark.stamps or history.remembers(mark)]
@@ -187,9 +200,14 @@ async def describe_contents(objects: Objects) -> str | None:
     """Whose objects these are, unless there are none."""
     if stores := sorted({mark.store for mark in marks.parse(await objects.marks()) if mark.stamps}):
         return f"the objects of store {' and '.join(stores)}"
+    name = await any_object(objects)
+    return name and f"the objects of an earlier store, such as {name}"
+
+
+async def any_object(objects: Objects) -> str | None:
     for epoch in await objects.epochs():
         if names := await objects.names(epoch):
-            return f"the objects of an earlier store, such as {min(names)}"
+            return min(names)
     return None
 
 

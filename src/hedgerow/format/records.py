@@ -11,6 +11,10 @@ from hedgerow.outcomes import Outcome, RefKind
 from hedgerow.storage.refs import Entry
 
 STORE = "store"
+ROLE = "role"
+"""Absent from a store in service. Otherwise its first word is one of the next three."""
+BACKUP, UNFINISHED, RESTORING = b"backup", b"unfinished", b"restoring"
+TOKEN = "token/"
 EPOCH = "epoch"
 OPEN = "open/"
 """An empty value for each open epoch. It is written with `EPOCH`, so the two have the same revision."""

@@ -5,9 +5,12 @@ from typing import Any, TypeAlias, TypeVar, get_type_hints
 
 import pyarrow as pa
 
+from hedgerow.backup import filling
+from hedgerow.backup.protocol import Transfer
 from hedgerow.engine.core import Engine
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput
+from hedgerow.format import records
 from hedgerow.request import Request
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
@@ -33,6 +36,8 @@ async def serve(
     engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
 ) -> tuple[Any, pa.Table | None]:
     function, takes_coordinator, takes_data = _handlers[type(request)]
+    if engine.role == records.RESTORING and not isinstance(request, Transfer):
+        await filling.refuse(engine)
     if takes_data and data is None:
         raise InvalidInput(f"{type(request).__name__} needs Arrow data")
     subject = coordinator if takes_coordinator else engine

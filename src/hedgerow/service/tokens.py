@@ -6,11 +6,12 @@ from typing import TypeVar
 
 import msgspec
 
+from hedgerow.format.records import TOKEN
 from hedgerow.request import Access, Request
 
 T = TypeVar("T")
 
-PREFIX = "token/"
+PREFIX = TOKEN
 """In the refs, a `Token` for each name."""
 
 

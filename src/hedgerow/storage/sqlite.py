@@ -78,6 +78,15 @@ class SqliteRefs:
 
         return await self._run(transact, writes=True)
 
+    async def close(self) -> None:
+        """`disconnect`, for a caller whose process may be using SQLite in other threads."""
+
+        def locked() -> None:
+            with _in_use:
+                self.disconnect()
+
+        await asyncio.to_thread(locked)
+
     def disconnect(self) -> None:
         """Close the connection, which leaves every commit in the main file, and give up the lock."""
         connection, self._connection = self._connection, None

@@ -1,0 +1,6 @@
+"""Backing a store up, and restoring it. docs/backup.md gives the argument.
+
+A `cut` is the refs at one instant, and `contents` lists the objects that it needs. `passes` copies those from a store
+that goes on changing. Only then do `saving` and `restoring` write the refs, which is what makes the copy a store.
+`filling` is the receiving store's side of a restore, and `sealed` keeps a backup from being written to.
+"""

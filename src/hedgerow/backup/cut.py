@@ -1,0 +1,78 @@
+"""A cut: the refs at one instant, less what means something only in the store that wrote it."""
+
+from collections.abc import Iterator, Mapping
+from typing import TypeAlias
+
+from blake3 import blake3
+from msgspec.structs import replace
+
+from hedgerow.collect import full, keys
+from hedgerow.errors import InvalidInput
+from hedgerow.format import check_version, records
+from hedgerow.format.marks import HISTORY, History, Mark
+from hedgerow.format.records import Epoch, Store, decode, encode
+from hedgerow.storage.refs import Refs
+
+Values: TypeAlias = Mapping[str, bytes]
+
+UNTIDY = "untidy"
+"""In a backup, from the start of a run until the objects that it no longer needs are deleted."""
+RESTORED = "restored"
+"""In a restored store, the fingerprint of the cut that filled it."""
+
+_LEFT_BEHIND = (
+    *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
+    *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
+    *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.
+)
+_LAST_KEY = "\U0010ffff"
+_ALL_KEYS = 1 << 31
+
+
+async def read_all(refs: Refs) -> dict[str, bytes]:
+    """One scan, since only that is of one instant. The collector keeps the ref store small enough."""
+    scanned = await refs.scan("", _LAST_KEY, _ALL_KEYS)
+    return {key: entry.value for key, entry in scanned if not key.startswith(records.TOKEN)}
+
+
+def changes_between(old: Values, new: Values) -> dict[str, bytes | None]:
+    gone = dict.fromkeys(key for key in old if key not in new)
+    return {key: value for key, value in new.items() if old.get(key) != value} | gone
+
+
+class Cut:
+    def __init__(self, values: Values) -> None:
+        if values.get(records.ROLE, records.BACKUP) != records.BACKUP:
+            raise InvalidInput("the store to be copied is itself a backup or restore that was never finished")
+        check_version(decode(values[records.STORE])[0])
+        undecided = values.get(keys.FULL) == full.UNDECIDED
+        left = (*_LEFT_BEHIND, records.DOUBT) if undecided else _LEFT_BEHIND
+        self.values = {key: value for key, value in values.items() if not key.startswith(left)}
+        self.store = decode(values[records.STORE], type=Store)
+        self.epoch = decode(values[records.EPOCH], type=Epoch)
+        self.log_end = decode(values[records.LOG_END], type=int) if records.LOG_END in values else 0
+        unstamped = History(Mark(self.store.id, self.store.id, 0, "0" * 16))
+        self.history = (
+            replace(decode(values[HISTORY], type=History), kept="") if HISTORY in values else unstamped
+        )
+        self.values[HISTORY] = encode(self.history)
+
+    def under(self, *prefixes: str) -> Iterator[tuple[str, bytes]]:
+        return (item for item in self.values.items() if item[0].startswith(prefixes))
+
+    def oldest_open(self) -> int:
+        return min(int(key.removeprefix(records.OPEN)) for key, _ in self.under(records.OPEN))
+
+    def fingerprint(self) -> bytes:
+        return blake3(encode(self.values, order="sorted")).digest(16)
+
+    def shares_history(self, other: "Cut") -> bool:
+        return self.history.mark[:2] == other.history.mark[:2]
+
+    def follows(self, earlier: "Cut") -> bool:
+        """Whether this store has been through all that the earlier cut holds, as far as stamps and counts tell."""
+        mark = earlier.history.mark
+        if self.store.id != earlier.store.id:
+            return self.values.get(RESTORED) == earlier.fingerprint()
+        has_kept_up = self.epoch.number >= earlier.epoch.number and self.log_end >= earlier.log_end
+        return has_kept_up and (not mark.stamps or self.history.includes(mark))

@@ -1,0 +1,150 @@
+"""A restore, as the store that is filled sees it.
+
+From `begin` to `finish` no epoch is open, so nothing else can be published, and the record `ROLE` guards every step.
+The store keeps its own id, marks and tokens, and takes the secret with which the backup's ids were hashed.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NoReturn
+
+from msgspec import DecodeError
+from msgspec.structs import replace
+
+from hedgerow.backup.cut import RESTORED
+from hedgerow.collect import epochs, keys
+from hedgerow.collect.sweep import Swept
+from hedgerow.engine import directory, identity
+from hedgerow.engine.core import Engine
+from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavailable, WrongStore
+from hedgerow.format import check_version, records
+from hedgerow.format.marks import HISTORY
+from hedgerow.format.records import Epoch, Store, decode, encode
+from hedgerow.storage.audit import audit
+from hedgerow.storage.objects import Bytes, passes
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, prefix_end
+
+_TRANSACTION_BYTES = 256 << 10
+_OWN_KEYS = {records.STORE, records.EPOCH, records.ROLE, HISTORY, RESTORED}
+
+
+def is_loaded(key: str) -> bool:
+    """Whether the key is restored as it is. The others are the store's own, or are written by `finish`."""
+    return key not in _OWN_KEYS and not key.startswith((records.OPEN, records.TOKEN))
+
+
+def transactions(changes: Mapping[str, bytes | None]) -> Iterator[dict[str, bytes | None]]:
+    batch: dict[str, bytes | None] = {}
+    size_bytes = 0
+    for key, value in changes.items():
+        size_bytes += len(value or b"")
+        if batch and (len(batch) == MAX_TRANSACTION_KEYS or size_bytes > _TRANSACTION_BYTES):
+            yield batch
+            batch, size_bytes = {}, len(value or b"")
+        batch[key] = value
+    if batch:
+        yield batch
+
+
+async def begin(engine: Engine, nonce: str, cut: bytes) -> bool:
+    refs = engine.refs
+    while True:
+        role, restored, epoch = await refs.get(records.ROLE, RESTORED, records.EPOCH)
+        assert epoch
+        guards = {records.ROLE: role.revision if role else 0, records.EPOCH: epoch.revision}
+        changes = {records.ROLE: _role(nonce)}
+        if role is None or not role.value.startswith(records.RESTORING):
+            if restored and restored.value == cut and not await _has_changed(engine, restored.revision):
+                return False
+            await _require_empty(engine)
+            await keys.delete_paced(refs, [records.OPEN + each for each in await _open(engine)], guards)
+            await _require_empty(engine)  # Now nothing can land, until `EPOCH` changes.
+            # A collector that is at work finds its guards broken.
+            changes |= {keys.SWEPT: encode(Swept()), keys.LOG_MOVED: encode(0)}
+        if await refs.commit(guards, changes):
+            return True
+
+
+async def refuse(engine: Engine) -> NoReturn:
+    """The answer to any other request, from a process that opened the store during a restore."""
+    if (await engine.refs.get(records.ROLE))[0]:
+        raise WrongStore("the store's restore is not finished: wait for it, or run `hedgerow restore` again")
+    raise Unavailable("the store has just been restored, and is starting again")
+
+
+async def lacking(engine: Engine, names: Sequence[str]) -> list[str]:
+    """A put that was cut short may have left too few copies."""
+    found = await audit(engine.objects, names)
+    return [name for name, copies in found.items() if copies.missing or copies.damaged or not copies.good]
+
+
+async def put(engine: Engine, nonce: str, name: str, content: Bytes) -> None:
+    if not await passes(name, None, content):
+        raise InvalidInput(f"the data is not the object {name}")
+    await _require_turn(engine, nonce)
+    await engine.objects.put(name, content)
+
+
+async def load(engine: Engine, nonce: str, changes: Mapping[str, bytes | None]) -> None:
+    if len(changes) > MAX_TRANSACTION_KEYS or not all(map(is_loaded, changes)):
+        raise InvalidInput("these are too many keys, or some are not a backup's to restore")
+    if not await engine.refs.commit({records.ROLE: _role(nonce)}, changes):
+        raise _overtaken()
+
+
+async def finish(engine: Engine, nonce: str, cut: bytes, store: bytes, epoch: bytes) -> None:
+    try:
+        theirs, newest = decode(store, type=Store), decode(epoch, type=Epoch).number
+    except DecodeError as error:
+        raise InvalidInput(f"these are not the records of a store: {error}") from None
+    check_version(theirs.version)
+    role, restored = await engine.refs.get(records.ROLE, RESTORED)
+    if role is None and restored and restored.value == cut:
+        return
+    await _require_turn(engine, nonce)
+    # In a new history, every index is made again from the log.
+    await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, salvaged=True)
+    changes = {
+        records.STORE: encode(replace(theirs, id=engine.store.id)),
+        records.EPOCH: epoch,
+        records.open_key(newest): b"",
+        RESTORED: cut,
+        records.ROLE: None,
+    }
+    if not await engine.refs.commit({records.ROLE: _role(nonce)}, changes):
+        raise Unavailable("another try, or another restore, came first")
+
+
+async def _require_empty(engine: Engine) -> None:
+    if found := await directory.Listing(engine).scan(records.REF, prefix_end(records.REF), 1):
+        if not await _open(engine):  # A restore closed them, just after that ref was made.
+            await epochs.open_next(engine.refs)
+        name = found[0][0].removeprefix(records.REF)
+        raise AlreadyExists(
+            f"a restore needs an empty store, and this one has branches or pins, such as {name!r}"
+        )
+
+
+async def _has_changed(engine: Engine, since: int) -> bool:
+    """Each operation leaves a record, which stays until the archive has added to the log."""
+    async for page in keys.pages(engine.refs, records.OP):
+        if any(entry.revision > since for _, entry in page):
+            return True
+    return (await keys.load(engine.refs, records.LOG_END, 0))[1] > since
+
+
+async def _open(engine: Engine) -> list[str]:
+    return list(await keys.suffixes(engine.refs, records.OPEN))
+
+
+async def _require_turn(engine: Engine, nonce: str) -> None:
+    (role,) = await engine.refs.get(records.ROLE)
+    if role is None or role.value != _role(nonce):
+        raise _overtaken()
+
+
+def _overtaken() -> HedgerowError:
+    return AlreadyExists("another restore has taken over the store")
+
+
+def _role(nonce: str) -> bytes:
+    return records.RESTORING + b" " + nonce.encode()

@@ -1,0 +1,107 @@
+"""Copying the objects of a cut out of a store that goes on collecting.
+
+Nothing stops the collector during a first pass, however long. If it takes an object that the cut needs, the next pass
+starts from a new cut, copies what is new, and holds the epochs open for a short while.
+"""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hedgerow.backup import contents, protocol
+from hedgerow.backup.cut import Cut
+from hedgerow.backup.protocol import Exchange
+from hedgerow.engine.lease import SLOW_SECONDS
+from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, passes
+from hedgerow.tasks import map_limited
+
+OBJECTS_AT_ONCE = 8
+HOLD_SECONDS = 120
+"""Op records pile up in the ref store while epochs are held, so a pass that takes longer goes on without."""
+_MAX_PASSES = 20
+_NAMES_AT_ONCE = 256
+
+Progress: TypeAlias = Callable[[int], object]
+
+
+@dataclass
+class Copier:
+    source: Exchange
+    lacking: Callable[[Sequence[str]], Awaitable[list[str]]]
+    put: Callable[[str, Bytes], Awaitable[None]]
+    local: Objects
+    """Whichever side is the folder. The objects that name others are read from it."""
+    progress: Progress
+    objects: int = 0
+    size_bytes: int = 0
+    passes: int = 0
+
+    async def take_cut(self) -> Cut:
+        return Cut((await self.source(protocol.ReadRefs(), None))[0])
+
+    async def copy(self, cut: Cut, base_for: Callable[[Cut], Cut | None] = lambda _: None) -> Cut:
+        """Returns this cut or a later one, all of whose objects the receiver now has."""
+        if not (lost := await self._pass(cut, base_for(cut))):
+            return cut
+        lease = os.urandom(8).hex()
+        try:
+            while self.passes < _MAX_PASSES:
+                await self._hold(lease, True)
+                renewing = asyncio.create_task(self._renew(lease))
+                try:
+                    cut = await self.take_cut()
+                    lost, earlier = await self._pass(cut, base_for(cut)), lost
+                finally:
+                    renewing.cancel()
+                if not lost:
+                    return cut
+                if again := lost & earlier:  # The collector deletes nothing that the refs still need.
+                    raise HedgerowError(
+                        f"{len(again):,} objects, such as {min(again)}, are missing or damaged in the store "
+                        "to be copied: run `hedgerow check` on it"
+                    )
+        finally:
+            await self._hold(lease, False)
+        raise Unavailable(f"the collector overtook the copy {_MAX_PASSES} times; run it again")
+
+    async def _pass(self, cut: Cut, base: Cut | None) -> set[str]:
+        """Returns the objects that the source could not give."""
+        self.passes += 1
+        lost: set[str] = set()
+
+        async def copy_one(name: str) -> None:
+            if (data := (await self.source(protocol.ReadObject(name), None))[1]) is None:
+                lost.add(name)
+                return
+            if not await passes(name, None, content := protocol.from_data(data)):
+                raise Unavailable(f"the object {name} was damaged on its way; run it again")
+            await self.put(name, content)
+            self.objects += 1
+            self.size_bytes += len(content)
+            self.progress(self.size_bytes)
+
+        async def need(names: Sequence[str]) -> None:
+            for start in range(0, len(names), _NAMES_AT_ONCE):
+                lacking = await self.lacking(names[start : start + _NAMES_AT_ONCE])
+                await map_limited(copy_one, lacking, OBJECTS_AT_ONCE)
+
+        try:
+            await contents.walk(cut, base, self.local, need)
+        except (Absent, Damaged) as error:
+            if not lost:
+                raise HedgerowError(f"{error}: `hedgerow backup --verify` repairs a backup") from None
+        return lost
+
+    async def _renew(self, lease: str) -> None:
+        for _ in range(int(HOLD_SECONDS / SLOW_SECONDS)):
+            await asyncio.sleep(SLOW_SECONDS)
+            await self._hold(lease, True)
+
+    async def _hold(self, lease: str, is_held: bool) -> None:
+        """A lease only spares passes. It cannot be had in a folder that is read-only, and lapses by itself."""
+        with suppress(Unauthorized, Unavailable):
+            await self.source(protocol.HoldEpochs(lease, is_held), None)

@@ -1,0 +1,92 @@
+"""The requests of backups and restores. All need an administrator, and all are safe to repeat."""
+
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Any, TypeAlias, TypeVar
+
+import msgspec
+import pyarrow as pa
+
+from hedgerow.errors import InvalidInput
+from hedgerow.request import Access, Request
+from hedgerow.storage.objects import NAME, Bytes
+
+T = TypeVar("T")
+
+ObjectName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{NAME.pattern}\Z")]
+Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]
+Exchange: TypeAlias = Callable[[Request[Any], pa.Table | None], Awaitable[tuple[Any, pa.Table | None]]]
+"""Sends a request to one store, and tries again for as long as is reasonable."""
+
+
+class Transfer(Request[T], frozen=True):
+    @property
+    def access(self) -> Access:
+        return "admin"
+
+
+class ReadRefs(Transfer[dict[str, bytes]], frozen=True):
+    """The whole ref store at one instant, but for its tokens."""
+
+    answer = dict[str, bytes]
+
+
+class ReadObject(Transfer[None], frozen=True):
+    """The answer has no data if the object is absent or damaged."""
+
+    name: ObjectName
+
+
+class HoldEpochs(Transfer[None], frozen=True):
+    """Renews, or gives up, a lease on every open epoch."""
+
+    lease: Nonce
+    is_held: bool
+
+
+class BeginRestore(Transfer[bool], frozen=True):
+    """Takes an empty store out of service, or takes over its restore. False if it holds just this cut already."""
+
+    answer = bool
+    nonce: Nonce
+    cut: bytes
+
+
+class FindLacking(Transfer[list[str]], frozen=True):
+    answer = list[str]
+    names: Annotated[list[ObjectName], msgspec.Meta(max_length=4096)]
+
+
+class RestoreObject(Transfer[None], frozen=True):
+    nonce: Nonce
+    name: ObjectName
+
+
+class RestoreRefs(Transfer[None], frozen=True):
+    nonce: Nonce
+    changes: dict[str, bytes | None]
+
+
+class FinishRestore(Transfer[None], frozen=True):
+    """Writes the records that were kept for last, and returns the store to service."""
+
+    nonce: Nonce
+    cut: bytes
+    store: bytes
+    epoch: bytes
+
+
+def as_data(content: Bytes) -> pa.Table:
+    """An object as the Arrow data of a request or an answer, without a copy."""
+    buffer = pa.py_buffer(content)
+    offsets = pa.array([0, buffer.size], pa.int64()).buffers()[1]
+    return pa.table({"object": pa.Array.from_buffers(pa.large_binary(), 1, [None, offsets, buffer])})
+
+
+def from_data(data: pa.Table) -> Bytes:
+    try:
+        data.validate(full=True)
+        if data.schema.types == [pa.large_binary()] and len(data) == 1 and data[0][0].is_valid:
+            return memoryview(data[0][0].as_buffer()).cast("B")
+    except pa.ArrowException:
+        pass
+    raise InvalidInput("the data is not one object")

@@ -1,0 +1,44 @@
+"""Filling an empty store from a folder: the side that has the folder."""
+
+import os
+from collections.abc import Awaitable, Callable, Sequence
+
+from hedgerow.backup import protocol
+from hedgerow.backup.cut import changes_between
+from hedgerow.backup.filling import is_loaded, transactions
+from hedgerow.backup.passes import Copier, Progress
+from hedgerow.backup.protocol import Exchange
+from hedgerow.format import records
+from hedgerow.outcomes import Copied
+from hedgerow.storage.objects import Bytes, Objects
+
+
+async def restore(
+    source: Exchange,
+    objects: Objects,
+    target: Exchange,
+    reopen: Callable[[], Awaitable[None]],
+    progress: Progress,
+) -> Copied:
+    """`objects` are the source's. `reopen` returns once the target's processes have seen a change of its role."""
+    nonce = os.urandom(8).hex()
+
+    async def lacking(names: Sequence[str]) -> list[str]:
+        return list((await target(protocol.FindLacking(list(names)), None))[0])
+
+    async def put(name: str, content: Bytes) -> None:
+        await target(protocol.RestoreObject(nonce, name), protocol.as_data(content))
+
+    copier = Copier(source, lacking, put, objects, progress)
+    cut = await copier.take_cut()
+    if (await target(protocol.BeginRestore(nonce, cut.fingerprint()), None))[0]:
+        await reopen()
+        cut = await copier.copy(cut)
+        held, _ = await target(protocol.ReadRefs(), None)
+        changes = {key: value for key, value in changes_between(held, cut.values).items() if is_loaded(key)}
+        for batch in transactions(changes):
+            await target(protocol.RestoreRefs(nonce, batch), None)
+        last = cut.values[records.STORE], cut.values[records.EPOCH]
+        await target(protocol.FinishRestore(nonce, cut.fingerprint(), *last), None)
+        await reopen()
+    return Copied(copier.objects, copier.size_bytes)

@@ -1,0 +1,32 @@
+"""A backup's folder as its readers have it. Nothing that they do can change what the next run builds on."""
+
+from collections.abc import Mapping, Sequence
+
+from hedgerow.errors import Unauthorized
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import Bytes
+from hedgerow.storage.refs import Guard
+from hedgerow.storage.sqlite import SqliteRefs
+
+
+class SealedRefs(SqliteRefs):
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        raise _refusal()
+
+
+class SealedObjects(FolderObjects):
+    async def put(self, name: str, data: Bytes) -> None:
+        raise _refusal()
+
+    async def delete(self, names: Sequence[str]) -> None:
+        raise _refusal()
+
+    async def put_mark(self, name: str) -> None:
+        raise _refusal()
+
+
+def _refusal() -> Unauthorized:
+    return Unauthorized(
+        "this folder is a backup, which only `hedgerow backup` changes. To write, restore it: "
+        "to another store, or in place with `hedgerow restore FOLDER --store FOLDER`"
+    )

@@ -1,0 +1,56 @@
+"""`hedgerow backup` and `hedgerow restore`."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+
+import click
+from tqdm import tqdm
+
+import hedgerow
+from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.output import echo_json, safe
+from hedgerow.outcomes import Copied
+
+
+@click.command()
+@click.option("--to", "folder", required=True, metavar="FOLDER", help="A new folder, or an earlier backup.")
+@click.option(
+    "--verify", is_flag=True, help="Also read all that the backup holds, and replace what is damaged."
+)
+@store_option
+@json_option
+def backup(store: hedgerow.Store, folder: str, verify: bool, as_json: bool) -> None:
+    """Copy one instant of the store, with its history, while it serves. Run again, it sends what is new."""
+    with _progress() as progress:
+        copied = store.backup(folder, verify=verify, progress=progress)
+    _report(copied, as_json, f"The backup in {safe(folder)} is whole.")
+
+
+@click.command()
+@click.argument("folder")
+@partial(store_option, may_be_new=True, connects=False)
+@json_option
+def restore(store: tuple[str, str | None, float], folder: str, as_json: bool) -> None:
+    """Fill an empty store from the backup in FOLDER. If it is stopped, run it again.
+
+    If the store is FOLDER itself, the backup becomes a store that can be written to.
+    """
+    with _progress() as progress:
+        copied = hedgerow.restore(folder, *store, progress=progress)
+    _report(copied, as_json, "The store is restored.")
+
+
+@contextmanager
+def _progress() -> Iterator[Callable[[int], object]]:
+    with tqdm(unit="B", unit_scale=True, disable=None, leave=False) as bar:
+        yield lambda done: bar.update(done - bar.n)
+
+
+def _report(copied: Copied, as_json: bool, ending: str) -> None:
+    if as_json:
+        echo_json(copied)
+    else:
+        click.echo(f"Copied {copied.objects:,} objects, {copied.bytes / 1e6:,.1f} MB. {ending}")

@@ -1,0 +1,53 @@
+"""Requests that copy a whole store out, or fill an empty one."""
+
+import pyarrow as pa
+
+from hedgerow.backup import cut, filling, protocol
+from hedgerow.engine.core import Engine
+from hedgerow.format import records
+from hedgerow.service.registry import handler
+from hedgerow.storage.objects import Absent, Damaged
+
+
+@handler
+async def read_refs(engine: Engine, request: protocol.ReadRefs) -> dict[str, bytes]:
+    return await cut.read_all(engine.refs)
+
+
+@handler
+async def read_object(engine: Engine, request: protocol.ReadObject) -> pa.Table | None:
+    try:
+        return protocol.as_data(await engine.objects.get(request.name))
+    except (Absent, Damaged):
+        return None
+
+
+@handler
+async def hold_epochs(engine: Engine, request: protocol.HoldEpochs) -> None:
+    before_all = records.encode(0)
+    await engine.refs.commit({}, {records.LEASE + request.lease: before_all if request.is_held else None})
+
+
+@handler
+async def begin_restore(engine: Engine, request: protocol.BeginRestore) -> bool:
+    return await filling.begin(engine, request.nonce, request.cut)
+
+
+@handler
+async def find_lacking(engine: Engine, request: protocol.FindLacking) -> list[str]:
+    return await filling.lacking(engine, request.names)
+
+
+@handler
+async def restore_object(engine: Engine, request: protocol.RestoreObject, data: pa.Table) -> None:
+    await filling.put(engine, request.nonce, request.name, protocol.from_data(data))
+
+
+@handler
+async def restore_refs(engine: Engine, request: protocol.RestoreRefs) -> None:
+    await filling.load(engine, request.nonce, request.changes)
+
+
+@handler
+async def finish_restore(engine: Engine, request: protocol.FinishRestore) -> None:
+    await filling.finish(engine, request.nonce, request.cut, request.store, request.epoch)
