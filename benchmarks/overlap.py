@@ -34,6 +34,7 @@ from overlap_rig import (
 )
 
 ROWS = {}
+WEIGHED = {"shared-id", "long-past", "wide", "clips", "forced-deletes"}
 CLIP_BYTES = 128 << 10
 
 
@@ -80,22 +81,23 @@ def fork(rig, trunk):
     return rig.store.create_branch(fresh_name(), source=trunk.name).name
 
 
-# Many merges at once. Each of these returns their time, and the bytes that they stored over the writes'.
+# Many merges at once. Each returns their time and, if asked to weigh, their bytes over the writes'.
 
 
-def merge_crowd(rig, trunk, writes, added):
-    empty = rig.stored()
+def merge_crowd(rig, trunk, writes, added, weigh=False):
+    empty = weigh and rig.stored()
     names = rig.each(staged, [(trunk, trunk.name, *each) for each in writes])
-    written = rig.stored()
+    written = weigh and rig.stored()
     seconds, answers = rig.at_once(merging, [(trunk, name) for name in names])
     expect("the merges' counts", sorted(answers), sorted((n, len(writes[0][0]) - n) for n in added))
-    return seconds, (rig.stored() - written) / max(1, written - empty)
+    return seconds, weigh and (rig.stored() - written) / (written - empty)
 
 
-def imports_at_once(rig, workers, shared):
+def imports_at_once(rig, workers, shared, weigh=False):
     trunk, size = Trunk.create(rig.store), rig.batch_rows
     parts = [np.concatenate([np.arange(shared), rig.batch(n)[shared:]]) for n in range(workers)]
-    cost = merge_crowd(rig, trunk, [(part,) for part in parts], [size] + [size - shared] * (workers - 1))
+    added = [size] + [size - shared] * (workers - 1)
+    cost = merge_crowd(rig, trunk, [(part,) for part in parts], added, weigh)
     trunk.check(rig.store, np.unique(parts))
     return cost
 
@@ -122,7 +124,7 @@ def replace(rig, workers):
 @row(16, 64)
 def shared_id(rig, workers):
     """Imports that all share one id merge at once."""
-    (fresh, _), (slow, stored) = (imports_at_once(rig, workers, shared) for shared in (0, 1))
+    (fresh, _), (slow, stored) = (imports_at_once(rig, workers, shared, weigh=True) for shared in (0, 1))
     return f"{ratio(slow, fresh)}, storing {stored:.1%} of the writes' bytes"
 
 
@@ -353,7 +355,7 @@ def forced_deletes(rig, writers):
         for _ in range(12):
             time.sleep(rig.seconds / 10)
             seconds.append(timed(rig.store.gc)[0])
-            sizes.append((rig.stored() - before) / 1e6)
+            sizes.append((rig.stored(lag=0) - before) / 1e6)
     early, late = max(sizes[:6]), max(sizes[6:])
     disk = f"disk {late / early:.1f}x ({late:.0f} / {early:.0f} MB)"
     return f"gc {ratio(max(seconds[6:]), max(seconds[:6]))}, {disk}, after {len(steps):,} writes"
@@ -460,6 +462,8 @@ def main():
             ) as folder:
                 rig = Rig(options.store or folder, options.processes, options.batch_rows, options.seconds)
                 with contextlib.closing(rig):
+                    if options.store and name in WEIGHED:
+                        rig.store.gc()  # or earlier rows' garbage would go meanwhile, and hide bytes
                     result = ROWS[name][0](rig, size)
             timeouts = f", {rig.timeouts.value} TIMEOUTS" if rig.timeouts.value else ""
             print(f" | {size:,}: {result}{timeouts}", end="", flush=True)

@@ -20,6 +20,8 @@ import hedgerow
 PRODUCER, KEY, COLUMN = "p", "v", "p/v"
 SETUP_THREADS = 4
 COPIES = 3
+RECOUNT_SECONDS = 6
+"""A node counts its objects in the background, at least every 5 s."""
 
 
 def expect(what, got, wanted):
@@ -167,16 +169,18 @@ class Rig:
             self._stop.set()
             steps += [each for worker in self._gather(futures) for each in worker]
 
-    def stored(self):
+    def stored(self, lag=RECOUNT_SECONDS):
         """The bytes in one copy of the store."""
-        if nodes := self.store.status()["nodes"]:
+        if self.store.status()["nodes"]:
+            time.sleep(lag)
+            nodes = self.store.status()["nodes"]
             return sum(node["stored_bytes"] or 0 for node in nodes) / min(COPIES, len(nodes))
         total = 0
         for folder, _, names in os.walk(self.target):
             for name in names:
                 with contextlib.suppress(FileNotFoundError):
                     # SQLite's write-ahead log is a buffer of a fixed size.
-                    total += 0 if name.endswith("-wal") else os.stat(f"{folder}/{name}").st_blocks * 512
+                    total += 0 if name.endswith("-wal") else os.stat(f"{folder}/{name}").st_size
         return total
 
     @contextlib.contextmanager
