@@ -60,7 +60,7 @@ def _replay(history: History) -> dict[str, State]:
         if any(parent not in states for parent in reply.parents):
             continue
         outcome = _outcome(op, *(states[parent] for parent in reply.parents))
-        states[commit] = states[reply.parents[0]].updated(outcome.changes)
+        states[commit] = states[reply.parents[0]].updated(outcome)
         promise = 3 if op.request.kind == "attach" else 5
         if outcome.conflicts or outcome.lacks_rows:
             history.blame(promise, f"{op} should have been refused: {list(outcome.conflicts)[:4]}")

@@ -36,6 +36,13 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     time: datetime
     author: str
     message: str
+    removed: int = 0
+    suppressed: int = 0
+    """What a merge brought, and a removal kept out."""
+    source: str = ""
+    """The name that a merge was given as its source."""
+    token: str = ""
+    """The name of the token that made it."""
 
 
 class RefOutcome(msgspec.Struct, frozen=True, array_like=True, tag="ref"):

@@ -1,7 +1,17 @@
-"""The merge rules for attached values: the one place that says which of two revisions stands.
+"""The merge rules: the one place that says which of two revisions of a row, or of an attached value, stands.
 
-A revision is a value, its names, and the names that it supersedes (its past). A first revision is named by its
-value and has no past, and stores null for both. Names are 16 bytes, and a set of them is stored sorted and joined.
+A *cell* is an id's row, or one key of a row. A revision of it is some content, or none, and three sets of names:
+
+- its **names**. A first revision is named by its content, so equal work done twice is one revision. One that
+  replaces another gets a new name.
+- its **removals**. Each is named after the content that it took away, and keeps that content out whatever name it
+  arrives under. It does not oppose other content, and stays in force beside it.
+- its **past**: every name and removal that it supersedes.
+
+Joining two revisions forgets nothing: whatever either knew is among the result's names, removals or past. So joining
+an ancestor changes nothing, a merge needs no base, and the orders of merging that succeed agree.
+
+Names are 16 bytes, and a set of them is one binary value. Nothing here knows where revisions are stored.
 """
 
 import os
@@ -12,149 +22,177 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from hedgerow import values
 from hedgerow.format.claims import I64, Mask
 
-Policy: TypeAlias = Literal["attach", "replace", "fill", "merge", "into", "source"]
-"""How to treat a source value that differs from the one that is there.
+Policy: TypeAlias = Literal["attach", "replace", "fill", "undo", "merge", "into", "source"]
+"""How to treat offered content that differs from what is there.
 
-`attach` refuses it, `replace` lets it supersede, and `fill` drops it. `merge` keeps the side that supersedes the
-other and refuses otherwise, where `into` and `source` let that side supersede both.
+| policy | other content is there | it was removed |
+| `attach` | refuse | refuse |
+| `replace` | supersede | restore |
+| `fill` | drop the offer | restore |
+| `undo` | supersede and remove it; the offer may be absent | restore |
+| `merge` | keep the side that supersedes the other, or else refuse | suppress the offer |
+| `into`, `source` | as `merge`, but that side supersedes both in place of a refusal | suppress the offer |
 """
+MERGES = ("merge", "into", "source")
 
-_NAME_BYTES = 16
-_OUR_NAMES, _OUR_PAST, _THEIR_NAMES, _THEIR_PAST, _MINTED = 1, 2, 4, 8, 16
-_PASTS = _OUR_PAST | _THEIR_PAST
-_MEMBER = np.dtype([("cell", ">u4"), ("name", f"V{_NAME_BYTES}")])
+NAME_BYTES = 16
+_CONTENT_BYTES = 10
+"""A removal's name starts with this much of the name of its content. The rest is random."""
+_MEMBER = np.dtype([("cell", ">u4"), ("name", f"V{NAME_BYTES}")])
+(
+    _OUR_NAMES,
+    _OUR_REMOVALS,
+    _OUR_PAST,
+    _THEIR_NAMES,
+    _THEIR_REMOVALS,
+    _THEIR_PAST,
+    _MINTED,
+    _UNDONE,
+    _REMOVAL,
+) = (1 << bit for bit in range(9))
+_OURS = _OUR_NAMES | _OUR_REMOVALS | _OUR_PAST
+_THEIRS = _THEIR_NAMES | _THEIR_REMOVALS | _THEIR_PAST
 
 
-class Revisions(NamedTuple):
-    values: pa.Array
+class Lineage(NamedTuple):
+    """A revision of each of some cells. A null is an empty set."""
+
+    content: pa.Array
+    """The name of its content, or null if it has none."""
     names: pa.Array
-    pasts: pa.Array
+    removals: pa.Array
+    past: pa.Array
+    """It may repeat the other two."""
 
     @classmethod
-    def first(cls, array: pa.Array) -> "Revisions":
-        nothing = pa.nulls(len(array), pa.binary())
-        return cls(array, nothing, nothing)
+    def first(cls, content: pa.Array) -> "Lineage":
+        nothing = pa.nulls(len(content), pa.binary())
+        return cls(content, content, nothing, nothing)
 
-    @staticmethod
-    def column_names(key: str) -> tuple[str, str, str]:
-        """The columns of a segment that hold a key. No key can have a tab in its name."""
-        return key, f"{key}\tnames", f"{key}\tpasts"
-
-    def columns(self, key: str) -> dict[str, pa.Array]:
-        plain = self.names.null_count == len(self.names)
-        return dict(zip(self.column_names(key), self[:1] if plain else self, strict=False))
-
-    def take(self, positions: I64) -> "Revisions":
-        return Revisions(*(array.take(positions) for array in self))
-
-    def has_history(self) -> Mask:
-        found: Mask = self.names.is_valid().to_numpy(zero_copy_only=False)
+    @property
+    def present(self) -> Mask:
+        found: Mask = self.content.is_valid().to_numpy(zero_copy_only=False)
         return found
 
-    def all_names(self, other: "Revisions") -> pa.Array:
-        """The names, with those of first revisions spelled out as `other` knows them."""
-        first = ~self.has_history()
-        if not first.any():
-            return self.names
-        known = [other.names.filter(first), other.pasts.filter(first)]
-        spelled = values.value_names(self.values.take(np.flatnonzero(first)), known).cast(pa.binary())
-        return pc.replace_with_mask(self.names, first, spelled)
 
+class Ruling(NamedTuple):
+    """For each cell. Where it is `refused`, the rest means nothing."""
 
-class Joined(NamedTuple):
-    positions: I64
-    """Where a revision must be written, ascending."""
-    revisions: Revisions
-    added: int
-    """How many values are new or changed."""
-    conflicts: I64
-
-
-def join(into: Revisions, present: Mask, source: Revisions, policy: Policy) -> Joined:
-    """Join `source` into `into`, position by position. `into` has a revision only where `present`."""
-    equal = values.equal(into.values, source.values)
-    has_history = into.has_history() | source.has_history()
-    differs = present & ~equal
-    if policy == "fill":
-        by_rule = conflicts = np.zeros(len(present), bool)
-    else:
-        conflicts = differs if policy == "attach" else differs & ~has_history & (policy == "merge")
-        by_rule = present & ~conflicts & (differs | has_history)
-
-    write, from_source = ~present, ~present
-    names, pasts = source.names, source.pasts
-    if len(ruled := np.flatnonzero(by_rule)):
-        ruling = _rule(into.take(ruled), source.take(ruled), equal[ruled], policy)
-        conflicts[ruled], write[ruled], from_source[ruled] = (
-            ruling.conflicts,
-            ruling.write,
-            ruling.from_source,
-        )
-        names = pc.replace_with_mask(names, by_rule, ruling.names)
-        pasts = pc.replace_with_mask(pasts, by_rule, ruling.pasts)
-
-    positions = np.flatnonzero(write)
-    chosen = pa.concat_arrays([into.values, source.values]).take(
-        positions + from_source[positions] * len(present)
-    )
-    revisions = Revisions(chosen, names.take(positions), pasts.take(positions))
-    return Joined(positions, revisions, int(np.count_nonzero(from_source)), np.flatnonzero(conflicts))
-
-
-class _Ruling(NamedTuple):
-    conflicts: Mask
-    write: Mask
-    from_source: Mask
+    refused: Mask
+    keeps_ours: Mask
+    takes_theirs: Mask
+    """If neither, the cell is absent. Equal content counts as ours."""
+    suppressed: Mask
+    """Whether a removal kept their content out."""
+    is_ours: Mask
+    """Whether the result is just our revision, so that nothing need be stored."""
+    is_theirs: Mask
     names: pa.Array
-    pasts: pa.Array
+    removals: pa.Array
+    past: pa.Array
+    new_past: pa.Array
+    """The part of the past that our revision did not know."""
 
 
-def _rule(into: Revisions, source: Revisions, equal: Mask, policy: Policy) -> _Ruling:
-    """Decide between two revisions of each cell, and give the names and past of the result."""
-    minted = pa.repeat(pa.scalar(os.urandom(_NAME_BYTES)), len(equal))
-    names = _Names([into.all_names(source), into.pasts, source.all_names(into), source.pasts, minted])
-    we_supersede = names.any(names.among(_OUR_PAST) & names.among(_THEIR_NAMES))
-    they_supersede = names.any(names.among(_THEIR_PAST) & names.among(_OUR_NAMES))
+def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: Mask | bool = False) -> Ruling:
+    """Join their revisions into ours. Where `lenient`, ours wins in place of a refusal."""
+    count, we_have, they_have = len(equal), ours.present, theirs.present
+    equal = equal & we_have & they_have
+    minted = pa.repeat(pa.scalar(os.urandom(NAME_BYTES)), count)
+    undone = [ours.content, _removals_of(ours.content)] if policy == "undo" else []
+    known = _Members([*ours[1:], *theirs[1:], minted, *undone])
+
+    dead = known.among(_OUR_PAST | _THEIR_PAST)
+    removals = known.among(_OUR_REMOVALS | _THEIR_REMOVALS) & ~dead
+    of_theirs = removals & known.start_as(theirs.content)
+    we_are_struck, they_are_struck = known.any(removals & known.start_as(ours.content)), known.any(of_theirs)
+    mints = refused = np.zeros(count, bool)
+
+    if policy in MERGES:
+        # Without content or a removal, a side has nothing left with which to supersede.
+        can_lose = ~equal & ((we_have & they_have) | known.any(removals))
+        we_lose = we_are_struck | (can_lose & known.any(known.among(_OUR_NAMES) & known.among(_THEIR_PAST)))
+        they_lose = they_are_struck | (
+            can_lose & known.any(known.among(_THEIR_NAMES) & known.among(_OUR_PAST))
+        )
+        mints = we_have & they_have & ~equal & (we_lose == they_lose) & ~(we_are_struck | they_are_struck)
+        refused = mints & (policy == "merge") & ~np.asarray(lenient)
+        keeps_ours = np.where(mints, policy != "source", we_have & ~we_lose)
+        takes_theirs = ~keeps_ours & they_have & (mints | ~they_lose)
+    elif policy == "attach":
+        refused = ~equal & (we_have | they_are_struck)
+        keeps_ours, takes_theirs = equal, ~equal
+    else:
+        keeps_ours = we_have if policy == "fill" else equal
+        takes_theirs = mints = ~keeps_ours & they_have
+        if policy == "undo":
+            removals = (removals & ~of_theirs) | (known.among(_REMOVAL) & ~equal[known.cells])
+        else:
+            removals &= ~takes_theirs[known.cells]
+
     # A superseded name stays dead. Revived, it would let the revision's own ancestors supersede it.
-    alive = names.among(_OUR_NAMES | _THEIR_NAMES) & ~names.among(_PASTS)
-    # The first case that applies gives: the sets of its names, what joins the pasts, and whether the source wins.
-    cases = [
-        (equal & names.any(alive), _OUR_NAMES | _THEIR_NAMES, 0, False),
-        (equal, _MINTED, 0, False),
-        (np.full(len(equal), policy == "replace"), _MINTED, _OUR_NAMES, True),
-        (we_supersede & ~they_supersede, _OUR_NAMES, _THEIR_NAMES, False),
-        (they_supersede & ~we_supersede, _THEIR_NAMES, _OUR_NAMES, True),
-        (np.ones(len(equal), bool), _MINTED, _OUR_NAMES | _THEIR_NAMES, policy == "source"),
-    ]
-    applies, kept, superseded, wins = map(np.array, zip(*cases, strict=True))
-    case = applies.argmax(axis=0)
-    conflicts = (case == len(cases) - 1) & (policy == "merge")
-    named = names.among(kept[case][names.cells]) & ~(equal[names.cells] & names.among(_PASTS))
-    past = names.among(_PASTS | superseded[case][names.cells])
-    changed = names.any((named != names.among(_OUR_NAMES)) | (past != names.among(_OUR_PAST)))
-    return _Ruling(conflicts, changed & ~conflicts, wins[case], names.joined(named), names.joined(past))
+    sides = keeps_ours * _OUR_NAMES | (takes_theirs | (keeps_ours & equal)) * _THEIR_NAMES
+    names = known.among((sides * ~mints)[known.cells]) & ~dead
+    names |= known.among(_MINTED) & ((keeps_ours | takes_theirs) & ~known.any(names))[known.cells]
+    # What a write offers is known only if it is taken as it is.
+    knows = _OURS | (_THEIRS if policy in MERGES else 0) | _UNDONE * ~equal
+    past = known.among(knows[known.cells]) & ~names & ~removals
+
+    def is_just(its_names: int, its_removals: int, its_past: int) -> Mask:
+        differs = (names != known.among(its_names)) | (removals != known.among(its_removals))
+        return ~known.any(differs | (past != known.among(its_past)))
+
+    return Ruling(
+        refused=refused,
+        keeps_ours=keeps_ours,
+        takes_theirs=takes_theirs,
+        suppressed=they_are_struck | (they_have & ~keeps_ours & ~takes_theirs),
+        is_ours=is_just(_OUR_NAMES, _OUR_REMOVALS, _OUR_PAST),
+        is_theirs=is_just(_THEIR_NAMES, _THEIR_REMOVALS, _THEIR_PAST),
+        names=known.joined(names),
+        removals=known.joined(removals),
+        past=known.joined(past),
+        new_past=known.joined(past & ~known.among(_OURS)),
+    )
 
 
-class _Names:
+def _removals_of(content: pa.Array) -> pa.Array:
+    starts = pc.binary_slice(content, 0, _CONTENT_BYTES)
+    return pc.binary_join_element_wise(starts, os.urandom(NAME_BYTES - _CONTENT_BYTES), b"")
+
+
+class _Members:
     """Each distinct name of each cell, in order, and which of several sets hold it. Set `i` has the bit `1 << i`."""
 
     def __init__(self, sets: list[pa.Array]) -> None:
         self._cell_count = len(sets[0])
         parts = [_members(joined) for joined in sets]
-        members = np.concatenate(parts)
+        members = np.concatenate([part.view(f"S{_MEMBER.itemsize}") for part in parts])
         bits = np.repeat(1 << np.arange(len(sets)), [len(part) for part in parts])
-        order = np.argsort(members, kind="stable")  # Each part is in order, so this only merges them.
+        order = np.argsort(members, kind="stable")  # Most parts are in order, so this only merges them.
         members = members[order]
-        starts = np.flatnonzero(np.append(True, members[1:] != members[:-1]))
+        starts = np.flatnonzero(np.append(True, members[1:] != members[:-1])[: len(members)])
         self._bits = np.bitwise_or.reduceat(bits[order], starts)
+        for alive, past in (
+            (_OUR_NAMES | _OUR_REMOVALS, _OUR_PAST),
+            (_THEIR_NAMES | _THEIR_REMOVALS, _THEIR_PAST),
+        ):
+            self._bits[self.among(alive)] &= ~past
         distinct = members[starts].view(_MEMBER)
-        self.cells, self._names = distinct["cell"].astype(np.int64), distinct["name"]
+        self.cells, self._names = distinct["cell"].astype(np.int64), np.ascontiguousarray(distinct["name"])
 
     def among(self, sets: int | I64) -> Mask:
         found: Mask = self._bits & sets != 0
+        return found
+
+    def start_as(self, content: pa.Array) -> Mask:
+        """Which members start as their cell's content does."""
+        given = _members(content)
+        starts = np.zeros(self._cell_count, f"V{_CONTENT_BYTES}")
+        starts[given["cell"]] = given["name"].astype(starts.dtype)
+        found: Mask = self._names.astype(starts.dtype) == starts[self.cells]
         return found
 
     def any(self, chosen: Mask) -> Mask:
@@ -163,7 +201,7 @@ class _Names:
 
     def joined(self, chosen: Mask) -> pa.Array:
         """For each cell, its chosen names as they are stored."""
-        offsets = np.append(0, np.cumsum(self._counts(chosen)) * _NAME_BYTES)
+        offsets = np.append(0, np.cumsum(self._counts(chosen)) * NAME_BYTES)
         buffers = [None, pa.py_buffer(offsets), pa.py_buffer(self._names[chosen].tobytes())]
         return pa.Array.from_buffers(pa.large_binary(), self._cell_count, buffers).cast(pa.binary())
 
@@ -171,12 +209,14 @@ class _Names:
         return np.bincount(self.cells[chosen], minlength=self._cell_count)
 
 
-def _members(joined: pa.Array) -> NDArray[np.bytes_]:
-    """Each name after its cell's number, as strings that sort by both."""
+def _members(joined: pa.Array) -> NDArray[np.void]:
+    """Each name after its cell's number, so that they sort by both."""
+    if joined.null_count == len(joined):
+        return np.empty(0, _MEMBER)
     joined = joined.fill_null(b"")
     _, offsets, data = joined.buffers()
     bounds = np.frombuffer(offsets, np.int32, len(joined) + 1, joined.offset * 4)
-    members = np.empty((bounds[-1] - bounds[0]) // _NAME_BYTES, _MEMBER)
-    members["cell"] = np.repeat(np.arange(len(joined)), np.diff(bounds) // _NAME_BYTES)
+    members = np.empty((bounds[-1] - bounds[0]) // NAME_BYTES, _MEMBER)
+    members["cell"] = np.repeat(np.arange(len(joined)), np.diff(bounds) // NAME_BYTES)
     members["name"] = np.frombuffer(data or b"", _MEMBER["name"], len(members), bounds[0])
-    return members.view(f"S{_MEMBER.itemsize}")
+    return members

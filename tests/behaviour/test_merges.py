@@ -159,11 +159,14 @@ def test_prefer_leaves_cells_without_a_conflict_alone(store, n, main, fork, pref
     assert (cell(store, n.main, "a"), cell(store, n.main, "b")) == ("new", "new")
 
 
-def test_different_rows_conflict_even_with_prefer(store, n, main, fork):
+@pytest.mark.parametrize(("prefer", "lang", "added"), [("into", "fr", 0), ("source", "de", 1)])
+def test_different_rows_conflict_until_prefer_settles_them(store, n, main, fork, prefer, lang, added):
     fork(n.work).import_rows(table("d", lang=["de"]))
-    main.import_rows(table("d"))
-    for prefer in (None, "into", "source"):
-        assert places(refused(store, n.work, n.main, prefer=prefer)) == {("d", None, None)}
+    main.import_rows(table("d", lang=["fr"]))
+    assert places(refused(store, n.work, n.main)) == {("d", None, None)}
+    assert store.merge(n.work, n.main, prefer).added == added
+    store.merge(n.main, n.work)
+    assert [store.snapshot(name).get(["d"])["lang"].to_pylist() for name in (n.main, n.work)] == [[lang]] * 2
 
 
 def test_a_null_column_takes_the_other_sides_type(store, n, main, fork):

@@ -39,14 +39,14 @@ def test_a_value_that_merges_rewrote_is_credited_to_its_first_writer(store, n):
     team_rows = team.import_rows({"id": ["a"]})
     team_keys = team.attach("p", {"id": ["a"], "k": [9]})
     merge = store.merge(n.job, n.team, prefer="source")
-    onward = store.merge(n.team, main.name)  # It joins the two segments that hold a value for "a".
+    store.merge(n.team, main.name)
     assert told(store, n.main, "a") == [
         (None, None, "current", team_rows.id, []),
         (None, None, "equal", job_rows.id, []),
         ("k", 9, "superseded", team_keys.id, []),
-        ("k", 1, "current", job_keys.id, [merge.id, onward.id]),
+        ("k", 1, "current", job_keys.id, [merge.id]),
     ]
     assert told(store, n.main, "b") == [
-        (None, None, "current", job_rows.id, [merge.id]),
-        ("k", 2, "current", job_keys.id, [merge.id, onward.id]),
+        (None, None, "current", job_rows.id, []),
+        ("k", 2, "current", job_keys.id, []),
     ]

@@ -25,7 +25,7 @@ class Commit:
         return revision and revision.variant
 
     def child(self, outcome, other, by_order):
-        child = Commit(self.state.updated(outcome.changes))
+        child = Commit(self.state.updated(outcome))
         lost = {self.value, other.value} - {None, child.value}
         if not by_order:
             winners = [side for side in (self, other) if side.value == child.value]

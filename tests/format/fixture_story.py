@@ -118,7 +118,8 @@ class Story:
 def plain(answer):
     match answer:
         case hedgerow.Commit():
-            return msgspec.json.decode(msgspec.json.encode(msgspec.structs.asdict(answer)))
+            fields = ("id", "parents", "op_id", "added", "unchanged", "time", "author", "message")
+            return msgspec.json.decode(msgspec.json.encode({name: getattr(answer, name) for name in fields}))
         case hedgerow.Branch():
             return {"branch": answer.name}
         case hedgerow.Snapshot():

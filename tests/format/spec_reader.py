@@ -2,6 +2,7 @@
 
 import sqlite3
 import struct
+from bisect import bisect
 from contextlib import closing
 from itertools import accumulate, pairwise
 
@@ -12,7 +13,7 @@ from msgspec.msgpack import decode
 from xxhash import xxh3_64_intdigest as checksum
 
 U64 = 2**64 - 1
-LIVE = 1 << 17
+LIVE, MASKED = 1 << 17, 1 << 39
 
 
 class Folder:
@@ -38,7 +39,7 @@ class Folder:
 
     def segment(self, number):
         """Its producer, its columns, and its claims in the order of their positions."""
-        name, size, producer, _, claims_at, slots, header_at, length, header_sum = self.log[number]
+        name, size, producer, _, claims_at, slots, header_at, length, header_sum, *_ = self.log[number]
         data = self.object(name)
         assert data.startswith(b"hedgerow segment")
         assert (len(data), checksum(data[header_at:])) == (header_at + length, header_sum)
@@ -88,46 +89,74 @@ class Folder:
         return pack[part][int(position, 16)], name
 
     def tree(self, pointer, within, index=0, levels=4):
-        (tag, content), name = self.follow(pointer, within, 2)
+        """The states under a node, and the cuts of the masks."""
+        (tag, content, *rest), name = self.follow(pointer, within, 2)
         assert tag == (1 if levels else 2)
+        states, masks = {}, {}
         if not levels:
-            states = struct.unpack("<4096q", pa.decompress(content, 8 * 4096, "zstd"))
-            return {index << 12 | at: state for at, state in enumerate(states) if state}
-        states = {}
+            found = struct.unpack("<4096q", pa.decompress(content, 8 * 4096, "zstd"))
+            small, large = rest or (b"", {})
+            for cut in cuts(small):
+                masks.setdefault(index << 12 | cut >> 17, []).append(cut % LIVE)
+            masks |= {number: cuts(self.follow(node, name, 2)[0][1]) for number, node in large.items()}
+            return {index << 12 | at: state for at, state in enumerate(found) if state}, masks
         for slot, (child, rows) in content.items():
-            below = self.tree(child, name, index << 6 | slot, levels - 1)
+            below, more = self.tree(child, name, index << 6 | slot, levels - 1)
             assert rows == sum(state % LIVE for state in below.values())
-            states |= below
-        return states
+            states, masks = states | below, masks | more
+        return states, masks
 
     def manifest(self, commit_id):
-        """The states, types and counts of a commit's base, and then those of its tail."""
+        """The states, masks, types and counts of a commit's base, and then those of its tail."""
         commit, name = self.follow(commit_id, None, 1)
-        base, _, _, *tail = commit[11]
+        base, _, _, states, types, counts, *rest = commit[11]
+        tail = [
+            states,
+            {number: cuts(mask) for number, mask in (rest[3] if rest else {}).items()},
+            types,
+            counts,
+        ]
         if base is None:
-            return [{}, {}, {}], tail
-        (tag, root, types, counts), name = self.follow(base, name, 2)
+            return [{}, {}, {}, {}], tail
+        (tag, root, types, counts, *rest), name = self.follow(base, name, 2)
         assert tag == 0
-        return [self.tree(root, name), types, counts], tail
+        if rest and rest[1]:
+            _, _, shared_types, shared_counts, *_ = self.follow(rest[1], name, 2)[0]
+            types, counts = shared_types | types, shared_counts | counts
+        return [*self.tree(root, name), types, counts], tail
 
     def rows(self, commit_id):
         """Each row, with the keys that it has."""
-        states, types, counts = (base | tail for base, tail in zip(*self.manifest(commit_id), strict=True))
-        live = sorted(number for number, state in states.items() if state & LIVE)
-        rows = {}
-        for number in live:
+        states, masks, types, counts = (
+            base | tail for base, tail in zip(*self.manifest(commit_id), strict=True)
+        )
+        rows, sources = {}, []
+
+        def held(number, items):
+            is_masked = self.version > 1 and states[number] & MASKED
+            return [item for at, item in enumerate(items) if not is_masked or bisect(masks[number], at) % 2]
+
+        for number in sorted(number for number, state in states.items() if state & LIVE):
             producer, columns, claims = self.segment(number)
+            if self.version > 1:
+                assert states[number] >> 40 == (int(self.log[number][0][-6:], 16) >> 1 or 1)
             if producer is None:
-                assert claims == id_claims(self.secret, columns["id"]) and states[number] % LIVE == len(
-                    claims
-                )
-                nulls = {name: None for name in types if "/" not in name}
-                rows |= {number << 16 | at: nulls | row for at, row in enumerate(records(columns))}
-            else:
-                for address, values in self.values(number).items():
-                    rows[address] |= {f"{producer}/{key}": values[key] for key in self.log[number][3]}
-        assert counts == {key: sum(key in row for row in rows.values()) for key in types if "/" in key}
-        assert self.follow(commit_id, None, 1)[0][11][1:3] == [len(rows), live[-1]]
+                kept = held(number, enumerate(records(columns)))
+                assert claims == id_claims(self.secret, columns["id"]) and states[number] % LIVE == len(kept)
+                nulls = {name: None for name, type in types.items() if type and "/" not in name}
+                rows |= {number << 16 | at: nulls | row for at, row in kept}
+            elif producer != "/rows":
+                sources.append((number, producer))
+        for number, producer in sources:
+            _, _, _, keys, *rest = self.log[number]
+            for address, values in held(number, self.values(number).items()):
+                for key in keys if address in rows else ():
+                    rows[address][f"{producer}/{key}"] = values[key]
+                    if rest[7:] == [True]:
+                        del rows[address][f"{producer}/{key}"]
+        for key in (column for column in types if "/" in column):
+            assert counts.get(key, 0) == sum(key in row for row in rows.values())
+        assert self.follow(commit_id, None, 1)[0][11][1] == len(rows)
         return list(rows.values())
 
     def bundled(self, producer):
@@ -150,6 +179,13 @@ class Folder:
                     planes = np.frombuffer(pa.decompress(frame, 16 * len(values), "zstd"), np.uint8)
                     steps, numbers = 256 ** np.arange(8) @ planes.reshape(2, 8, -1)
                     yield from zip((low + steps.cumsum()).tolist(), numbers.tolist(), values, strict=True)
+
+
+def cuts(mask):
+    if not (count := int.from_bytes(mask[:4], "little")):
+        return []
+    planes = np.frombuffer(pa.decompress(mask[4:], 4 * count, "zstd"), np.uint8).reshape(4, count)
+    return (256 ** np.arange(4) @ planes).cumsum().tolist()
 
 
 def schema(encoded):

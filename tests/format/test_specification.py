@@ -13,8 +13,6 @@ from make_fixture import FIXTURES, write_store
 from msgspec import msgpack
 from spec_reader import Folder, siphash
 
-from hedgerow.format import VERSION
-
 SPECIFICATION = (Path(__file__).parents[2] / "docs" / "format.md").read_text()
 
 
@@ -31,7 +29,7 @@ def test_the_reference_hash_gives_the_published_vector():
 
 
 def test_the_same_calls_give_the_fixtures_digests(written):
-    assert written[1]["digests"] == json.loads((FIXTURES / f"v{VERSION}.json").read_text())["digests"]
+    assert written[1]["digests"] == json.loads((FIXTURES / "v1.json").read_text())["digests"]
 
 
 @pytest.mark.parametrize("name", PINS)
@@ -50,7 +48,7 @@ def test_commits_hold_what_the_log_shows(written):
     folder, then = written
     for shown in then["log"]:
         commit, pack = folder.follow(shown["id"], None, 1)
-        parents, *described, _, depth, _, segments, _ = commit
+        parents, *described, _, depth, _, segments, _, seals = commit[:13]
         parents = [parent if len(parent) > 48 else pack + parent for parent in parents]
         shown = shown | {"time": datetime.fromisoformat(shown["time"])}
         assert parents == shown["parents"]
@@ -58,7 +56,10 @@ def test_commits_hold_what_the_log_shows(written):
             shown[name] for name in ("op_id", "author", "message", "time", "added", "unchanged")
         ]
         assert depth == (folder.follow(parents[0], None, 1)[0][8] + 1 if parents else 0)
-        assert all(folder.log[number] for number in segments)
+        said = [
+            [*folder.log[number][:4], folder.log[number][8], folder.log[number][11]] for number in segments
+        ]
+        assert seals == [blake3(msgpack.encode(each)).digest(16) for each in said]
 
 
 def test_op_records_hold_the_hash_of_the_request_and_the_outcome(written):
@@ -79,22 +80,20 @@ def test_op_records_hold_the_hash_of_the_request_and_the_outcome(written):
     assert outcome("left/delete", "DeleteBranch", name="left", force=False)[:3] == ["ref", "delete", "left"]
     merged = outcome("settled", "Merge", source="left", into="main", policy="source", message="It has a hum")
     expected = answers["settled"] | {"time": datetime.fromisoformat(answers["settled"]["time"])}
-    assert merged == ["commit", *expected.values()]
+    assert merged == ["commit", *expected.values(), 0, 0, "left", ""]
     *refusal, cells = outcome("refused", "Merge", source="left", into="main", policy="merge")
     assert refusal == ["failure", "Conflict", answers["refused"]["conflict"], 1]
     assert pa.ipc.open_stream(cells).read_all().to_pylist() == answers["refused"]["cells"]
 
 
-def test_a_revision_holds_the_names_that_it_supersedes(written):
+def test_a_replacement_links_to_the_revision_before_it(written):
     folder, _ = written
-    there, back = (
-        next(iter(folder.values(*msgpack.decode(folder.archived()[f"op/{op_id}"])[2]).values()))
-        for op_id in ("there", "and-back")
-    )
-    first = blake3(b"\1" + pa.array([100.0]).buffers()[1].to_pybytes()).digest(16)
+    numbers = [msgpack.decode(folder.archived()[f"op/{op_id}"])[2][0] for op_id in ("there", "and-back")]
+    there, back = (next(iter(folder.values(number).values())) for number in numbers)
+    first = list(folder.values(there["f0\tlink"] >> 16).values())[there["f0\tlink"] & 0xFFFF]
 
-    assert (there["f0"], there["f0\tpasts"], len(there["f0\tnames"])) == (111.0, first, 16)
-    assert back["f0\tpasts"] == b"".join(sorted([first, there["f0\tnames"]]))
+    assert (first, there["f0"], back["f0\tlink"]) == ({"f0": 100.0}, 111.0, numbers[0] << 16)
+    assert list(there) == list(back) == ["f0", "f0\tlink"]
 
 
 def test_bundles_repeat_their_segments(written):
@@ -117,7 +116,7 @@ def test_every_key_is_specified(written):
 def test_a_fixture_has_every_part_of_the_format(stored):
     folder = Folder(stored[0])
     archived, parts = folder.archived(), [entries for _, entries in folder.under("log/").values()]
-    (flushed, _, _), (tail, _, _) = folder.manifest(folder.under("ref/")["third"][1])
+    (flushed, *_), (tail, *_) = folder.manifest(folder.under("ref/")["third"][1])
 
     assert "op/refused" in archived and "op/refused" not in folder.refs and "op/late" in folder.refs
     assert {key.partition("/")[0] for key in archived} == {"op", "dropped", "gone", "ledger"}

@@ -35,15 +35,20 @@ class Cell:
 
 @dataclass(frozen=True)
 class Content:
-    rows: dict = field(default_factory=dict)
-    """id -> the row's columns that are not null."""
     cells: dict = field(default_factory=dict)
-    """(id, producer, key) -> Cell."""
+    """(id, producer, key) -> Cell. A row has no producer or key, and its value is its columns that are not null."""
+
+    @property
+    def rows(self):
+        return {id: dict(cell.value) for (id, producer, _), cell in self.cells.items() if producer is None}
 
     def imported(self, rows):
-        return self.merged(Content(rows))
+        return self._joined({(id, None, None): tuple(row.items()) for id, row in rows.items()}, False)
 
     def attached(self, values, replace):
+        return self._joined(values, replace)
+
+    def _joined(self, values, replace):
         cells, clashes = dict(self.cells), set()
         for place, value in values.items():
             old = cells.get(place)
@@ -55,12 +60,11 @@ class Content:
                 cells[place] = Cell.superseding(value, old)
             else:
                 clashes.add(place)
-        return Content(self.rows, cells), clashes
+        return Content(cells), clashes
 
     def merged(self, source, prefer=None):
         """The result, and the places that conflict."""
-        clashes = {(id, None, None) for id, row in source.rows.items() if self.rows.get(id, row) != row}
-        cells = dict(self.cells)
+        cells, clashes = dict(self.cells), set()
         for place, theirs in source.cells.items():
             ours = cells.get(place, theirs)
             if cell := ours.merged(theirs):
@@ -69,22 +73,22 @@ class Content:
                 cells[place] = Cell.superseding((ours if prefer == "into" else theirs).value, ours, theirs)
             else:
                 clashes.add(place)
-        return Content(source.rows | self.rows, cells), clashes
+        return Content(cells), clashes
 
     def added_since(self, old):
         changed = [
             p for p, cell in self.cells.items() if p not in old.cells or old.cells[p].value != cell.value
         ]
-        return len(self.rows) - len(old.rows) + len(changed)
+        return len(changed)
 
     def size(self):
-        return len(self.rows) + len(self.cells)
+        return len(self.cells)
 
     def samples(self):
         """A full scan without its nulls, by id."""
         samples = {id: {"id": id, **row} for id, row in self.rows.items()}
         for (id, producer, key), cell in self.cells.items():
-            if cell.value is not None:
+            if producer and cell.value is not None:
                 samples[id][f"{producer}/{key}"] = cell.value
         return [samples[id] for id in sorted(samples)]
 

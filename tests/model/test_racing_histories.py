@@ -97,7 +97,7 @@ class Worker:
 def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, spread):
     # An embedded write of more than a few rows then makes several segments, and compares in parts.
     monkeypatch.setattr("hedgerow.format.segment.MAX_ROWS", 70)
-    monkeypatch.setattr("hedgerow.engine.writing.draft._COMPARE_BYTES", 2000)
+    monkeypatch.setattr("hedgerow.engine.layouts._PART_BYTES", 2000)
     trunks = [n[f"trunk{i}"] for i in range(2 + number % 2)]
     for trunk in trunks:
         store.create_branch(trunk)
@@ -117,7 +117,9 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
         assert (clashes, commit.added) == (set(), content.added_since(contents[commit.parents[0]]))
         snapshot = store.snapshot(commit.id)
         assert without_nulls(snapshot.scan().read_all().sort_by("id")) == content.samples()
-        assert snapshot.keys() == Counter(f"{producer}/{key}" for _, producer, key in content.cells)
+        assert snapshot.keys() == Counter(
+            f"{producer}/{key}" for _, producer, key in content.cells if producer
+        )
         contents[commit.id] = content
 
     for step in steps:

@@ -19,8 +19,9 @@ from world import EAGER_PARKING, MemoryRefs, simulate
 
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
-from hedgerow.engine import batch, queue
+from hedgerow.engine import queue
 from hedgerow.engine.log import Fence
+from hedgerow.engine.version import Version
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.outcomes import Commit
 
@@ -222,7 +223,7 @@ async def _evict_at_once(self):
         pytest.param((full._Collection, "_mark_again", _nothing), id="one mark"),
         pytest.param((Fence, "guard", lambda _: {"store": 1}), id="no fence"),
         pytest.param((archive.Archiver, "evict", _evict_at_once), id="early eviction"),
-        pytest.param((batch, "_holds", _anything_holds), id="unchecked proposals"),
+        pytest.param((Version, "admits", _anything_holds), id="unchecked proposals"),
     ],
 )
 def test_a_planted_bug_is_caught(planted, monkeypatch):

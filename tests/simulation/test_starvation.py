@@ -12,8 +12,9 @@ from world import simulate
 
 from hedgerow.engine import queue
 from hedgerow.engine.lease import LAPSE_SECONDS
-from hedgerow.engine.reservation import Reservation
+from hedgerow.engine.reservation import Reservations
 from hedgerow.errors import Unavailable
+from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.outcomes import Commit
 from hedgerow.service import messages
 
@@ -55,18 +56,30 @@ def test_a_large_merge_is_not_starved(seed, backlog):
 
 
 def test_it_would_be_without_a_reservation(monkeypatch):
-    monkeypatch.setattr(Reservation, "owner", None)
+    monkeypatch.setattr(Reservations, "claim", lambda *_: None)
     with pytest.raises(TimeoutError):
         simulate(0, story)
 
 
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
+    def stale(op_id, *segments):
+        plan = Plan(Change(shadows=list(segments)), Premises(dict.fromkeys(segments, 0)), Counts())
+        return SimpleNamespace(op_id=op_id, plan=plan, reserve_seconds=100)
+
     async def main():
-        reservation = Reservation(None)
-        quick, slow, as_slow = (SimpleNamespace(reserve_seconds=seconds) for seconds in (100, 1000, 1100))
-        for stale in quick, slow, quick, as_slow:
-            reservation.claim(stale)
-        assert reservation.owner is slow
+        reservations = Reservations(None, asyncio.Event())
+        quick, slow, other, apart = (
+            stale("quick", 1),
+            stale("slow", 1, 2),
+            stale("other", 2),
+            stale("apart", 3),
+        )
+        for proposal in quick, slow, other, apart:
+            reservations.claim(proposal)
+        assert [reservations.holds_back(each) for each in (quick, slow, apart)] == [False, True, False]
+        reservations.release("quick")
+        reservations.claim(quick)
+        assert [reservations.holds_back(each) for each in (quick, slow, other)] == [True, False, True]
 
     asyncio.run(main())
 

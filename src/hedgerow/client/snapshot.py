@@ -101,7 +101,7 @@ class Snapshot:
     def get(self, ids: Any, columns: Sequence[str] | None = None) -> pa.Table:
         """The rows of these ids, in the order asked."""
         request = messages.Get(self.id, self._select(columns).names)
-        return self._source.look_up(request, _id_table(ids))
+        return self._source.look_up(request, id_table(ids))
 
     def take(
         self, positions: Any, columns: Sequence[str] | None = None, *, where: Expression | None = None
@@ -124,7 +124,7 @@ class Snapshot:
         """The ids, of all rows or of those given, that have no revision of a key."""
         if ids is not None:
             return self.session.fetch(
-                messages.MissingAmong(self.id, producer, key), _id_table(ids)
+                messages.MissingAmong(self.id, producer, key), id_table(ids)
             ).to_reader()
         if not (isinstance(producer, str) and isinstance(key, str)):
             raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
@@ -198,7 +198,7 @@ def _shard(shard: tuple[int, int] | None) -> tuple[int, int]:
     raise InvalidInput(f"shard must be (i, n) with 0 <= i < n, not {shard!r}")
 
 
-def _id_table(ids: Any) -> pa.Table:
+def id_table(ids: Any) -> pa.Table:
     if isinstance(ids, str | bytes):
         raise InvalidInput(f"ids must be a list of text, not the single value {ids!r:.80}")
     try:

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from numbers import Real
 from pathlib import Path
@@ -14,7 +14,7 @@ from hedgerow import limits
 from hedgerow.client import changes, keyring, logs
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.signing import signed
-from hedgerow.client.snapshot import Snapshot
+from hedgerow.client.snapshot import Snapshot, id_table
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
@@ -170,6 +170,11 @@ class Store:
         )
         return commit
 
+    def revert(self, commit: str, on: str, op_id: str | None = None, *, message: str | None = None) -> Commit:
+        """Undo, on a branch, what a commit did to its first parent. What was replaced since is a `Conflict`."""
+        reverted: Commit = self.session.operate(messages.Revert(commit, on, **signed(op_id, message)))
+        return reverted
+
     def pin(
         self, source: str, name: str, op_id: str | None = None, *, message: str | None = None
     ) -> Snapshot:
@@ -298,9 +303,14 @@ class Branch:
     store: Store = field(repr=False)
     name: str
 
-    def import_rows(self, data: Any, op_id: str | None = None, *, message: str | None = None) -> Commit:
-        """Add rows: Arrow data with a text `id`, an optional binary `payload`, and any other columns."""
-        return self._write(messages.ImportRows(self.name, **signed(op_id, message)), data)
+    def import_rows(
+        self, data: Any, op_id: str | None = None, *, replace: bool = False, message: str | None = None
+    ) -> Commit:
+        """Add rows: Arrow data with a text `id`, an optional binary `payload`, and any other columns.
+
+        With `replace`, a different row supersedes the old one. It keeps that one's keys if the payload is the same.
+        """
+        return self._write(messages.ImportRows(self.name, replace, **signed(op_id, message)), data)
 
     def attach(
         self,
@@ -314,6 +324,26 @@ class Branch:
         """Attach each column but `id` as a key. With `replace`, a different value supersedes the old one."""
         policy: Literal["attach", "replace"] = "replace" if replace else "attach"
         return self._write(messages.Attach(self.name, producer, policy, **signed(op_id, message)), data)
+
+    def remove(self, ids: Iterable[str], op_id: str | None = None, *, message: str | None = None) -> Commit:
+        """Take rows away, with their keys. No merge of older work brings them back."""
+        return self._write(messages.Remove(self.name, **signed(op_id, message)), id_table(ids))
+
+    def detach(
+        self,
+        producer: str,
+        keys: Sequence[str] | None = None,
+        ids: Iterable[str] | None = None,
+        op_id: str | None = None,
+        *,
+        message: str | None = None,
+    ) -> Commit:
+        """Make these keys of a producer, or all of them, absent for these samples, or for all."""
+        if isinstance(keys, str):
+            raise InvalidInput(f"keys must be a list of names, not the one text {keys!r:.80}")
+        named = None if keys is None else list(keys)
+        request = messages.Detach(self.name, producer, named, ids is None, **signed(op_id, message))
+        return self._write(request, id_table([] if ids is None else ids))
 
     def _write(self, request: messages.Operation, data: Any) -> Commit:
         try:

@@ -33,6 +33,7 @@ class _Check:
         self._report = Checked()
         self._mark = mark.Mark(self._read)
         self._kept = Names()
+        self._seals: dict[int, bytes] = {}
         self._is_unreadable = False
         self._is_complete = True
         """Whether all could be followed. If not, what seems orphaned may lie behind the damage."""
@@ -88,18 +89,25 @@ class _Check:
 
     async def _read(self, name: str) -> list[StoredCommit]:
         try:
-            return await mark.read_commits(self._engine, name)
+            commits = await mark.read_commits(self._engine, name)
         except Unavailable:
             if (await audit(self._engine.objects, [name]))[name].good:
                 raise
             self._is_complete = False  # `_verify` reports it.
             return []
+        for commit in commits:
+            self._seals.update(zip(commit.segments, commit.seals, strict=False))  # Format 1 has none.
+        return commits
 
     async def _follow_log(self) -> None:
         try:
             async for number, segment in logparts.entries(self._engine, 1):
                 if segment and self._mark.holds(number, segment):
                     self._kept.add(segment.object)
+                    if self._seals.pop(number, None) not in (None, segment.seal()):
+                        self._is_unreadable = True
+                        self._report.damaged += 1
+                        self._note(Finding("damaged", f"segment {number}", "its commit vouches for another"))
                 elif self._mark.wrote(number):
                     self._lose(f"segment {number}", "its entry in the log is erased")
         except Unavailable as error:

@@ -7,9 +7,10 @@ from datetime import UTC, datetime, timedelta
 import msgspec
 
 from hedgerow.engine import marks
-from hedgerow.engine.commits import Change, Commits, NewPack, Version
+from hedgerow.engine.commits import Commits, NewPack
 from hedgerow.engine.log import Fence
 from hedgerow.format import pack, records
+from hedgerow.format.change import Counts, Plan
 from hedgerow.format.pack import Node, Pointer, StoredCommit
 from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.outcomes import Commit
@@ -25,7 +26,7 @@ _TICK = timedelta(microseconds=1)
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
-    """A planned commit. It is right on any head at which the segments of `expected` have those states."""
+    """A planned commit. It can land on any head that admits its plan."""
 
     name: str
     ref: Ref
@@ -36,11 +37,13 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     request: bytes
     author: str
     message: str
-    change: Change
-    expected: dict[int, int]
-    added: int
-    unchanged: int
-    segments: list[int]
+    plan: Plan
+    segments: dict[int, bytes]
+    """Those that it wrote, with their seals."""
+    replay: Counts | None = None
+    """The counts of a merge of this commit alone, if the plan is to be kept for that."""
+    token: str = ""
+    source_name: str = ""
     source: Pointer | None = None
     source_time: datetime | None = None
     merged: dict[str, int] = {}
@@ -85,7 +88,9 @@ async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, i
     for proposal in batch.proposals:
         commit = batch.commits[id(proposal)]
         guards[records.OP + proposal.op_id] = 0
-        changes[records.OP + proposal.op_id] = encode(OpRecord(proposal.request, commit, proposal.segments))
+        changes[records.OP + proposal.op_id] = encode(
+            OpRecord(proposal.request, commit, list(proposal.segments))
+        )
     guards |= min(proposal.fence for proposal in batch.proposals).guard()
     changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
     return guards, changes
@@ -106,25 +111,35 @@ async def _chain(
     accepted: dict[str, Proposal] = {}
     chain: list[StoredCommit] = []
     for p in proposals:
-        if p.ref.line != ref.line or p.op_id in accepted or not await _holds(p, version):
+        if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
             continue
         accepted[p.op_id] = p
-        version = await version.apply(p.change)
-        parents = (parent_id, p.source) if p.source else (parent_id,)
+        version, counts = await version.apply(p.plan.change), p.plan.counts
         parent = StoredCommit(
-            parents, p.op_id, p.author, p.message, now + len(chain) * _TICK, p.added, p.unchanged,
-            ref.line, parent.depth + 1, forks, p.segments, version.manifest,
-        )  # fmt: skip
+            parents=(parent_id, p.source) if p.source else (parent_id,),
+            op_id=p.op_id,
+            author=p.author,
+            message=p.message,
+            time=now + len(chain) * _TICK,
+            added=counts.added,
+            unchanged=counts.unchanged,
+            line=ref.line,
+            depth=parent.depth + 1,
+            forks=forks,
+            segments=list(p.segments),
+            manifest=version.manifest,
+            seals=list(p.segments.values()),
+            plan=Plan(p.plan.change, p.plan.premises, p.replay)
+            if p.replay and parent.line != ref.line
+            else None,
+            removed=counts.removed,
+            suppressed=counts.suppressed,
+            source=p.source_name,
+            token=p.token,
+        )
         parent_id = pack.pointer("", len(chain))
         chain.append(parent)
     nodes: list[Node] = []
     if chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL):
         chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
     return list(accepted.values()), chain, nodes
-
-
-async def _holds(proposal: Proposal, version: Version) -> bool:
-    for number, state in proposal.expected.items():
-        if await version.state(number) != state:
-            return False
-    return not version.widened(proposal.change.types)[1]

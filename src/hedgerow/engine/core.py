@@ -9,12 +9,13 @@ import pyarrow as pa
 
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.bundles import Bundles
-from hedgerow.engine.commits import Commits, Version
+from hedgerow.engine.commits import Commits
 from hedgerow.engine.identity import Identity, open_store
 from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
 from hedgerow.engine.tables import Tables
+from hedgerow.engine.version import Version
 from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, Store, decode

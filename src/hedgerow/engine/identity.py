@@ -8,6 +8,8 @@ import os
 import time
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import VERSION, check_version, marks, pack, records
 from hedgerow.format.marks import HISTORY, History, Mark
@@ -153,7 +155,10 @@ async def stamp(
         needed = found.identity.history.mark if history.mark.stamps else history.mark
         if needed not in found.marks and not (history.mark.stamps and found.strangers):
             await objects.put_mark(needed.name)
-        if await refs.commit({HISTORY: found.identity.revision}, {HISTORY: encode(history)}):
+        changes = {HISTORY: encode(history)}
+        if found.identity.store.version < VERSION:  # From now on, older releases refuse the store.
+            changes[records.STORE] = encode(replace(found.identity.store, version=VERSION))
+        if await refs.commit({HISTORY: found.identity.revision}, changes):
             if history.mark.stamps:
                 await objects.put_mark(history.mark.name)
                 spent = {mark for mark in (needed, *found.marks) if not mark.stamps or history.includes(mark)}

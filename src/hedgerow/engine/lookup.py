@@ -1,17 +1,30 @@
-"""Finding what a version holds for an id or an address. The index proposes; the version's live set decides."""
+"""Finding what a version holds for an id or an address. The index proposes; what the version holds decides."""
 
 from collections.abc import Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.commits import Version
+from hedgerow import values
 from hedgerow.engine.core import Engine
-from hedgerow.engine.rowset import RowSet, Runs
+from hedgerow.engine.rowset import RowSet, Runs, ranges
+from hedgerow.engine.version import Version
 from hedgerow.errors import NotFound
-from hedgerow.format.claims import I64, Claims, Matches
-from hedgerow.revisions import Revisions
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_ids, distinct
+from hedgerow.format.states import LIVE, MASKED, ROWS
+
+
+class Found(NamedTuple):
+    """What a version has for some ids: addresses, or 0."""
+
+    rows: I64
+    revisions: I64
+    """Only a row that was ever removed or replaced has its revision stored."""
+
+    def take(self, which: I64) -> "Found":
+        return Found(self.rows[which], self.revisions[which])
 
 
 async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
@@ -34,20 +47,55 @@ async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims])
     return [matches.take(slice(start, stop)) for start, stop in pairwise(bounds)]
 
 
+def met(matches: Matches) -> I64:
+    """The segments that these matches lie in, in order."""
+    return distinct(matches.numbers())
+
+
+async def live(version: Version, matches: Matches) -> tuple[Matches, I64]:
+    """The matches in segments that are live, and the states of those."""
+    states = await version.states(matches.numbers())
+    is_live = states & LIVE != 0
+    return (matches, states) if is_live.all() else (matches.take(is_live), states[is_live])
+
+
+async def find(version: Version, matches: Matches, count: int) -> Found:
+    """What the version has for each of `count` probed ids."""
+    matches, states = await live(version, matches)
+    held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
+    found = Found(*np.zeros((2, count), np.int64))
+    found.rows[matches.queries[held & is_row]] = matches.addresses[held & is_row]
+    if not is_row.all():
+        np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
+    return found
+
+
 async def find_rows(version: Version, matches: Matches, count: int) -> I64:
     """The address of each of `count` probed ids, or 0 for one that the version lacks."""
-    live = matches.take(await version.are_live(matches.numbers()))
-    addresses = np.zeros(count, np.int64)
-    addresses[live.queries] = live.addresses
-    return addresses
+    return (await find(version, matches, count)).rows
+
+
+async def ids_at(engine: Engine, rows: I64) -> pa.StringArray:
+    return values.canonical((await engine.segments.take(rows, {"id": pa.string()}))["id"])
+
+
+async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Claims, list[Found]]:
+    """The claims of the ids of these stored rows, and what each version has for them."""
+    claims = claim_ids(engine.store.secret, await ids_at(engine, rows))
+    matches = await probe(engine, max(versions, key=lambda version: version.manifest.last), claims)
+    return claims, [await find(version, matches, len(rows)) for version in versions]
 
 
 async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:
     addresses = await find_rows(version, await probe(engine, version, claims), len(ids))
+    require(ids, addresses)
+    return addresses
+
+
+def require(ids: pa.Array, addresses: I64) -> None:
     if len(absent := np.flatnonzero(addresses == 0)):
         others = f", nor {len(absent) - 1} more of the ids" if len(absent) > 1 else ""
         raise NotFound(f"there is no sample {ids[int(absent[0])].as_py()!r}{others}")
-    return addresses
 
 
 async def find_values(
@@ -57,11 +105,25 @@ async def find_values(
     keys: Sequence[str],
     addresses: I64,
     matches: Matches | None = None,
+    *,
+    with_removals: bool = False,
 ) -> dict[str, I64]:
-    """For each key, where its revision for each of these ascending, distinct row addresses is stored, or 0."""
+    """For each key, where its value for each of these rows is stored, or 0. Keys that lie together share an array.
+
+    `matches` can be given only if the rows are ascending and distinct.
+    """
+    back = None
+    if not len(addresses):
+        return dict.fromkeys(keys, addresses)
+    if (addresses[1:] <= addresses[:-1]).any():
+        addresses, back = np.unique(addresses, return_inverse=True)
     found: dict[str, I64] = {}
-    for group, runs in await find_runs(engine, version, producer, keys, RowSet.of(addresses), matches):
-        found |= dict.fromkeys(group, runs.expanded(len(addresses)))
+    rows = RowSet.of(addresses)
+    for group, runs in await find_runs(
+        engine, version, producer, keys, rows, matches, with_removals=with_removals
+    ):
+        stored = runs.expanded(len(addresses))
+        found |= dict.fromkeys(group, stored if back is None else stored[back])
     return {key: found[key] for key in keys}
 
 
@@ -72,30 +134,47 @@ async def find_runs(
     keys: Sequence[str],
     rows: RowSet,
     matches: Matches | None = None,
+    *,
+    with_removals: bool = False,
 ) -> list[tuple[list[str], Runs]]:
-    """Where the revisions for these rows are stored, for each group of keys that are stored together."""
+    """Where the values for these rows are stored, for each group of keys that are stored together.
+
+    `with_removals` adds the revisions which say that a key is absent.
+    """
     if matches is None:
         matches = await probe(engine, version, rows.claims(producer))
     if not len(matches.queries):
         return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
-    if not (live := await version.are_live(matches.numbers())).all():
-        matches = matches.take(live)
+    matches, states = await live(version, matches)
     kinds = await engine.segments.kinds.get(matches.numbers())
-    met = {
-        kind: engine.segments.keys_of(kind, producer) for kind in np.flatnonzero(np.bincount(kinds)).tolist()
-    }
+    met = {kind: engine.segments.kind(kind) for kind in np.flatnonzero(np.bincount(kinds)).tolist()}
     groups: dict[tuple[int, ...], list[str]] = {}
     for key in keys:
-        groups.setdefault(tuple(kind for kind, held in met.items() if key in held), []).append(key)
-    return [
-        (group, _runs(rows, matches if len(holders) == len(met) else matches.take(np.isin(kinds, holders))))
-        for holders, group in groups.items()
-    ]
+        holders = tuple(
+            number for number, kind in met.items() if key in kind.keys and kind.producer == producer
+        )
+        groups.setdefault(holders, []).append(key)
+    is_masked, found = (states & MASKED).any(), []
+    for holders, group in groups.items():
+        runs = _runs(rows, matches if len(holders) == len(met) else matches.take(np.isin(kinds, holders)))
+        if is_masked:
+            runs = await _held(version, runs)
+        if not with_removals and any(met[kind].is_removal for kind in holders):
+            stored = runs.expanded(len(rows))
+            runs = Runs.of(stored * await engine.segments.have_values(stored))
+        found.append((group, runs))
+    return found
 
 
-async def read_revisions(engine: Engine, key: str, type: pa.DataType, stored: I64) -> Revisions:
-    types = dict(zip(Revisions.column_names(key), (type, pa.binary(), pa.binary()), strict=True))
-    return Revisions(*(await engine.segments.take(stored, types)).values())
+async def _held(version: Version, runs: Runs) -> Runs:
+    """The parts of these runs that no mask hides."""
+    is_masked = await version.states(runs.stored >> POSITION_BITS) & MASKED != 0
+    firsts, stored = (ranges(starts[is_masked], runs.lengths[is_masked]) for starts in runs[:2])
+    held = await version.holds(stored)
+    singles = firsts[held], stored[held], np.ones(np.count_nonzero(held), np.int64)
+    return Runs(
+        *(np.concatenate([whole[~is_masked], rest]) for whole, rest in zip(runs, singles, strict=True))
+    )
 
 
 def _runs(rows: RowSet, matches: Matches) -> Runs:

@@ -40,4 +40,8 @@ class Memo:
 
     def _grow(self, number: int) -> None:
         if number >= len(self._table):
-            self._table = np.pad(self._table, (0, number + 1 + number // 4 - len(self._table)))
+            table = np.zeros(
+                number + 1 + number // 4, self._table.dtype
+            )  # Its pages cost nothing until used.
+            table[: len(self._table)] = self._table
+            self._table = table

@@ -49,6 +49,8 @@ class Intent:
     message: str = ""
     former_request: bytes = b""
     """The hash that format 1 recorded for the same request, where that differs."""
+    token: str = ""
+    """The name of the caller's token."""
 
 
 @dataclass(frozen=True)

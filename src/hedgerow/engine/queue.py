@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from hedgerow.engine.batch import Batch, Proposal, build, stage
 from hedgerow.engine.commits import Commits
-from hedgerow.engine.reservation import Reservation
+from hedgerow.engine.reservation import Reservations
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Ref, encode, ref_in
@@ -57,10 +57,10 @@ class _Flight:
 
 @dataclass
 class _Queue:
-    reservation: Reservation
+    reservations: Reservations
+    changed: asyncio.Event
     waiting: deque[_Waiting] = field(default_factory=deque)
     flights: list[_Flight] = field(default_factory=list)
-    changed: asyncio.Event = field(default_factory=asyncio.Event)
 
     def may_start(self) -> bool:
         return not self.flights or (
@@ -76,15 +76,13 @@ class _Queue:
         keys, tail = 2, 0
         while self.waiting and tail < _MAX_BATCH_TAIL:
             proposal = self.waiting[0].proposal
-            self.reservation.release(proposal)
-            if self.reservation.holds_back(proposal):
+            if self.reservations.holds_back(proposal):
                 held.append(self.waiting.popleft())
                 continue
             keys += 1 + len(proposal.merged)
             if keys > MAX_TRANSACTION_KEYS:
                 break
-            change = proposal.change
-            tail += len(change.flags) + len(change.shadows) + len(change.types) + len(change.counts)
+            tail += proposal.plan.change.tail_size()
             batch.append(self.waiting.popleft())
         self.waiting.extendleft(reversed(held))
         return batch
@@ -103,7 +101,8 @@ class Queues:
     async def land(self, proposal: Proposal) -> Commit | None:
         """The durable commit, or None if the proposal is stale and nothing was done."""
         if (queue := self._queues.get(proposal.name)) is None:
-            queue = self._queues[proposal.name] = _Queue(Reservation(self._refs))
+            changed = asyncio.Event()
+            queue = self._queues[proposal.name] = _Queue(Reservations(self._refs, changed), changed)
             spawn(self._run(proposal.name, queue))
         if len(queue.waiting) >= MAX_WAITING:
             raise Unavailable(f"the queue of {proposal.name!r} is full")
@@ -111,10 +110,12 @@ class Queues:
         queue.waiting.append(waiting)
         if queue.may_start():
             queue.changed.set()
-        return await asyncio.shield(waiting.answer)
+        if (commit := await asyncio.shield(waiting.answer)) is None:
+            await queue.reservations.turn(proposal)
+        return commit
 
     async def _run(self, name: str, queue: _Queue) -> None:
-        while queue.flights or queue.waiting or queue.reservation.owner:
+        while queue.flights or queue.waiting or queue.reservations:
             if queue.may_start() and (batch := queue.take_batch()):
                 flight = _Flight(batch)
                 spawn(self._answer(name, queue, flight, queue.flights[-1] if queue.flights else None))
@@ -122,9 +123,7 @@ class Queues:
                 await flight.head
             else:
                 queue.changed.clear()
-                timer = asyncio.get_running_loop().call_later(0.05, queue.changed.set)  # Reservations expire.
                 await queue.changed.wait()
-                timer.cancel()
         del self._queues[name]
 
     async def _answer(self, name: str, queue: _Queue, flight: _Flight, ahead: _Flight | None) -> None:
@@ -140,7 +139,7 @@ class Queues:
             for waiting in flight.batch:
                 waiting.answer.set_result(landed.get(id(waiting.proposal)))
             for proposal in batch.proposals if batch else ():  # It may have been stale on an earlier build.
-                queue.reservation.release(proposal)
+                queue.reservations.release(proposal.op_id)
             _reserve_for_stale(queue, flight, landed)
         _settle(flight.head, None)
         _settle(flight.sent, False)
@@ -216,7 +215,7 @@ def _announce(queue: _Queue, flight: _Flight, batch: Batch) -> None:
 def _reserve_for_stale(queue: _Queue, flight: _Flight, accepted: Container[int]) -> None:
     for proposal in flight.proposals():
         if id(proposal) not in accepted:
-            queue.reservation.claim(proposal)
+            queue.reservations.claim(proposal)
 
 
 def _miss(flight: _Flight) -> None:

@@ -1,59 +1,116 @@
-"""A branch's reservation: it holds back what would make a slow operation stale again, while that one retries."""
+"""A branch's reservations. A plan that proves stale twice gets one, which holds back what would make it stale again.
+
+Plans that would spoil each other get theirs in turn. So a crowd that overlaps makes one more plan each, where a race
+would have all of them plan again for each that lands. Nothing here affects what lands, only when.
+"""
 
 import asyncio
 import time
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.lease import LAPSE_SECONDS
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
+from hedgerow.format.change import Change
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import spawn
 
 _WATCH_SECONDS = 0.25
+_LONGEST_WAIT_SECONDS = 3.0
 
 
-class Reservation:
-    def __init__(self, refs: Refs) -> None:
+class _Claim:
+    def __init__(self, stale: Proposal) -> None:
+        self.proposal = stale
+        self.granted = asyncio.Event()
+        self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
+
+    def is_spoiled_by(self, change: Change) -> bool:
+        return (
+            change.removes
+            or bool(change.reverts)
+            or (change.changes_values and self.proposal.plan.premises.attaches is not None)
+            or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))
+        )
+
+    def opposes(self, other: "_Claim") -> bool:
+        return self.is_spoiled_by(other.proposal.plan.change) or other.is_spoiled_by(
+            self.proposal.plan.change
+        )
+
+
+class Reservations:
+    def __init__(self, refs: Refs, changed: asyncio.Event) -> None:
+        """`changed` is set when one ends."""
         self._refs = refs
-        self._owner: Proposal | None = None
-        self._until = 0.0
+        self._changed = changed
+        self._granted: dict[str, _Claim] = {}
+        self._waiting: dict[str, _Claim] = {}
 
-    @property
-    def owner(self) -> Proposal | None:
-        return self._owner if time.monotonic() < self._until else None
+    def __bool__(self) -> bool:
+        return bool(self._granted)
 
     def claim(self, stale: Proposal) -> None:
-        """A far slower operation takes over, since quick ones could otherwise hold it in turn for ever."""
-        owner = self.owner
-        if stale is owner or stale.reserve_seconds > 2 * (owner.reserve_seconds if owner else 0):
-            self._owner, self._until = stale, time.monotonic() + stale.reserve_seconds
-            if stale is not owner:
-                spawn(self._watch(stale))
+        """Note that a proposal was stale. One that had its turn keeps it."""
+        if not stale.reserve_seconds:
+            return
+        claim = _Claim(stale)
+        if stale.op_id in self._granted:
+            self._grant(claim)
+        elif stale.op_id in self._waiting or any(map(claim.opposes, self._claims())):
+            self._waiting[stale.op_id] = claim
+        else:
+            self._grant(claim)
 
-    def release(self, proposal: Proposal) -> None:
-        """End it, if it is for this proposal's operation."""
-        if self._owner and self._owner.op_id == proposal.op_id:
-            self._owner = None
+    async def turn(self, stale: Proposal) -> None:
+        """Return when it is worth planning this operation again. One that is tired of waiting keeps its place."""
+        if claim := self._waiting.get(stale.op_id):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_LONGEST_WAIT_SECONDS):
+                    await claim.granted.wait()
+
+    def release(self, op_id: str) -> None:
+        if self._granted.pop(op_id, None) or self._waiting.pop(op_id, None):
+            self._changed.set()
+            waiting, self._waiting = self._waiting, {}
+            for claim in waiting.values():
+                if any(map(claim.opposes, self._claims())):
+                    self._waiting[claim.proposal.op_id] = claim
+                else:
+                    self._grant(claim)
 
     def holds_back(self, proposal: Proposal) -> bool:
-        if (owner := self.owner) is None:
-            return False
-        watched = owner.expected.keys()
-        return not (watched.isdisjoint(proposal.change.flags) and watched.isdisjoint(proposal.change.shadows))
+        change = proposal.plan.change
+        return proposal.op_id not in self._granted and any(
+            c.is_spoiled_by(change) for c in self._granted.values()
+        )
 
-    async def _watch(self, owner: Proposal) -> None:
-        """End it once the operation has an answer, or its lease is given up or lapses: no retry will come."""
-        seen, heard = None, time.monotonic()
-        await asyncio.sleep(_WATCH_SECONDS)
-        while self.owner is owner:
-            has_ended = False
+    def _claims(self) -> Iterator[_Claim]:
+        return chain(self._granted.values(), self._waiting.values())
+
+    def _grant(self, claim: _Claim) -> None:
+        self._granted[claim.proposal.op_id] = claim
+        claim.granted.set()
+        spawn(self._watch(claim))
+
+    async def _watch(self, claim: _Claim) -> None:
+        """End it in time, or once its operation has an answer, or its lease is given up or lapses."""
+        owner, seen = claim.proposal, None
+        heard = began = time.monotonic()
+        while (left := began + owner.reserve_seconds - time.monotonic()) > 0:
+            await asyncio.sleep(min(left, _WATCH_SECONDS))
+            if self._granted.get(owner.op_id) is not claim:
+                return
             with suppress(Unavailable):
                 answer, lease = await self._refs.get(records.OP + owner.op_id, owner.lease)
-                has_ended = bool(answer or (seen and not lease))
+                if answer or (seen and not lease):
+                    break
                 if lease != seen:
                     seen, heard = lease, time.monotonic()
-            if self.owner is owner and (has_ended or time.monotonic() - heard > LAPSE_SECONDS):
-                self.release(owner)
-            await asyncio.sleep(_WATCH_SECONDS)
+            if time.monotonic() - heard > LAPSE_SECONDS:
+                break
+        if self._granted.get(owner.op_id) is claim:
+            self.release(owner.op_id)

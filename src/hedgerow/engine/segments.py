@@ -1,10 +1,10 @@
 """Reading values out of segments, by address."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from itertools import pairwise
-from typing import TypeAlias, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +15,7 @@ from hedgerow.engine.memo import Memo
 from hedgerow.engine.pages import Fetch, Pages, Visit
 from hedgerow.engine.rowset import Runs
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, run_starts
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, Mask, run_starts
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_claims, decode_type, encode_type
 from hedgerow.storage.objects import Objects
 from hedgerow.tasks import Cache, map_eagerly, offload
@@ -33,23 +33,35 @@ _COPY_SPEEDUP = 16
 """How much quicker a plain copy is than other work on the same bytes."""
 
 
+class Kind(NamedTuple):
+    producer: str | None
+    keys: frozenset[str]
+    is_removal: bool
+
+
 class Segments:
     def __init__(self, log: Log, objects: Objects, cache_bytes: int) -> None:
         self._log = log
         self._objects = objects
         self._headers: Cache[Header] = Cache(cache_bytes // 4)
         self._pages = Pages(objects, cache_bytes * 3 // 4)
-        self._kind_numbers: dict[tuple[str | None, tuple[str, ...]], int] = {}
-        self._kinds: list[tuple[str | None, frozenset[str]]] = []
+        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool], int] = {}
+        self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32)
-        """A number for each combination of producer and keys, which `keys_of` explains."""
+        """A number for each `Kind`."""
         self.widths = Memo(partial(self._facts, _width), np.uint32)
         """The bytes that a segment has for each position, on average."""
 
-    def keys_of(self, kind: int, producer: str) -> frozenset[str]:
-        """The keys of this producer that segments of a kind hold."""
-        owner, keys = self._kinds[kind]
-        return keys if owner == producer else frozenset()
+    def kind(self, number: int) -> Kind:
+        return self._kinds[number]
+
+    async def have_values(self, stored: I64) -> Mask:
+        """Whether there is a value at each address, as against a removal or address 0."""
+        found: Mask = stored != 0
+        kinds = await self.kinds.get(stored[found] >> POSITION_BITS)
+        met = np.flatnonzero(np.bincount(kinds)).tolist()
+        found[found] = ~np.isin(kinds, [kind for kind in met if self._kinds[kind].is_removal])
+        return found
 
     async def entries(self, numbers: Sequence[int]) -> dict[int, Segment]:
         """The log's entries for segments that a commit refers to."""
@@ -66,6 +78,9 @@ class Segments:
         return {
             name: decode_type(column.type) for name, column in (await self.header(segment)).columns.items()
         }
+
+    async def row_columns(self, segment: Segment) -> Collection[str]:
+        return segment.keys or (await self.header(segment)).columns.keys()
 
     async def claims(self, segment: Segment) -> Claims:
         return decode_claims(
@@ -161,9 +176,11 @@ class Segments:
         return _complete(await self._log.facts(numbers, fact), numbers)
 
     def _kind(self, segment: Segment) -> int:
-        if (kind := self._kind_numbers.get((segment.producer, segment.keys))) is None:
-            kind = self._kind_numbers[segment.producer, segment.keys] = len(self._kinds)
-            self._kinds.append((segment.producer, frozenset(segment.keys)))
+        if (
+            kind := self._kind_numbers.get(key := (segment.producer, segment.keys, segment.is_removal))
+        ) is None:
+            kind = self._kind_numbers[key] = len(self._kinds)
+            self._kinds.append(Kind(segment.producer, frozenset(segment.keys), segment.is_removal))
         return kind
 
 

@@ -2,9 +2,12 @@
 
 from hedgerow.errors import HedgerowError
 
-VERSION = 1
+VERSION = 2
+"""What this release writes. It reads every earlier format as it is."""
 
 
 def check_version(version: int) -> None:
-    if version != VERSION:
-        raise HedgerowError(f"the store holds data of format {version}; this release reads format {VERSION}")
+    if not 1 <= version <= VERSION:
+        raise HedgerowError(
+            f"the store holds data of format {version}; this release reads formats 1 to {VERSION}"
+        )

@@ -5,6 +5,7 @@ of a 128-bit keyed hash. A producer's values claim a *word* of 64 neighbouring a
 producer and the word, the detail has a bit for each address, and the position is that of the first value.
 """
 
+from itertools import pairwise
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -111,6 +112,17 @@ def run_starts(values: I64) -> I64:
 def distinct(values: I64) -> I64:
     ordered = np.sort(values)
     return ordered[run_starts(ordered)]
+
+
+def grouped(labels: I64) -> list[tuple[int, I64]]:
+    """Each distinct label in order, with the ascending indexes at which it occurs."""
+    if not len(labels):
+        return []
+    if labels.min() == labels.max():
+        return [(int(labels[0]), np.arange(len(labels)))]
+    order = np.argsort(labels, kind="stable")
+    starts = run_starts(labels[order]).tolist()
+    return [(int(labels[order[start]]), order[start:stop]) for start, stop in pairwise([*starts, len(order)])]
 
 
 def _seed(producer: str) -> np.uint64:

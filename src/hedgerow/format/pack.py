@@ -11,7 +11,8 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.format import VERSION, check_version
+from hedgerow.format import VERSION, check_version, states
+from hedgerow.format.change import Plan
 from hedgerow.storage.objects import Bytes
 
 T = TypeVar("T")
@@ -29,14 +30,28 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     states: dict[int, int] = {}
     types: dict[str, bytes] = {}
     counts: dict[str, int] = {}
+    is_counted: bool = False
+    """Whether the counts of row columns are right. Format 1 counted only keys."""
+    attaches: int = 0
+    """How many commits along the first parents have changed values."""
+    removals: int = 0
+    """How many have removed, replaced or restored rows, freed a column, or reverted a merge."""
+    masks: dict[int, bytes] = {}
+    reverts: dict[str, str] = {}
 
 
 class Base(msgspec.Struct, frozen=True, array_like=True, tag=0):
     root: Pointer | None = None
     types: dict[str, bytes] = {}
-    """The type of each row column, and of each "producer/key"."""
+    """The type of each row column, and of each "producer/key". It is empty for one that was freed."""
     counts: dict[str, int] = {}
-    """How many rows have a revision of each "producer/key"."""
+    """How many rows have each of those."""
+    reverts: dict[str, str] = {}
+    """For each commit whose merge was reverted, the revert's op id. It is empty if that was undone."""
+    shared: Pointer | None = None
+    """Another base, with no root, whose maps these override. Many commits share it, however wide the schema."""
+    copied: int = 0
+    """How many entries of those maps have been stored again since `shared` was made."""
 
 
 class Inner(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -46,9 +61,16 @@ class Inner(msgspec.Struct, frozen=True, array_like=True, tag=1):
 
 class Leaf(msgspec.Struct, frozen=True, array_like=True, tag=2):
     states: bytes
+    cuts: bytes | None = None
+    """Those of all its small masks. A leaf of format 1 has none."""
+    large: dict[int, Pointer] = {}
 
 
-Node: TypeAlias = Base | Inner | Leaf
+class LargeMask(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    cuts: bytes
+
+
+Node: TypeAlias = Base | Inner | Leaf | LargeMask
 
 
 class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
@@ -68,6 +90,15 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     segments: list[int]
     """The segments that this operation wrote, as against those that it adopted."""
     manifest: Manifest
+    seals: list[bytes] = []
+    """Those of `segments`, by which the commit's id vouches for their bytes."""
+    plan: Plan | None = None
+    """What merging this write alone does to the branch that it was forked from."""
+    removed: int = 0
+    suppressed: int = 0
+    source: str = ""
+    """The name that a merge was given as its source."""
+    token: str = ""
 
 
 class _Lazy(Sequence[T]):
@@ -130,14 +161,22 @@ def decode(name: str, data: Bytes) -> Pack:
     def whole_commit(encoded: msgspec.Raw) -> StoredCommit:
         commit = _COMMIT.decode(encoded)
         manifest = replace(commit.manifest, base=commit.manifest.base and whole(commit.manifest.base))
+        if stored.version == 1:
+            manifest = replace(
+                manifest, states={n: states.from_format_1(s) for n, s in manifest.states.items()}
+            )
         return replace(commit, parents=tuple(map(whole, commit.parents)), manifest=manifest)
 
     def whole_node(encoded: msgspec.Raw) -> Node:
         node = _NODE.decode(encoded)
         if isinstance(node, Base):
-            return replace(node, root=node.root and whole(node.root))
+            return replace(
+                node, root=node.root and whole(node.root), shared=node.shared and whole(node.shared)
+            )
         if isinstance(node, Inner):
             return Inner({slot: (whole(child), rows) for slot, (child, rows) in node.children.items()})
+        if isinstance(node, Leaf):
+            return replace(node, large={number: whole(mask) for number, mask in node.large.items()})
         return node
 
     return Pack(_Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node))

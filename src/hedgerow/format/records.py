@@ -55,6 +55,8 @@ LEDGER = "ledger/"
 """For each swept epoch, the objects that were published in it."""
 SETTLED = (OP, DROPPED, GONE, LEDGER)
 
+ROW_PRODUCER = "/rows"
+"""Marks the segments that hold the revisions of rows which were ever removed or replaced."""
 ARCHIVE_PRODUCER = "/archive"
 """Marks the segments that hold archived keys, in the columns "key" and "value"."""
 

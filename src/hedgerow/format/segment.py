@@ -9,7 +9,8 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
-from xxhash import xxh3_64_intdigest
+from blake3 import blake3
+from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
 from hedgerow.format import VERSION, check_version
@@ -19,6 +20,7 @@ from hedgerow.storage.objects import Bytes, Span, object_name
 MAX_ROWS = 1 << POSITION_BITS
 TARGET_BYTES = 32 << 20
 PAGE_BYTES = 64 << 10
+_HASH_BYTES = 16
 
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
 _SLOT = np.dtype([("end", "<u4"), ("checksum", "<u4")])
@@ -33,12 +35,29 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     producer: str | None
     """None for rows."""
     keys: tuple[str, ...]
+    """For rows, their columns, which format 1 left out."""
     claims_offset: int
     """The claims follow the pages, so this is also the size of the data."""
     slots: bytes
     header_offset: int
     header_length: int
     header_checksum: int
+    claims_hash: bytes = b""
+    """Equal for segments that make the same claims. Format 1 has none."""
+    content_hash: bytes = b""
+    """Equal for segments that also have the same columns. Format 1 has none."""
+    is_removal: bool = False
+    """Whether its revisions say that their keys are absent."""
+
+    @property
+    def claims_ids(self) -> bool:
+        """Whether it claims ids, and not addresses. Only the store's own producers start with a slash."""
+        return self.producer is None or self.producer.startswith("/")
+
+    def seal(self) -> bytes:
+        """A hash of all that the entry says about the content. The object's name is a hash of its bytes."""
+        said = self.object, self.size, self.producer, self.keys, self.header_checksum, self.is_removal
+        return blake3(msgspec.msgpack.encode(said)).digest(_HASH_BYTES)
 
     def header_span(self) -> Span:
         return Span(self.header_offset, self.header_length, lambda data: _sum(data) == self.header_checksum)
@@ -124,6 +143,7 @@ def encode(
     keys: tuple[str, ...],
     columns: Mapping[str, pa.Array],
     claims: Claims,
+    is_removal: bool = False,
 ) -> tuple[Segment, bytes]:
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [b"hedgerow segment" + os.urandom(16)]
@@ -141,17 +161,21 @@ def encode(
     header = msgspec.msgpack.encode(Header(VERSION, op_id, described))
     data = b"".join([*parts, packed, header])
     size = len(next(iter(columns.values())))
-    name = object_name(epoch, data)
-    return Segment(
-        name, size, producer, keys, offset, slots, offset + len(packed), len(header), _sum(header)
-    ), data
+    claims_hash = xxh3_128_digest(packed)
+    layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
+    content_hash = blake3(layout + xxh3_128_digest(memoryview(data)[len(parts[0]) : offset])).digest(
+        _HASH_BYTES
+    )
+    header_span = offset + len(packed), len(header), _sum(header)
+    entry = object_name(epoch, data), size, producer, keys, offset, slots, *header_span
+    return Segment(*entry, claims_hash, content_hash, is_removal), data
 
 
 def decode_claims(segment: Segment, data: Bytes) -> Claims:
     """All of a segment's claims, in the order of their positions."""
     stored = np.frombuffer(data, CLAIM)
     order = np.argsort(stored["position"], kind="stable")
-    return Claims(stored["key"][order], stored["detail"][order], exact=segment.producer is None)
+    return Claims(stored["key"][order], stored["detail"][order], exact=segment.claims_ids)
 
 
 def _encode_claims(claims: Claims) -> tuple[memoryview, bytes]:

@@ -1,27 +1,19 @@
-"""The tree of a commit: one state for each segment number, shared between commits wherever it is equal.
+"""The tree of a commit: the state and mask of each segment number, shared between commits wherever they are equal.
 
-A state holds the segment's rows, three flags, and above them its *shadow*: a count that rises each time one of
-its rivals becomes live. Nodes come from the caller's `Nodes`; nothing here does I/O.
+Nodes come from the caller's `Nodes`; nothing here does I/O.
 """
 
 from collections.abc import AsyncIterator, Mapping
 from itertools import groupby
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.format import masks
 from hedgerow.format.claims import I64
-from hedgerow.format.pack import Inner, Leaf, Node, Pointer, pointer
-
-ROWS = (1 << 17) - 1
-LIVE = 1 << 17
-"""The segment is part of the commit's content."""
-SEEN = 1 << 18
-"""Everything in the segment is in the commit, or superseded there, whether or not the segment is live."""
-CONTESTED = 1 << 19
-"""The segment had rivals when it was written."""
-SHADOW = 1 << 20
+from hedgerow.format.pack import Inner, LargeMask, Leaf, Node, Pointer, pointer
+from hedgerow.format.states import MASKED, ROWS, from_format_1
 
 LEAF_BITS = 12
 LEAF_MASK = (1 << LEAF_BITS) - 1
@@ -29,20 +21,38 @@ FANOUT_BITS = 6
 FANOUT_MASK = (1 << FANOUT_BITS) - 1
 HEIGHT = 4
 
-EMPTY_LEAF = np.zeros(1 << LEAF_BITS, np.int64)
+_SMALL_CUTS = 32
+
+
+class OpenLeaf(NamedTuple):
+    states: I64
+    cuts: I64
+    """Those of its small masks, each above its segment's place in the leaf."""
+    large: Mapping[int, Pointer]
+    """The other masks, by segment number."""
+
+
+EMPTY_LEAF = OpenLeaf(np.zeros(1 << LEAF_BITS, np.int64), masks.NO_CUTS, {})
 
 
 class Nodes(Protocol):
     async def inner(self, pointer: Pointer | None) -> Inner: ...
 
-    async def leaf(self, pointer: Pointer | None) -> I64: ...
+    async def leaf(self, pointer: Pointer | None) -> OpenLeaf: ...
+
+    async def mask(self, pointer: Pointer) -> I64: ...
 
 
-def decode_leaf(leaf: Leaf) -> I64:
-    return np.frombuffer(pa.decompress(leaf.states, EMPTY_LEAF.nbytes, "zstd", asbytes=True), np.int64)
+def decode_leaf(leaf: Leaf) -> OpenLeaf:
+    found = np.frombuffer(
+        pa.decompress(leaf.states, EMPTY_LEAF.states.nbytes, "zstd", asbytes=True), np.int64
+    )
+    if leaf.cuts is None:
+        return EMPTY_LEAF._replace(states=from_format_1(found))
+    return OpenLeaf(found, masks.decode(leaf.cuts), leaf.large)
 
 
-async def find_leaf(nodes: Nodes, root: Pointer | None, index: int) -> I64:
+async def find_leaf(nodes: Nodes, root: Pointer | None, index: int) -> OpenLeaf:
     at = root
     for level in reversed(range(HEIGHT)):
         at = _child(await nodes.inner(at), index >> level * FANOUT_BITS & FANOUT_MASK)
@@ -79,21 +89,44 @@ async def leaf_rows(
 
 
 async def rewrite(
-    nodes: Nodes, root: Pointer | None, states: Mapping[int, int], out: list[Node], height: int = HEIGHT
+    nodes: Nodes,
+    root: Pointer | None,
+    states: Mapping[int, int],
+    new_masks: Mapping[int, bytes],
+    out: list[Node],
+    height: int = HEIGHT,
 ) -> tuple[Pointer, int]:
-    """Append to `out` the nodes of a tree with these states set. Returns its root within `out`, and its rows."""
+    """Append to `out` the nodes of a tree with these states and masks. Returns its root within `out`, and its rows."""
     if height == 0:
-        leaf = (await nodes.leaf(root)).copy()
-        leaf[[number & LEAF_MASK for number in states]] = list(states.values())
-        out.append(Leaf(pa.compress(leaf.tobytes(), "zstd", asbytes=True)))
-        return pointer("", len(out) - 1), int((leaf & ROWS).sum())
+        return _rewrite_leaf(await nodes.leaf(root), states, new_masks, out)
     inner = await nodes.inner(root)
     children = dict(inner.children)
     shift = LEAF_BITS + (height - 1) * FANOUT_BITS
     for slot, group in groupby(sorted(states.items()), lambda item: item[0] >> shift & FANOUT_MASK):
-        children[slot] = await rewrite(nodes, _child(inner, slot), dict(group), out, height - 1)
+        children[slot] = await rewrite(nodes, _child(inner, slot), dict(group), new_masks, out, height - 1)
     out.append(Inner(children))
     return pointer("", len(out) - 1), sum(rows for _, rows in children.values())
+
+
+def _rewrite_leaf(
+    old: OpenLeaf, states: Mapping[int, int], new_masks: Mapping[int, bytes], out: list[Node]
+) -> tuple[Pointer, int]:
+    found = old.states.copy()
+    found[[number & LEAF_MASK for number in states]] = list(states.values())
+    keeps_mask = found & MASKED != 0
+    added, large = [], {}
+    for number in sorted(new_masks.keys() & states.keys()):
+        keeps_mask[number & LEAF_MASK] = False
+        if len(cuts := masks.decode(new_masks[number])) <= _SMALL_CUTS:
+            added.append(cuts + ((number & LEAF_MASK) << masks.CUT_BITS))
+        else:
+            large[number] = pointer("", len(out))
+            out.append(LargeMask(new_masks[number]))
+    small = np.sort(np.concatenate([old.cuts[keeps_mask[old.cuts >> masks.CUT_BITS]], *added]))
+    large |= {number: mask for number, mask in old.large.items() if keeps_mask[number & LEAF_MASK]}
+    packed = pa.compress(found.tobytes(), "zstd", asbytes=True)
+    out.append(Leaf(packed, masks.encode(small) if len(small) else b"", large))
+    return pointer("", len(out) - 1), int((found & ROWS).sum())
 
 
 def _child(inner: Inner, slot: int) -> Pointer | None:

@@ -13,7 +13,13 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
         {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok"},
     ),
     messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
-    messages.ImportRows: ("ImportRows", {"branch": "branch"}),
+    messages.ImportRows: ("ImportRows", {"branch": "branch", "replace": "replace"}),
+    messages.Remove: ("Remove", {"branch": "branch"}),
+    messages.Detach: (
+        "Detach",
+        {"branch": "branch", "producer": "producer", "keys": "keys", "from_all": "from_all"},
+    ),
+    messages.Revert: ("Revert", {"commit": "commit", "branch": "branch"}),
     messages.Attach: ("Attach", {"branch": "branch", "producer": "producer", "policy": "policy"}),
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }

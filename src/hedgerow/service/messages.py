@@ -45,6 +45,7 @@ class DeleteBranch(Operation, frozen=True):
 
 class ImportRows(Operation, frozen=True):
     branch: str
+    replace: bool = False
 
 
 class Attach(Operation, frozen=True):
@@ -57,6 +58,23 @@ class Merge(Operation, frozen=True):
     source: str
     into: str
     policy: Literal["merge", "into", "source"]
+
+
+class Remove(Operation, frozen=True):
+    branch: str
+
+
+class Detach(Operation, frozen=True):
+    branch: str
+    producer: str
+    keys: list[str] | None
+    from_all: bool
+    """Whether it is meant for every row, and not for the ids that travel with it."""
+
+
+class Revert(Operation, frozen=True):
+    commit: str
+    branch: str
 
 
 class TryMerge(Request[Commit], frozen=True):

@@ -4,7 +4,7 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 """
 
 from hedgerow.values.assembly import Page, as_page, assemble
-from hedgerow.values.compare import equal
+from hedgerow.values.compare import differ, equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes
 from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, value_names
@@ -21,6 +21,7 @@ __all__ = [
     "assemble",
     "bare_type",
     "canonical",
+    "differ",
     "equal",
     "expanded_bytes",
     "fixed_bytes",

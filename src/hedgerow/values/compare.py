@@ -19,6 +19,14 @@ def equal(a: pa.Array | pa.ChunkedArray, b: pa.Array | pa.ChunkedArray) -> Mask:
     return _equal(split(a, bare_type(ours)), split(b, bare_type(theirs)))
 
 
+def differ(a: pa.Array, b: pa.Array) -> Mask:
+    """The opposite of `equal`, for any types. Of values whose types clash, only nulls are equal."""
+    if unify(a.type, b.type) is not None:
+        return ~equal(a, b)
+    either: Mask = np.logical_or(*(side.is_valid().to_numpy(zero_copy_only=False) for side in (a, b)))
+    return either
+
+
 def _equal(a: Parts, b: Parts) -> Mask:
     if pa.null() in (a.type, b.type):  # Widening it could take far more memory than both sides have.
         return ~(a.present() | b.present())

@@ -45,7 +45,7 @@ def is_scattered(segment: Segment) -> bool:
     """Whether it holds small values, which are very few or lie far apart."""
     words = (segment.header_offset - segment.claims_offset) // CLAIM.itemsize
     return (
-        segment.producer not in (None, records.ARCHIVE_PRODUCER)
+        not (segment.claims_ids or segment.is_removal)
         and (segment.size <= _TINY_VALUES or words * 4 > segment.size)
         and segment.claims_offset <= segment.size * MAX_VALUE_BYTES + 4096
     )

@@ -1,11 +1,10 @@
-"""The rows and values in which two versions differ. Only segments that are live in one of them are read.
+"""The rows and values in which two versions differ. Only what one of them holds and the other does not is read.
 
-A live segment's values are for live rows. So whatever stands in a shared segment on both sides is equal, and every
-difference has a side that stands in a segment which the other version lacks.
+Whatever stands at an address that both hold is equal, so every difference has a side that stands at one of its own.
+The exception is a row that was removed or replaced, whose keys come and go with it. Those are compared with the row.
 """
 
-from collections.abc import AsyncIterator, Sequence
-from itertools import pairwise
+from collections.abc import AsyncIterator, Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,137 +12,145 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Part
-from hedgerow.engine import lookup, narrowing
-from hedgerow.engine.commits import Version
+from hedgerow.engine import layouts, lookup
 from hedgerow.engine.core import Engine
+from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, claim_ids, claimed_addresses, run_starts
+from hedgerow.format.claims import I64, Mask, claimed_addresses, distinct
+from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.tasks import map_limited, offload
 
 _KEYS_A_PART = 4
 _SEGMENTS_A_PAGE = 2048
-_COMPARED_BYTES = 32 << 20
 
 
 async def parts(engine: Engine, old: Version, new: Version, after: int) -> list[Part]:
     """The next parts to compare, from the segments numbered above `after`."""
-    differing = await old.live_beyond(new) + await new.live_beyond(old)
-    numbers = sorted(number for number, _, _ in differing if number > after)[:_SEGMENTS_A_PAGE]
+    differing = distinct(np.concatenate([(await old.beyond(new)).live(), (await new.beyond(old)).live()]))
+    numbers = differing[differing > after][:_SEGMENTS_A_PAGE].tolist()
     return [
-        Part(number, first, segment.size * (len(segment.keys[first : first + _KEYS_A_PART]) or 1))
+        Part(number, first, segment.size * (len(_keys(segment, first)) or 1))
         for number, segment in sorted((await engine.segments.entries(numbers)).items())
-        for first in range(0, len(segment.keys) or 1, _KEYS_A_PART)
+        for first in ([0] if segment.claims_ids else range(0, len(segment.keys), _KEYS_A_PART))
     ]
 
 
 async def compare(engine: Engine, old: Version, new: Version, wanted: Sequence[Part]) -> pa.Table:
     """The differences that these parts account for. Each difference belongs to one part."""
-    refusal = f"a comparison takes parts that only one commit holds, of at most {MAX_CELLS:,} values in all"
+    refusal = (
+        f"a comparison takes parts that one of the commits holds, of at most {MAX_CELLS:,} values in all"
+    )
     numbers = [part.segment for part in wanted]
     if not all(0 < number <= max(old.manifest.last, new.manifest.last) for number in numbers):
         raise InvalidInput(refusal)
-    in_old, in_new = await old.are_live(numbers), await new.are_live(numbers)
-    if (in_old == in_new).any():
+    if not (await old.are_live(numbers) | await new.are_live(numbers)).all():
         raise InvalidInput(refusal)
     segments = await engine.segments.entries(numbers)
-    keys = [segments[part.segment].keys[part.first_key :][:_KEYS_A_PART] for part in wanted]
+    keys = [_keys(segments[part.segment], part.first_key) for part in wanted]
     if sum(segments[n].size * (len(held) or 1) for n, held in zip(numbers, keys, strict=True)) > MAX_CELLS:
         raise InvalidInput(refusal)
 
     async def find(at: int) -> list[pa.RecordBatch]:
-        side = _Side(engine, new, old, True) if in_new[at] else _Side(engine, old, new, False)
-        number, segment = numbers[at], segments[numbers[at]]
-        found = side.values(number, segment, keys[at]) if segment.producer else side.rows(number, segment)
-        return [batch async for batch in found]
+        number, segment, found = numbers[at], segments[numbers[at]], []
+        in_old, in_new = await old.held(number, segment.size), await new.held(number, segment.size)
+        sides = (
+            (_Side(engine, old, new, False), in_old & ~in_new),
+            (_Side(engine, new, old, True), in_new & ~in_old),
+        )
+        for side, own in sides:
+            if own.any() and segment.producer != ROW_PRODUCER:
+                stored = addresses_of(number, segment)[own]
+                batches = (
+                    side.values(segment, keys[at], own, stored) if segment.producer else side.rows(stored)
+                )
+                found += [batch async for batch in batches]
+        return found
 
     batches = [batch for found in await map_limited(find, range(len(wanted)), 4) for batch in found]
     return pa.Table.from_batches(batches, DIFF_SCHEMA).combine_chunks()
 
 
+def _keys(segment: Segment, first: int) -> tuple[str, ...]:
+    return () if segment.claims_ids else segment.keys[first:][:_KEYS_A_PART]
+
+
 class _Side(NamedTuple):
-    """Compares segments that are live in `ours` alone."""
+    """Compares what `ours` alone holds. If each side has something of its own for a cell, the new side reports it."""
 
     engine: Engine
     ours: Version
     theirs: Version
     is_new: bool
 
-    async def rows(self, number: int, segment: Segment) -> AsyncIterator[pa.RecordBatch]:
-        here = addresses_of(number, segment)
-        there = await self._locate(here)
-        names = {name for name in self.ours.types | self.theirs.types if "/" not in name} - {"id"}
-        changed = await self._differ(here, there * self.is_new, {name: name for name in names})
-        yield await self._report(here, there == 0, changed, None, None)
+    async def rows(self, here: I64) -> AsyncIterator[pa.RecordBatch]:
+        there, is_revised = await self._locate(here)
+        reports = (there == 0) | self.is_new
+        here, there, is_revised = here[reports], there[reports], is_revised[reports]
+        yield await self._report(here, here, there, None, None)
+        if is_revised.any():
+            here, there = here[is_revised], there[is_revised]
+            for producer, keys in self.ours.keys_by_producer(self.theirs.types).items():
+                ours = await lookup.find_values(self.engine, self.ours, producer, keys, here)
+                theirs = await lookup.find_values(self.engine, self.theirs, producer, keys, there)
+                for key in keys:
+                    yield await self._report(here, ours[key], theirs[key], producer, key)
 
     async def values(
-        self, number: int, segment: Segment, keys: Sequence[str]
+        self, segment: Segment, keys: Sequence[str], own: Mask, stored: I64
     ) -> AsyncIterator[pa.RecordBatch]:
         assert segment.producer
         engine, producer = self.engine, segment.producer
-        rows = claimed_addresses(producer, await engine.segments.claims(segment))
-        ours = await lookup.find_values(engine, self.ours, producer, keys, rows)
-        located = rows.copy()
-        moved = np.flatnonzero(~await self.theirs.are_live(rows >> POSITION_BITS))
-        located[moved] = await self._locate(rows[moved])
-        order = np.argsort(located, kind="stable")[np.count_nonzero(located == 0) :]
-        theirs = await lookup.find_values(engine, self.theirs, producer, keys, located[order])
+        rows = claimed_addresses(producer, await engine.segments.claims(segment))[own]
+        located, wanted = rows.copy(), await self.ours.holds(rows)
+        if len(moved := np.flatnonzero(wanted & ~await self.theirs.holds(rows))):
+            located[moved], is_revised = await self._locate(rows[moved])
+            wanted[moved] = ~is_revised
+        ours = await lookup.find_values(engine, self.ours, producer, keys, rows, with_removals=True)
+        theirs = await lookup.find_values(engine, self.theirs, producer, keys, located, with_removals=True)
         for key in keys:
-            here, there = ours[key], np.zeros(len(rows), np.int64)
-            there[order] = theirs[key]
-            stands = here >> POSITION_BITS == number
-            # If each side's value is in a segment of its own, the new side's reports the pair.
-            reports = stands & (self.is_new or await self.ours.are_live(there >> POSITION_BITS))
-            changed = await self._differ(here, there * reports, {key: f"{producer}/{key}"})
-            yield await self._report(rows, stands & (there == 0), changed, producer, key)
+            here, there = ours[key], theirs[key]
+            reports = wanted & (here == stored) & (self.is_new or (there == 0) | await self.ours.holds(there))
+            here, there = [
+                side[reports] * await engine.segments.have_values(side[reports]) for side in (here, there)
+            ]
+            yield await self._report(rows[reports], here, there, producer, key)
 
-    async def _locate(self, rows: I64) -> I64:
-        """The other version's address for the id of each of our rows, or 0."""
-        claims = claim_ids(self.engine.store.secret, await self._ids(rows))
-        matches = await lookup.probe(self.engine, self.theirs, claims)
-        return await lookup.find_rows(self.theirs, matches, len(rows))
+    async def _locate(self, rows: I64) -> tuple[I64, Mask]:
+        """The other version's address for the id of each of our rows, or 0, and which were removed or replaced."""
+        _, (ours, theirs) = await lookup.find_again(self.engine, rows, self.ours, self.theirs)
+        return theirs.rows, (ours.revisions | theirs.revisions) != 0
 
-    async def _differ(self, here: I64, there: I64, columns: dict[str, str]) -> Mask:
-        """Where `there` is not 0 and holds something else. `columns` maps stored names to those of the schema."""
-        differ = np.zeros(len(here), bool)
-        pairs = np.flatnonzero(there)
-        segments = self.engine.segments
-        sizes = [await segments.widths.get(side[pairs] >> POSITION_BITS) for side in (here, there)]
-        starts = run_starts(np.cumsum(sizes[0] + sizes[1]) // _COMPARED_BYTES)
-        for start, stop in pairwise([*starts.tolist(), len(pairs)]):
-            async for group, mine in self._read(self.ours, here, pairs[start:stop], columns):
-                async for at, other in self._read(self.theirs, there, group, columns):
-                    for name in columns:
-                        ours = (
-                            mine[name] if len(at) == len(group) else mine[name].take(group.searchsorted(at))
-                        )
-                        differ[at] |= await offload(ours.nbytes, _unequal, ours, other[name])
+    async def _differ(self, here: I64, there: I64, names: Collection[str] | None) -> Mask:
+        """Which pairs of addresses hold different things in these columns, or in any."""
+        differ, segments = np.zeros(len(here), bool), self.engine.segments
+        async for group, mine in layouts.read(segments, here, names):
+            async for at, other in layouts.read(segments, there[group], names):
+                absent = pa.nulls(len(at))
+                for name in {*mine, *other}:
+                    ours = (
+                        absent
+                        if name not in mine
+                        else mine[name]
+                        if len(at) == len(group)
+                        else mine[name].take(at)
+                    )
+                    differ[group[at]] |= await offload(
+                        ours.nbytes, values.differ, ours, other.get(name, absent)
+                    )
         return differ
 
-    async def _read(
-        self, version: Version, addresses: I64, at: I64, columns: dict[str, str]
-    ) -> AsyncIterator[tuple[I64, dict[str, pa.Array]]]:
-        """The values at `addresses[at]` in groups, each with its part of `at`."""
-        segments = self.engine.segments
-        schema = {name: version.type(column) or pa.null() for name, column in columns.items()}
-        for group, types in await narrowing.groups(segments, dict.fromkeys(schema, addresses[at]), schema):
-            yield at[group], await segments.take(addresses[at[group]], types)
-
     async def _report(
-        self, rows: I64, alone: Mask, changed: Mask, producer: str | None, key: str | None
+        self, rows: I64, here: I64, there: I64, producer: str | None, key: str | None
     ) -> pa.RecordBatch:
-        at = np.flatnonzero(alone | changed)
-        changes = pa.array(["added" if self.is_new else "removed", "changed"]).take(changed[at].view(np.int8))
+        """The differences between what is stored at two addresses for each row. Address 0 is absent."""
+        differs = (here == 0) != (there == 0)
+        pairs = np.flatnonzero((here != there) & ~differs)
+        differs[pairs] = await self._differ(here[pairs], there[pairs], key and [key])
+        at = np.flatnonzero(differs)
+        kinds = ["changed", "added", "removed"] if self.is_new else ["changed", "removed", "added"]
+        changes = pa.array(kinds).take((there[at] == 0) + 2 * (here[at] == 0))
         owner = [pa.repeat(pa.scalar(text, pa.string()), len(at)) for text in (producer, key)]
-        return pa.record_batch([await self._ids(rows[at]), *owner, changes], schema=DIFF_SCHEMA)
-
-    async def _ids(self, rows: I64) -> pa.StringArray:
-        return values.canonical((await self.engine.segments.take(rows, {"id": pa.string()}))["id"])
-
-
-def _unequal(ours: pa.Array, theirs: pa.Array) -> Mask:
-    """Of values whose types clash, only nulls are equal."""
-    if values.unify(ours.type, theirs.type) is not None:
-        return ~values.equal(ours, theirs)
-    either: Mask = np.logical_or(*(side.is_valid().to_numpy(zero_copy_only=False) for side in (ours, theirs)))
-    return either
+        return pa.record_batch(
+            [await lookup.ids_at(self.engine, rows[at]), *owner, changes], schema=DIFF_SCHEMA
+        )

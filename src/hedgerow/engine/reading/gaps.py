@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine import lookup
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import selection
 from hedgerow.engine.rowset import RowSet
+from hedgerow.engine.version import Version
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 
 

@@ -9,12 +9,13 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.differences import Origin, State
 from hedgerow.engine import lookup
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
 from hedgerow.engine.operation import writers
-from hedgerow.format import records, tree
+from hedgerow.engine.version import Version
+from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_addresses, claim_ids
+from hedgerow.format.states import SEEN
 from hedgerow.outcomes import Commit
 
 
@@ -34,7 +35,11 @@ async def history(engine: Engine, version: Version, sample_id: str) -> list[tupl
     for stored, commit in writes.items():
         number = stored >> POSITION_BITS
         segment = (await engine.segments.entries([number]))[number]
-        types = {key: version.type(f"{segment.producer}/{key}") for key in segment.keys}
+        was_held = await (await engine.commits.version(commit.id)).holds(np.array([stored]))
+        if segment.producer == records.ROW_PRODUCER or segment.is_removal or not was_held:
+            continue
+        stored_types = await engine.segments.types(segment) if segment.producer else {}
+        types = {key: stored_types[key] for key in segment.keys if segment.producer}
         found = await engine.segments.take(np.array([stored]), types) or {"": pa.nulls(1)}
         for key, value in found.items():
             write = _Write(stored, commit, values.canonical(value))
@@ -70,7 +75,7 @@ async def _writes(engine: Engine, version: Version, candidates: I64) -> dict[int
     writes: dict[int, Commit] = {}
     versions = [version]
     while versions:
-        seen = (await versions.pop().states(candidates >> POSITION_BITS) & tree.SEEN).astype(bool)
+        seen = (await versions.pop().states(candidates >> POSITION_BITS) & SEEN).astype(bool)
         found, candidates = candidates[seen], candidates[~seen]
         for stored, commit in zip(found.tolist(), await writers(engine, found), strict=True):
             assert isinstance(commit, Commit)
@@ -105,11 +110,11 @@ async def _origins(
 
 
 async def _standing(version: Version, writes: Sequence[_Write]) -> _Write | None:
-    live = await version.are_live(write.stored >> POSITION_BITS for write in writes)
+    live = await version.holds(np.array([write.stored for write in writes]))
     return max(
         (writes[at] for at in np.flatnonzero(live).tolist()), key=lambda each: each.stored, default=None
     )
 
 
 def _same(one: _Write, other: _Write) -> bool:
-    return bool(values.equal(one.value, other.value)[0])
+    return not values.differ(one.value, other.value)[0]

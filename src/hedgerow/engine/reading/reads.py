@@ -9,16 +9,17 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine import index_audit, lookup
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
 from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.views import addresses_at
 from hedgerow.engine.rowset import RowSet, Runs, ranges
+from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.format import tree
+from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
+from hedgerow.format.states import MASKED, ROWS
 
 MAX_READ_ROWS = 1 << 21
 _PIECES_A_PAGE = 2048
@@ -31,7 +32,7 @@ _SAMPLE_STEP = 1024
 
 
 class Piece(NamedTuple):
-    """Consecutive rows of one segment."""
+    """Consecutive rows of one segment, counted among those that the commit holds."""
 
     segment: int
     start: int
@@ -68,7 +69,7 @@ async def pieces(
     if not has_keys:
         page = slice(np.cumsum(counts).searchsorted(MAX_READ_ROWS // 2) + 1)
         numbers, starts, stops, counts, widths = (a[page] for a in (numbers, starts, stops, counts, widths))
-    rows = RowSet.spanning(numbers << POSITION_BITS, (numbers << POSITION_BITS) + counts)
+    rows = RowSet.spanning(*await _addresses(version, numbers, np.zeros_like(counts), counts))
     found = await selection.find_keys(engine, version, varying, rows)
     sizes = np.repeat(widths, counts) + await selection.key_bytes(engine, found, len(rows))
     ends = np.concatenate([[0], np.cumsum(sizes)])
@@ -83,7 +84,7 @@ async def pieces(
 async def read(engine: Engine, version: Version, wanted: Sequence[Piece], columns: list[str]) -> pa.Table:
     """These ascending pieces as one batch, in canonical form."""
     schema = select(version, columns)
-    starts, stops = await _ranges(version, wanted)
+    starts, stops = await ranges_of(version, wanted)
     rows, counts = RowSet.spanning(starts, stops), stops - starts
     keys = await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, starts >> POSITION_BITS, counts)
@@ -141,7 +142,7 @@ async def missing_among(
 
 async def lacking(engine: Engine, version: Version, producer: str, key: str, wanted: Sequence[Piece]) -> I64:
     """The addresses of the rows of these pieces that have no revision of a key."""
-    starts, stops = await _ranges(version, wanted)
+    starts, stops = await ranges_of(version, wanted)
     rows = RowSet.spanning(starts, stops)
     ((_, runs),) = await lookup.find_runs(engine, version, producer, [key], rows)
     gaps = runs.uncovered(len(rows))
@@ -154,12 +155,16 @@ async def visibly_lacking(
     engine: Engine, version: Version, producer: str, key: str, wanted: Sequence[Piece]
 ) -> list[Piece]:
     """The pieces in which the first row, the last, or one of a few between has no revision of a key."""
-    starts, stops = await _ranges(version, wanted)
+    starts, stops = await ranges_of(version, wanted)
     counts = (stops - starts - 1) // _SAMPLE_STEP + 1
     steps = ranges(np.zeros_like(counts), counts) * _SAMPLE_STEP
     sample = distinct(np.concatenate([np.repeat(starts, counts) + steps, stops - 1]))
     stored = (await lookup.find_values(engine, version, producer, [key], sample))[key]
-    return [wanted[at] for at in distinct(stops.searchsorted(sample[stored == 0], "right")).tolist()]
+    gaps = sample[stored == 0]
+    within = starts.searchsorted(gaps, "right") - 1
+    places = (np.cumsum(stops - starts) - stops)[within] + gaps
+    ends = np.cumsum([piece.stop - piece.start for piece in wanted])
+    return [wanted[at] for at in distinct(ends.searchsorted(places, "right")).tolist()]
 
 
 async def missing_in(
@@ -177,7 +182,7 @@ async def _segments(version: Version, start: int, stop: int) -> I64:
         if before >= stop or listed >= _PIECES_A_PAGE:
             break
         if before + count > start:
-            rows = await version.leaf(index) & tree.ROWS
+            rows = await version.leaf(index) & ROWS
             firsts = np.cumsum(rows) - rows + before
             starts, stops = np.clip(start - firsts, 0, rows), np.clip(stop - firsts, 0, rows)
             at = np.flatnonzero(starts < stops)
@@ -231,16 +236,31 @@ async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
     return await lookup.require_rows(engine, version, ids, claim_ids(engine.store.secret, ids))
 
 
-async def _ranges(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
-    """The addresses at which the pieces start and stop."""
+async def ranges_of(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
+    """The ranges of addresses that the pieces cover: where they start, and where they stop."""
     refusal = f"a read takes ascending pieces of the commit, of at most {MAX_READ_ROWS:,} rows in all"
-    if not wanted or not all(
-        0 < n <= version.manifest.last and 0 <= a < b <= tree.ROWS for n, a, b, _ in wanted
-    ):
+    if not wanted or not all(0 < n <= version.manifest.last and 0 <= a < b <= ROWS for n, a, b, _ in wanted):
         raise InvalidInput(refusal)
     numbers, starts, stops = np.array([piece[:3] for piece in wanted]).T
-    too_long = (stops > await version.states(numbers) & tree.ROWS).any()
-    starts, stops = starts + (numbers << POSITION_BITS), stops + (numbers << POSITION_BITS)
-    if too_long or (starts[1:] < stops[:-1]).any() or (stops - starts).sum() > MAX_READ_ROWS:
+    too_long = (stops > await version.states(numbers) & ROWS).any()
+    bases = numbers << POSITION_BITS
+    if (
+        too_long
+        or ((bases + starts)[1:] < (bases + stops)[:-1]).any()
+        or (stops - starts).sum() > MAX_READ_ROWS
+    ):
         raise InvalidInput(refusal)
-    return starts, stops
+    return await _addresses(version, numbers, starts, stops)
+
+
+async def _addresses(version: Version, numbers: I64, starts: I64, stops: I64) -> tuple[I64, I64]:
+    """`ranges_of`, for pieces that are known to be sound."""
+    is_masked = await version.states(numbers) & MASKED != 0
+    bases = numbers << POSITION_BITS
+    if not is_masked.any():
+        return bases + starts, bases + stops
+    cuts = [(bases + starts)[~is_masked], (bases + stops)[~is_masked]]
+    for at in np.flatnonzero(is_masked).tolist():
+        cuts.append(masks.between(await version.cuts(int(numbers[at])), starts[at], stops[at]) + bases[at])
+    ordered = np.sort(np.concatenate(cuts))
+    return ordered[::2].copy(), ordered[1::2].copy()

@@ -7,10 +7,10 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine import lookup
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.rowset import RowSet, Runs
 from hedgerow.engine.segments import Types
+from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
 from hedgerow.tasks import map_eagerly

@@ -1,7 +1,7 @@
 """Gathering the conflicts of a write or merge into one refusal."""
 
 import asyncio
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -30,6 +30,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
+    cause: Literal["differs", "removed", "changed"] = "differs"
 
 
 class Conflicts:
@@ -71,16 +72,20 @@ class Conflicts:
         first, (into_values, source_values) = clashes[0], map(pa.concat_arrays, sides)
         where = f"{first.producer}/{first.key} of" if first.key else "the row of"
         ours, theirs = (values.as_text(side[:1], 80)[0].as_py() for side in (into_values, source_values))
+        why = {
+            "differs": f"is {ours} on that branch, and {theirs} is offered",
+            "removed": "was removed from that branch on purpose; replace=True restores it",
+            "changed": "has changed again since that commit",
+        }[first.cause]
         return Conflict(
-            f"{action} has {self.total} conflict{'s' * (self.total != 1)}; "
-            f"{where} {ids[0].as_py()!r} is {ours} on that branch, and {theirs} is offered",
+            f"{action} has {self.total} conflict{'s' * (self.total != 1)}; {where} {ids[0].as_py()!r} {why}",
             self.total,
             _cells(ids, producers, keys, into_values, source_values, into_commits, source_commits),
         )
 
 
 def type_conflict(
-    action: str, clashes: dict[str, tuple[pa.DataType, pa.DataType]], into: str, source: str
+    action: str, clashes: dict[str, tuple[pa.DataType, pa.DataType]], into: str, source: str | None
 ) -> Conflict:
     """A refusal that lists columns, with both types, in place of samples."""
     listed = dict(list(clashes.items())[:LISTED])
@@ -92,6 +97,15 @@ def type_conflict(
         f"{action} has a clash of types: the column {column!r} is {ours} on that branch, and {theirs} is offered",
         len(clashes),
         _cells([None] * count, *zip(*owners, strict=True), *types, [into] * count, [source] * count),
+    )
+
+
+def revert_conflict(action: str, revert: str, source: str) -> Conflict:
+    """A refusal whose one cell has only the two commits."""
+    return Conflict(
+        f"{action} was undone before, by the revert {revert}; revert that commit to bring it back",
+        1,
+        _cells(*[[None]] * 5, [revert], [source]),
     )
 
 

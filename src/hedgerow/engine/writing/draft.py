@@ -1,258 +1,349 @@
-"""A commit in the making: it adopts whole segments where it can, and compares values where it must.
+"""A commit in the making: what it changes, and the premises on which that is right.
 
-A draft is planned against one head and may land on a later one. It *watches* every segment that claims an id
-or value that it concerns. A write that lands meanwhile and touches one of those is either watched itself, or
-later in the log, and then it raises the shadow of a watched segment. Either way the queue sees the change.
+A draft is planned against one head, and may land on any later one at which its premises hold. They are enough,
+because whatever changes a cell makes some segment held that claims it, and of two such rivals the later in the log
+knows the earlier:
+
+- A cell that the draft changes lies in a segment that it makes held. The rivals that it knows must stay absent. One
+  that it does not know is later, and raises that segment's shadow on landing, so the segment's state must stay too.
+- For a value that the draft leaves as it is, the segment where that stands must keep its state, since whatever
+  overlays it raises its shadow.
+- A row that is there leaves only by a removal or replacement, and the manifest counts those.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
-from itertools import pairwise
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import revisions, values
-from hedgerow.engine import lookup, narrowing
+from hedgerow import values
 from hedgerow.engine.batch import Proposal
-from hedgerow.engine.commits import Change, Version
+from hedgerow.engine.log import Fence
 from hedgerow.engine.operation import Attempt, Stale
-from hedgerow.engine.segments import Types
-from hedgerow.engine.writing.conflicts import Clash, Conflicts
+from hedgerow.engine.version import Version
+from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
+from hedgerow.format import masks
 from hedgerow.format import segment as segments
-from hedgerow.format import tree
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_addresses, distinct
+from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.pack import Pointer
-from hedgerow.format.segment import Segment
+from hedgerow.format.segment import Segment, encode_type
+from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
 from hedgerow.outcomes import Commit
-from hedgerow.revisions import Policy, Revisions
-from hedgerow.tasks import offload
+from hedgerow.tasks import map_limited, offload
 
-_COMPARE_BYTES = 2 * segments.TARGET_BYTES
-"""How much of what the branch holds is read at once. However small a write, what it meets may be huge."""
+_MOST_REPLAYED_SEGMENTS = 128
+"""A plan that names more is not kept in its commit."""
 
 
-class Candidate(NamedTuple):
-    """A segment that is in the log, with all its rivals that are earlier there."""
+class Staged(NamedTuple):
+    """A segment that the operation has put in the log. It is garbage unless it is kept."""
 
     number: int
     segment: Segment
-    rivals: list[int]
+    rivals: I64
+
+
+class Source(NamedTuple):
+    """What a merge takes in."""
+
+    name: str
+    commit: Pointer
+    lines: Iterable[tuple[str, int]]
+
+
+class _Edit(NamedTuple):
+    number: int
+    segment: Segment
+    positions: I64 | None
+    """None for all."""
+    is_held: bool
+    flags: int
+
+
+@dataclass
+class Moves:
+    """The rows that were removed, replaced or restored, by address."""
+
+    left: list[int] = field(default_factory=list)
+    came: list[int] = field(default_factory=list)
+    """These two leave out a row that has taken the place of one with the same payload."""
+    carried: dict[int, int] = field(default_factory=dict)
+    """For a row that takes over the keys of another, that other."""
+
+    def __bool__(self) -> bool:
+        return bool(self.left or self.came or self.carried)
 
 
 class Draft:
-    def __init__(self, attempt: Attempt, branch: str, target: Version) -> None:
+    def __init__(self, attempt: Attempt, branch: str, target: Version, fence: Fence | None = None) -> None:
         self.attempt = attempt
         self.engine = attempt.engine
         self.branch = branch
         self.target = target
-        self.change = Change()
+        self.fence = fence or attempt.fence
         self.conflicts = Conflicts()
-        self.added = 0
-        self.unchanged = 0
-        self._watched: set[int] = set()
-        self._written: list[int] = []
+        self.counts = Counts()
+        self.renamed = 0
+        """How many rows and values it stores again, only because they have gained names."""
+        self.gained: Counter[str] = Counter()
+        self.lost: Counter[str] = Counter()
+        """How many rows gain and lose each column. One whose value is replaced does both."""
+        self.types: dict[str, pa.DataType | None] = {}
+        """Those of what it adds. None notes a key that only removed rows gain."""
+        self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
+        self.moves = Moves()
+        self.supersedes = False
+        self.revises_rows = False
+        self.rests_on_all_values = False
+        self.reverts: dict[str, str] = {}
+        self.written: dict[int, Segment] = {}
+        self._edits: list[_Edit] = []
+        self._seen: set[int] = set()
+        self._shadows: set[int] = set()
+        self._states: dict[int, int] = {}
+        self._absent: set[int] = set()
 
     @classmethod
-    async def begin(cls, attempt: Attempt, branch: str) -> "Draft":
+    async def begin(cls, attempt: Attempt, branch: str, fence: Fence | None = None) -> "Draft":
         ref, _ = attempt.branch(branch)
-        return cls(attempt, branch, await attempt.engine.commits.version(ref.head))
+        return cls(attempt, branch, await attempt.engine.commits.version(ref.head), fence)
 
-    def take_types(self, types: dict[str, bytes]) -> dict[str, tuple[pa.DataType, pa.DataType]]:
-        """Widen the schema. Returns the columns that clash, with the branch's type and the other."""
-        self.change.types, clashes = self.target.widened(types)
-        return {name: (self.target.type(name), segments.decode_type(types[name])) for name in clashes}
+    def part(self) -> "Draft":
+        """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
+        part = Draft(self.attempt, self.branch, self.target, self.fence)
+        part.conflicts = self.conflicts
+        return part
 
-    def type(self, column: str) -> pa.DataType:
-        widened = self.change.types.get(column)
-        return segments.decode_type(widened) if widened else self.target.type(column)
+    def include(self, part: "Draft") -> None:
+        for name in Counts.__struct_fields__:
+            setattr(self.counts, name, getattr(self.counts, name) + getattr(part.counts, name))
+        self.gained.update(part.gained)
+        self.lost.update(part.lost)
+        for column, type in part.types.items():
+            self.take_type(column, type)
+        self.clashes |= part.clashes
+        self.moves.left += part.moves.left
+        self.moves.came += part.moves.came
+        self.moves.carried |= part.moves.carried
+        self.supersedes |= part.supersedes
+        self.revises_rows |= part.revises_rows
+        self.written |= part.written
+        self._edits += part._edits
+        self._seen |= part._seen
+        self._shadows |= part._shadows
+        self._states |= part._states
+        self._absent |= part._absent
 
-    def row_types(self) -> dict[str, pa.DataType]:
-        return {name: self.type(name) for name in self.target.types | self.change.types if "/" not in name}
+    def take_type(self, column: str, type: pa.DataType | None) -> None:
+        if (ours := self.types.get(column)) is None:
+            self.types[column] = type
+        elif type is not None and ours != type:
+            if (unified := values.unify(ours, type)) is None:
+                self.clashes[column] = ours, type
+            else:
+                self.types[column] = unified
+
+    def gain(self, column: str, type: pa.DataType, count: int) -> None:
+        self.take_type(column, type)
+        self.gained[column] += count
 
     async def stage(
-        self, producer: str | None, keys: tuple[str, ...], columns: Mapping[str, pa.Array], claims: Claims
-    ) -> Candidate:
-        """Store a segment and give it its place in the log. It is garbage unless it is adopted."""
-        fence = self.attempt.fence
+        self,
+        producer: str | None,
+        keys: Iterable[str],
+        columns: Mapping[str, pa.Array],
+        claims: Claims,
+        is_removal: bool = False,
+    ) -> Staged:
+        """Store a segment, give it its place in the log, and find its rivals."""
         size_bytes = sum(column.nbytes for column in columns.values())
-        args = fence.epoch, self.attempt.intent.op_id, producer, keys, columns, claims
+        args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
         segment, data = await offload(size_bytes, segments.encode, *args)
         self.engine.index.announce(segment, data)
         await self.engine.objects.put(segment.object, data)
-        if (number := await self.engine.homes.append(segment, fence)) is None:
+        if (number := await self.engine.homes.append(segment, self.fence)) is None:
             raise Stale
         self.engine.log.remember(number, segment)
-        upto = max(number - 1, self.target.manifest.last)
-        return await self.examine(number, segment, await self.engine.index.overlapping(segment, claims, upto))
+        met = await self.engine.index.overlapping(segment, claims, max(number - 1, self.target.manifest.last))
+        return Staged(number, segment, await self.rivals(number, segment, np.array(met, np.int64)))
 
-    async def examine(self, number: int, segment: Segment, met: Iterable[int]) -> Candidate:
-        """Find a segment's rivals among those that a probe for its claims met, which reached the branch's last."""
-        others = await self.engine.log.get(other for other in met if other != number)
-        rivals = [
-            other
-            for other, entry in others.items()
-            if entry.producer == segment.producer
-            and (segment.producer is None or not set(entry.keys).isdisjoint(segment.keys))
+    async def rivals(self, number: int, segment: Segment, met: I64) -> I64:
+        """Those of the segments that a probe for this one's claims met which have one of its keys."""
+        met = np.delete(met, met == number)
+        if segment.claims_ids or not len(met):
+            return met
+        keys = set(segment.keys)
+        others = (await self.engine.log.get(met.tolist())).items()
+        found = [
+            n for n, other in others if other.producer == segment.producer and not keys.isdisjoint(other.keys)
         ]
-        self._watched.update(rivals)
-        return Candidate(number, segment, rivals)
+        return np.array(found, np.int64)
 
-    async def is_opposed(self, candidate: Candidate) -> bool:
-        """Whether the branch already has some of what the candidate holds."""
-        return bool(candidate.rivals) and bool((await self.target.are_live(candidate.rivals)).any())
+    async def keep(self, staged: Staged, overlaid: I64 | None = None) -> None:
+        """Hold all of a segment that this operation wrote."""
+        self.written[staged.number] = staged.segment
+        self.see(staged.number)
+        await self.hold(staged.number, staged.segment, None, staged.rivals, overlaid)
 
-    def adopt(self, candidate: Candidate, *, written: bool) -> None:
-        """Take in a segment of which the branch has nothing."""
-        segment = candidate.segment
-        self._make_live(candidate, written)
-        self.added += segment.size * (len(segment.keys) or 1)
-        for key in segment.keys:
-            self._count(f"{segment.producer}/{key}", segment.size)
-
-    def absorb(self, number: int) -> None:
-        """Note that a segment's content is joined in, so that later merges can skip it."""
-        self.change.flags[number] = tree.SEEN
-        self._watched.add(number)
-
-    async def join_rows(
-        self, table: pa.Table, claims: Claims, stored: I64, matches: Matches | None = None
-    ) -> None:
-        """Add the rows whose ids are new, and compare the others. `stored` is where each lies already, or 0."""
-        addresses = await lookup.find_rows(self.target, await self._probe(claims, matches), table.num_rows)
-        if len(known := np.flatnonzero(addresses)):
-            schema, offered = self.row_types(), {field.name: field.type for field in table.schema}
-            for part, types in await self._parts(dict.fromkeys(schema, addresses[known]), schema, offered):
-                at = known[part]
-                await self._compare_rows(table.take(at), addresses[at], stored[at], types)
-        new = np.flatnonzero(addresses == 0)
-        if len(new) and not self.conflicts.total:
-            table = table.take(new) if len(known) else table
-            columns = {name: values.canonical(table[name]) for name in table.column_names}
-            self.adopt(await self.stage(None, (), columns, claims.take(new)), written=True)
-
-    async def join_values(
+    async def hold(
         self,
-        producer: str,
-        addresses: I64,
-        source: Mapping[str, Revisions],
-        stored: I64,
-        policy: Policy,
-        matches: Matches | None = None,
+        number: int,
+        segment: Segment,
+        positions: I64 | None,
+        rivals: I64,
+        overlaid: I64 | None = None,
+        is_contested: bool = False,
     ) -> None:
-        """Join revisions at ascending row addresses. `stored` is where each lies already, or 0."""
-        matches = await self._probe(claim_addresses(producer, addresses), matches)
-        found = await lookup.find_values(self.engine, self.target, producer, list(source), addresses, matches)
-        schema = {key: self.type(f"{producer}/{key}") for key in source}
-        offered = {key: given.values.type for key, given in source.items()}
-        for part, types in await self._parts(found, schema, offered):
-            ours = {key: where[part] for key, where in found.items()}
-            theirs = {key: given.take(part) for key, given in source.items()}
-            theirs = {
-                key: r._replace(values=values.canonical(r.values, types[key])) for key, r in theirs.items()
-            }
-            await self._join_part(producer, addresses[part], ours, theirs, stored[part], policy)
+        """Hold these positions. `rivals` claim any of them, and what they replace is stored at `overlaid`, if known."""
+        self._edits.append(
+            _Edit(number, segment, positions, True, CONTESTED * (is_contested or len(rivals) > 0))
+        )
+        self._states[number] = await self.target.state(number)
+        if len(rivals):
+            states = await self.target.states(rivals)
+            unseen = states & SEEN == 0
+            self._absent.update(rivals[unseen & (states & LIVE == 0)].tolist())
+            await self.watch(rivals[unseen & (states & LIVE != 0)])
+            standing = rivals if overlaid is None else distinct(overlaid[overlaid != 0] >> POSITION_BITS)
+            self._shadows.update(rivals[unseen].tolist(), standing.tolist())
 
-    async def _join_part(
-        self,
-        producer: str,
-        addresses: I64,
-        found: Mapping[str, I64],
-        source: Mapping[str, Revisions],
-        stored: I64,
-        policy: Policy,
-    ) -> None:
-        groups: dict[bytes, dict[str, Revisions]] = {}
-        for key, theirs in source.items():
-            column, present = f"{producer}/{key}", found[key] != 0
-            ours = await lookup.read_revisions(self.engine, key, theirs.values.type, found[key])
-            joined = await offload(len(addresses) << 9, revisions.join, ours, present, theirs, policy)
-            self.added += joined.added
-            self.unchanged += len(addresses) - joined.added
-            self._count(column, len(addresses) - int(np.count_nonzero(present)))
-            at = joined.conflicts[: self.conflicts.room]
-            sides = ours.values.take(at), theirs.values.take(at), found[key][at], stored[at]
-            self.conflicts.add(len(joined.conflicts), Clash(producer, key, addresses[at], *sides))
-            if len(joined.positions):
-                groups.setdefault(addresses[joined.positions].tobytes(), {})[key] = joined.revisions
-        for where, group in () if self.conflicts.total else groups.items():
-            columns = {
-                name: values.canonical(c) for key, r in group.items() for name, c in r.columns(key).items()
-            }
-            claims = claim_addresses(producer, np.frombuffer(where, np.int64))
-            self._make_live(await self.stage(producer, tuple(group), columns, claims), written=True)
+    def release(self, number: int, segment: Segment, positions: I64) -> None:
+        self._edits.append(_Edit(number, segment, positions, False, CONTESTED))
 
-    async def check(self, action: str) -> None:
+    def see(self, number: int) -> None:
+        """Note that all of a segment is joined in, so that later merges can skip it."""
+        self._seen.add(number)
+
+    async def watch(self, numbers: I64) -> None:
+        self._states.update(zip(numbers.tolist(), (await self.target.states(numbers)).tolist(), strict=True))
+
+    def premises(self) -> Premises:
+        manifest = self.target.manifest
+        attaches = manifest.attaches if self.moves or self.rests_on_all_values else None
+        return Premises(self._states, manifest.removals, list(self._absent), attaches)
+
+    async def so_far(self) -> Version:
+        """The target with the rows and values that are planned by now. Its schema is still the target's."""
+        return await self.target.apply(await self._holdings()) if self._edits else self.target
+
+    async def finish(self, action: str, origin: Pointer | None = None) -> Plan:
+        """The plan, or else the refusal. `origin` is the commit that the offer comes from."""
+        change = await self._holdings()
+        await self._count_columns(change)
+        self._settle_types(change)
+        if self.clashes:
+            raise type_conflict(action, self.clashes, self.attempt.branch(self.branch)[0].head, origin)
         if self.conflicts.total:
             raise await self.conflicts.refusal(self.engine, action)
+        change.changes_values = any(not edit.segment.claims_ids for edit in self._edits)
+        change.shadows = list(self._shadows)
+        change.supersedes, change.removes, change.reverts = self.supersedes, self.revises_rows, self.reverts
+        return Plan(change, self.premises(), self.counts)
 
-    async def land(self, source: Pointer | None = None, merged: Iterable[tuple[str, int]] = ()) -> Commit:
-        """Commit a draft that has passed `check`."""
-        assert not self.conflicts.total
-        attempt, intent = self.attempt, self.attempt.intent
-        expected = dict(zip(self._watched, (await self.target.states(self._watched)).tolist(), strict=True))
-        source_time = (await self.engine.commits.get(source)).time if source else None
-        proposal = Proposal(
-            self.branch, *attempt.branch(self.branch), attempt.fence,
-            intent.op_id, intent.request, intent.author, intent.message,
-            self.change, expected, self.added, self.unchanged, self._written,
-            source, source_time, dict(merged), attempt.reserve_seconds, attempt.lease,
-        )  # fmt: skip
-        if (commit := await self.engine.homes.land(proposal)) is None:
-            raise Stale
-        return commit
+    async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:
+        plan = await self.finish(action, origin)
+        named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
+        is_kept = not origin and named <= _MOST_REPLAYED_SEGMENTS
+        replay = Counts(self.counts.added, self.renamed, self.counts.removed) if is_kept else None
+        return await propose(self.attempt, self.branch, self.fence, plan, source, self.written, replay)
 
-    async def _probe(self, claims: Claims, matches: Matches | None) -> Matches:
-        """Watch what these claims meet. The caller may have probed for them already."""
-        if matches is None:
-            matches = await lookup.probe(self.engine, self.target, claims)
-        self._watched.update(distinct(matches.numbers()).tolist())
-        return matches
+    async def _holdings(self) -> Change:
+        by_segment: dict[int, list[_Edit]] = {}
+        for edit in self._edits:
+            by_segment.setdefault(edit.number, []).append(edit)
+        change = Change(seen=list(self._seen - by_segment.keys()))
+        for number, edits in by_segment.items():
+            segment = edits[0].segment
+            count = segment.size
+            if len(edits) > 1 or edits[0].positions is not None:
+                held = await self.target.held(number, segment.size)
+                for edit in edits:
+                    held[slice(None) if edit.positions is None else edit.positions] = edit.is_held
+                if 0 < (count := int(np.count_nonzero(held))) < segment.size:
+                    change.masks[number] = masks.encode(masks.cuts_of(held))
+            state = max(edit.flags for edit in edits) | SEEN * (number in self._seen)
+            if count:
+                state |= LIVE | MASKED * (count < segment.size) | count * (segment.producer is None)
+                state |= check_of(segment.object) << CHECK_SHIFT
+            change.states[number] = state
+        return change
 
-    async def _parts(
-        self, columns: Mapping[str, I64], schema: Types, offered: Types
-    ) -> list[tuple[I64, Types]]:
-        """Divide positions into parts to compare at once, with their types. `columns` is as in `narrowing`."""
-        sizes = np.zeros(len(next(iter(columns.values()))), np.int64)
-        # Keys that are stored together share one array, and their segments' widths cover them all.
-        for stored in {id(stored): stored for stored in columns.values()}.values():
-            present = np.flatnonzero(stored)
-            sizes[present] += await self.engine.segments.widths.get(stored[present] >> POSITION_BITS)
-        return [
-            (group[start:stop], types)
-            for group, types in await narrowing.groups(self.engine.segments, columns, schema, offered)
-            for start, stop in pairwise(segments.part_bounds(sizes[group], _COMPARE_BYTES))
-        ]
-
-    async def _compare_rows(self, theirs: pa.Table, addresses: I64, stored: I64, types: Types) -> None:
-        ours = await self.engine.segments.take(addresses, types)
-        absent = pa.nulls(len(addresses))
-        given = {
-            n: values.canonical(theirs[n] if n in theirs.column_names else absent, t)
-            for n, t in types.items()
-        }
-        unequal = {name: mask for name in types if (mask := ~values.equal(ours[name], given[name])).any()}
-        differing = np.flatnonzero(np.logical_or.reduce(list(unequal.values()))) if unequal else addresses[:0]
-        self.unchanged += len(addresses) - len(differing)
-        if unequal:
-            at = differing[: self.conflicts.room]
-            here, there = [
-                pa.StructArray.from_arrays([s[n].take(at) for n in unequal], list(unequal))
-                for s in (ours, given)
-            ]
-            self.conflicts.add(
-                len(differing), Clash(None, None, addresses[at], here, there, addresses[at], stored[at])
+    async def _count_columns(self, change: Change) -> None:
+        counts = Counter(self.gained)
+        counts.subtract(self.lost)
+        if not self.target.manifest.is_counted and any("/" not in column for column in self.lost):
+            change.recounts = True
+            counts.update(await self._count_row_columns())
+            counts.subtract(
+                {column: self.target.count(column) for column in self.target.types if "/" not in column}
             )
+        change.counts = {column: count for column, count in counts.items() if count and column != "id"}
 
-    def _make_live(self, candidate: Candidate, written: bool) -> None:
-        number, segment, rivals = candidate
-        rows = 0 if segment.producer else segment.size
-        self.change.flags[number] = rows | tree.LIVE | tree.SEEN | (tree.CONTESTED if rivals else 0)
-        self.change.shadows += rivals
-        self._watched.add(number)
-        if written:
-            self._written.append(number)
+    async def _count_row_columns(self) -> Counter[str]:
+        counts: Counter[str] = Counter()
+        async for numbers, states in self.target.live():
+            rows = dict(
+                zip(
+                    numbers[states & ROWS != 0].tolist(),
+                    (states[states & ROWS != 0] & ROWS).tolist(),
+                    strict=True,
+                )
+            )
+            entries = await self.engine.segments.entries(list(rows))
+            columns = await map_limited(self.engine.segments.row_columns, entries.values())
+            for number, names in zip(entries, columns, strict=True):
+                counts.update(dict.fromkeys(names, rows[number]))
+        return counts
 
-    def _count(self, column: str, more: int) -> None:
-        if more:
-            self.change.counts[column] = self.change.counts.get(column, 0) + more
+    def _settle_types(self, change: Change) -> None:
+        offered = {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
+        change.types, clashes = self.target.widened(offered)
+        for column in clashes:
+            if (
+                self.lost[column]
+                and self.target.count(column) + change.counts.get(column, 0) == self.gained[column]
+            ):
+                change.types[column], change.retyped[column] = offered[column], self.target.count(column)
+            else:
+                self.clashes[column] = self.target.type(column), self.types[column]
+
+
+async def propose(
+    attempt: Attempt,
+    branch: str,
+    fence: Fence,
+    plan: Plan,
+    source: Source | None,
+    written: Mapping[int, Segment] = {},
+    replay: Counts | None = None,
+) -> Commit:
+    """Hand a plan to the branch's queue."""
+    intent = attempt.intent
+    ref, revision = attempt.branch(branch)
+    proposal = Proposal(
+        name=branch,
+        ref=ref,
+        revision=revision,
+        fence=fence,
+        op_id=intent.op_id,
+        request=intent.request,
+        author=intent.author,
+        message=intent.message,
+        plan=plan,
+        segments={number: segment.seal() for number, segment in written.items()},
+        replay=replay,
+        token=intent.token,
+        source_name=source.name if source else "",
+        source=source.commit if source else None,
+        source_time=(await attempt.engine.commits.get(source.commit)).time if source else None,
+        merged=dict(source.lines) if source else {},
+        reserve_seconds=attempt.reserve_seconds,
+        lease=attempt.lease,
+    )
+    if (commit := await attempt.engine.homes.land(proposal)) is None:
+        raise Stale
+    return commit

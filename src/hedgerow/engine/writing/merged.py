@@ -15,9 +15,10 @@ from typing import NamedTuple
 from hedgerow.engine import directory, marks
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import Attempt
-from hedgerow.format import records, tree
+from hedgerow.format import records
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in
+from hedgerow.format.states import LIVE, SEEN
 
 _OUTER_ORIGINS = 16
 _MAX_LINES_READ = 256
@@ -131,8 +132,8 @@ class _Search:
             return False
         if not step.is_guess:
             return True
-        beyond = await (await commits.version(self.ref.head)).live_beyond(await commits.version(other.head))
-        return all(theirs & tree.SEEN for _, _, theirs in beyond)
+        beyond = await (await commits.version(self.ref.head)).beyond(await commits.version(other.head))
+        return bool((beyond.theirs[beyond.ours & LIVE != 0] & SEEN).all())
 
     async def _onward(self, line: _Line, step: _Step) -> list[_Step]:
         holders, depth = line.holders, step.depth

@@ -1,186 +1,300 @@
-"""Merging: the target takes in each segment that is live in the source and that it has not seen."""
+"""Merging: the target takes in each segment that is live in the source and that it has not seen.
+
+That is the whole of the source. Whatever else it holds, the target has seen, and so has or has superseded. A segment
+that neither side knows a rival of is held as it is, unread. Of the others, the target holds the positions that it
+needs, and stores a revision only for cells where both sides have something to say. No row is ever stored again.
+
+Each segment is planned as a part with premises of its own, so a merge that proves stale plans only the parts again
+that have.
+"""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
+from msgspec.structs import replace
 
-from hedgerow.engine import lookup
-from hedgerow.engine.commits import Version
-from hedgerow.engine.operation import Attempt
-from hedgerow.engine.writing.conflicts import type_conflict
-from hedgerow.engine.writing.draft import Candidate, Draft
+from hedgerow.engine import lookup, row_revisions, value_revisions
+from hedgerow.engine.log import Fence
+from hedgerow.engine.operation import Attempt, outcomes
+from hedgerow.engine.version import Version
+from hedgerow.engine.writing import keys, moves, rows
+from hedgerow.engine.writing.conflicts import revert_conflict
+from hedgerow.engine.writing.draft import Draft, Source, propose
 from hedgerow.engine.writing.merged import lines_taken
-from hedgerow.format import tree
+from hedgerow.format.change import Counts
 from hedgerow.format.claims import (
     I64,
     POSITION_BITS,
+    U64,
     Claims,
     Mask,
     Matches,
-    claim_ids,
     claimed_addresses,
     distinct,
+    run_starts,
 )
-from hedgerow.format.pack import Base, Manifest, Pointer
+from hedgerow.format.pack import Pointer
+from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
+from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
 from hedgerow.outcomes import Commit
 from hedgerow.revisions import Policy
-from hedgerow.tasks import map_limited
+from hedgerow.tasks import map_eagerly
 
 _SEGMENTS_AT_ONCE = 4
+_NO_RIVALS = np.zeros(0, np.int64)
 
 
-async def merge(attempt: Attempt, source: str, into: str, policy: Policy) -> Commit:
-    if not attempt.is_retry and (commit := await _merge_one_write(attempt, source, into)):
-        return commit
-    draft, source_id = await plan(attempt, source, into, policy)
-    ref, _ = attempt.branch(into)
-    commits = attempt.engine.commits
-    merged = lines_taken(await commits.get(source_id), await commits.get(ref.head), ref.line)
-    return await draft.land(source_id, merged)
+class _Part(NamedTuple):
+    draft: Draft
+    row_segments: set[int]
+    """For values, the segments of their rows, where it has looked those up."""
 
 
-async def plan(attempt: Attempt, source: str, into: str, policy: Policy) -> tuple[Draft, Pointer]:
-    """A draft of the merge that has no conflicts, and the source's commit."""
-    action = f"the merge of {source!r} into {into!r}"
-    ref, _ = attempt.branch(into)
-    source_id = await attempt.resolve(source)
-    draft, version = await asyncio.gather(
-        Draft.begin(attempt, into), attempt.engine.commits.version(source_id)
-    )
-    if clashes := draft.take_types(version.types):
-        raise type_conflict(action, clashes, ref.head, source_id)
-    await _Merge(draft, version, policy).plan()
-    await draft.check(action)
-    return draft, source_id
+class Merge:
+    """One merge, through all its attempts."""
+
+    def __init__(self, source: str, into: str, policy: Policy) -> None:
+        self._source, self._into, self._policy = source, into, policy
+        self._action = f"the merge of {source!r} into {into!r}"
+        self._parts: dict[int, _Part] = {}
+        self._planned: tuple[Pointer, str, Fence] | None = None
+        """The source, the target's line and the fence with which those were planned."""
+
+    async def attempt(self, attempt: Attempt) -> Commit:
+        ref, _ = attempt.branch(self._into)
+        commits = attempt.engine.commits
+        source_id = await attempt.resolve(self._source)
+        head = await commits.get(source_id)
+        if head.plan and not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1:
+            # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
+            change = head.plan.change
+            types = {
+                column: type for column, type in change.types.items() if column in change.counts or not type
+            }
+            plan = replace(head.plan, change=replace(change, types=types))
+            source = Source(self._source, source_id, [(head.line, head.depth)])
+            commit = await propose(attempt, self._into, attempt.fence, plan, source)
+            attempt.engine.merged.put((head.line, source_id), attempt.fence, 1)
+            return commit
+        draft = await self._plan(attempt, source_id)
+        lines = lines_taken(head, await commits.get(ref.head), ref.line)
+        return await draft.land(self._action, source_id, Source(self._source, source_id, lines))
+
+    async def trial(self, attempt: Attempt) -> tuple[Pointer, Counts]:
+        """The source's commit, and the counts that the merge would have now."""
+        source_id = await attempt.resolve(self._source)
+        return source_id, (
+            await (await self._plan(attempt, source_id)).finish(self._action, source_id)
+        ).counts
+
+    async def _plan(self, attempt: Attempt, source_id: Pointer) -> Draft:
+        engine, (ref, _) = attempt.engine, attempt.branch(self._into)
+        fence = await self._fence(attempt, source_id, ref.line)
+        draft, source = await asyncio.gather(
+            Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
+        )
+        if op_id := draft.target.revert_of(source_id):
+            (revert,) = await outcomes(engine, [op_id])
+            assert isinstance(revert, Commit)
+            raise revert_conflict(self._action, revert.id, source_id)
+        parts = self._parts.items()
+        self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
+        await _Planner(draft, source, self._policy, self._parts).plan()
+        return draft
+
+    async def _fence(self, attempt: Attempt, source_id: Pointer, line: str) -> Fence:
+        """That of the earlier attempts, if what they stored can still be published."""
+        if self._planned and self._planned[:2] == (source_id, line):
+            fence = self._planned[2]
+            if fence == attempt.fence or (await attempt.engine.refs.get(*fence.guard()))[0]:
+                return fence
+        self._parts, self._planned = {}, (source_id, line, attempt.fence)
+        return attempt.fence
 
 
-async def _merge_one_write(attempt: Attempt, source: str, into: str) -> Commit | None:
-    """Land the usual merge, of a branch of the target with one write that had no rivals, without reading the target.
-
-    It is planned against an empty version, so the queue refuses it if the target knows of its segments at all.
-    """
-    ref, _ = attempt.branch(into)
-    commits = attempt.engine.commits
-    source_id = await attempt.resolve(source)
-    write = await commits.get(source_id)
-    states = [write.manifest.states.get(number, 0) & ~tree.ROWS for number in write.segments]
-    forked_here = len(write.parents) == 1 and write.forks.get(ref.line) == write.depth - 1
-    if not forked_here or set(states) != {tree.LIVE | tree.SEEN}:
-        return None
-    draft = Draft(attempt, into, Version(commits, Manifest(), Base()))
-    draft.take_types(write.manifest.types)
-    for number, segment in (await attempt.engine.segments.entries(write.segments)).items():
-        draft.adopt(Candidate(number, segment, []), written=False)
-    commit = await draft.land(source_id, [(write.line, write.depth)])
-    attempt.engine.merged.put((write.line, source_id), attempt.fence, 1)
-    return commit
-
-
-class _Merge:
-    def __init__(self, draft: Draft, source: Version, policy: Policy) -> None:
+class _Planner:
+    def __init__(self, draft: Draft, source: Version, policy: Policy, parts: dict[int, _Part]) -> None:
         self._draft = draft
         self._engine = draft.engine
         self._source = source
         self._policy = policy
-        self._unseen: dict[int, bool] = {}
-        """Each segment to take in, and whether either side knows of a rival to it."""
-        self._displaced: list[int] = []
-        """The source's row segments whose rows have other addresses in the target."""
+        self._parts = parts
+        self._after = draft.target
+        """The target with the source's rows."""
+        self._states: dict[int, tuple[int, int]] = {}
+        """Each segment to take in, with its states in the source and the target."""
+        self._rows_are_in_place = True
+        """Whether the target is known to get each of the source's rows at the same address."""
 
     async def plan(self) -> None:
-        for number, ours, theirs in await self._source.live_beyond(self._draft.target):
-            if not theirs & tree.SEEN:
-                self._unseen[number] = bool(ours & tree.CONTESTED) or max(ours, theirs) >= tree.SHADOW
-            elif ours & tree.ROWS:
-                self._displaced.append(number)
-        segments = sorted((await self._engine.segments.entries(list(self._unseen))).items())
-        for number, segment in segments:
-            if segment.producer is None:
-                await self._take_rows(number, segment)
-        with_rows = (
-            await self._draft.target.apply(self._draft.change) if self._displaced else self._draft.target
-        )
-        await map_limited(
-            lambda item: self._take_values(*item, with_rows),
-            [item for item in segments if item[1].producer],
-            _SEGMENTS_AT_ONCE,
-        )
+        draft = self._draft
+        numbers, ours, theirs = await self._source.beyond(draft.target)
+        unseen = theirs & SEEN == 0
+        self._rows_are_in_place = not (ours[~unseen] & ROWS).any()
+        for number in numbers[unseen & (ours & LIVE == 0)].tolist():
+            draft.see(number)
+        unseen &= ours & LIVE != 0
+        both = zip(ours[unseen].tolist(), theirs[unseen].tolist(), strict=True)
+        self._states = dict(zip(numbers[unseen].tolist(), both, strict=True))
+        segments = dict(sorted((await self._engine.segments.entries(list(self._states))).items()))
+        of_rows = {number: segment for number, segment in segments.items() if segment.claims_ids}
+        self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
+        planned_anew = await self._take_all(of_rows, self._take_rows)
+        await moves.carry(draft)
+        for number, part in list(self._parts.items()):
+            if number not in of_rows and (
+                draft.revises_rows or not part.row_segments.isdisjoint(planned_anew)
+            ):
+                del self._parts[number]
+        if len(of_rows) < len(segments):
+            self._after = await draft.so_far()
+            await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
+        await moves.count(draft)
+        if draft.revises_rows:
+            self._parts.clear()
 
-    async def _take_rows(self, number: int, segment: Segment) -> None:
-        if not self._unseen[number]:
-            return self._draft.adopt(Candidate(number, segment, []), written=False)
-        claims, matches = await self._look_up(segment)
-        if await self._adopt(number, segment, matches):
-            return
-        table = pa.table(
-            await self._engine.segments.read(segment, await self._engine.segments.types(segment))
-        )
-        await self._draft.join_rows(table, claims, addresses_of(number, segment), matches)
-        self._draft.absorb(number)
-        self._displaced.append(number)
+    async def _take_all(
+        self, segments: dict[int, Segment], take: Callable[[_Part, int, Segment], Awaitable[None]]
+    ) -> set[int]:
+        """Returns the segments that had no part from an earlier attempt."""
+        lacking, parts = [], {}
+        for number, segment in segments.items():
+            if not self._is_contested(number) and (segment.producer is None or self._rows_are_in_place):
+                await self._hold_whole(self._draft, number, segment)
+                self._see(self._draft, number)
+            elif number in self._parts:
+                parts[number] = self._parts[number]
+            else:
+                lacking.append(number)
 
-    async def _take_values(self, number: int, segment: Segment, with_rows: Version) -> None:
-        """Adopt the segment, or join those of its revisions that no later segment of the source overlays."""
-        assert segment.producer
-        claims = await self._engine.segments.claims(segment) if self._displaced else None
-        moved = claims and self._is_displaced(claimed_addresses(segment.producer, claims)).any()
-        if not (moved or self._unseen[number]):
-            return self._draft.adopt(Candidate(number, segment, []), written=False)
-        claims, matches = await self._look_up(segment, claims)
-        if not moved and await self._adopt(number, segment, matches):
-            return
-        addresses = claimed_addresses(segment.producer, claims)
-        found = await lookup.find_values(
-            self._engine, self._source, segment.producer, segment.keys, addresses, matches
+        async def plan(number: int) -> None:
+            parts[number] = part = _Part(self._draft.part(), set())
+            await take(part, number, segments[number])
+            await part.draft.watch(np.array([number]))
+            self._see(part.draft, number)
+            if len(segments) > 1:
+                await asyncio.sleep(
+                    0
+                )  # Other requests get their turn, even if all that this reads is at hand.
+
+        await map_eagerly(plan, lacking, _SEGMENTS_AT_ONCE)
+        for number in sorted(parts):
+            self._draft.include(parts[number].draft)
+        if not (self._draft.conflicts.total or self._draft.clashes):
+            self._parts.update(parts)
+        return set(lacking)
+
+    def _is_contested(self, number: int) -> bool:
+        ours, theirs = self._states[number]
+        return bool((ours | theirs) & (CONTESTED | MASKED) or theirs & LIVE)
+
+    def _see(self, draft: Draft, number: int) -> None:
+        if self._states[number][0] & SEEN:
+            draft.see(number)
+
+    async def _hold_whole(self, draft: Draft, number: int, segment: Segment) -> None:
+        await draft.hold(number, segment, None, _NO_RIVALS)
+        await self._count_whole(draft, segment, segment.size)
+
+    async def _count_whole(self, draft: Draft, segment: Segment, count: int) -> None:
+        """Count this many of a segment's positions, for which the target had nothing."""
+        if segment.producer is None:
+            columns = list(await self._engine.segments.row_columns(segment))
+        else:
+            columns = [f"{segment.producer}/{key}" for key in segment.keys]
+        for column in columns:
+            if segment.is_removal:
+                draft.take_type(column, None)
+            else:
+                draft.gain(column, self._source.type(column), count)
+        draft.counts.added += count * (len(columns) if segment.producer else 1) * (not segment.is_removal)
+
+    async def _take_rows(self, part: _Part, number: int, segment: Segment) -> None:
+        """An id belongs to the part of its revision if the target has not seen that, and otherwise to its row's."""
+        claims = await self._engine.segments.claims(segment)
+        matches = await self._probe(claims)
+        theirs = await lookup.find(self._source, matches, segment.size)
+        here = addresses_of(number, segment)
+        if segment.producer == ROW_PRODUCER:
+            is_own = theirs.revisions == here
+        else:
+            is_own = (theirs.rows == here) & ~await self._draft.target.held(number, segment.size)
+            if theirs.revisions.any():
+                is_own &= ~np.isin(theirs.revisions >> POSITION_BITS, list(self._states))
+        await rows.join(part.draft, rows.Offer(claims, theirs), self._policy, matches, np.flatnonzero(is_own))
+
+    async def _take_values(self, part: _Part, number: int, segment: Segment) -> None:
+        """A cell belongs to the part of the segment in which it stands, for the anchor of its row."""
+        engine, draft, producer = self._engine, part.draft, segment.producer
+        assert producer
+        claims = await engine.segments.claims(segment)
+        stored, theirs = addresses_of(number, segment), claimed_addresses(producer, claims)
+        part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
+        anchors = await row_revisions.translate(engine, theirs, self._source, self._after)
+        fates = moves.fates(
+            self._draft, anchors, await self._after.holds(anchors), await self._source.holds(theirs)
         )
-        translated = await self._translate(addresses, with_rows)
-        groups: dict[bytes, list[str]] = {}
-        for key in segment.keys:
-            stands = found[key] >> POSITION_BITS == number
-            # A row has no address in the target only if the merge has a conflict, and so wrote no rows.
-            groups.setdefault(np.flatnonzero(stands & (translated != 0)).tobytes(), []).append(key)
-        groups.pop(b"", None)
-        for which, keys in groups.items():
-            positions = np.frombuffer(which, np.int64)
-            positions = positions[np.argsort(translated[positions])]
-            stored = addresses_of(number, segment)[positions]
-            types = await self._engine.segments.types(segment)
-            theirs = {key: await lookup.read_revisions(self._engine, key, types[key], stored) for key in keys}
-            probed = matches if not moved and len(positions) == len(addresses) else None
-            await self._draft.join_values(
-                segment.producer, translated[positions], theirs, stored, self._policy, probed
+        is_plain = (anchors == theirs) & (fates == keys.HELD)
+        if is_plain.all() and not self._is_contested(number):
+            return await self._hold_whole(draft, number, segment)
+        matches = await self._probe(claims)
+        standing, ours = [
+            await lookup.find_values(
+                engine, side, producer, segment.keys, theirs, matches, with_removals=True
             )
-        self._draft.absorb(number)
+            for side in (self._source, self._after)
+        ]
+        is_wanted = (anchors != 0) & ~await draft.target.held(number, segment.size)
+        stands: dict[str, Mask] = {}
+        for found, names in keys.together(standing):
+            stands |= dict.fromkeys(names, (found == stored) & is_wanted)
+        in_place = np.logical_and.reduce(list(stands.values())) & (anchors == theirs)
+        overlaid = [found for found, _ in keys.together(ours)]
+        held = in_place & is_plain & ~np.logical_or.reduce(overlaid)
+        if held.any():
+            await self._count_whole(draft, segment, int(np.count_nonzero(held)))
+        if len(at := np.flatnonzero(np.logical_or.reduce(list(stands.values())) & ~held)):
+            if (anchors[at] == theirs[at]).all():
+                ours = {
+                    key: where
+                    for found, names in keys.together(ours)
+                    for where in [found[at]]
+                    for key in names
+                }
+            else:
+                ours = await lookup.find_values(
+                    engine, self._after, producer, segment.keys, anchors[at], with_removals=True
+                )
+            offered = await value_revisions.read_from(engine.segments, segment, stored[at])
+            stands = {key: mask[at] for key, mask in stands.items()}
+            offer = keys.Offer(producer, anchors[at], offered, stands, fates[at], self._source, in_place[at])
+            held[at] = await keys.join(draft, offer, ours, self._policy)
+        if held.any():
+            met = lookup.met(matches.take(matches.details & _bits(theirs, held)[matches.queries] != 0))
+            rivals, replaced = (
+                await draft.rivals(number, segment, met),
+                np.concatenate([o[held] for o in overlaid]),
+            )
+            await draft.hold(
+                number,
+                segment,
+                np.flatnonzero(held),
+                rivals,
+                replaced,
+                bool((fates[held] >= keys.SUPPRESSED).any()),
+            )
 
-    async def _look_up(self, segment: Segment, claims: Claims | None = None) -> tuple[Claims, Matches]:
-        """A segment's claims, and all that they meet on either side."""
+    async def _probe(self, claims: Claims) -> Matches:
+        """All that these claims meet on either side."""
+        return await lookup.probe(
+            self._engine, max(self._source, self._after, key=lambda v: v.manifest.last), claims
+        )
 
-        async def probe() -> tuple[Claims, Matches]:
-            known = claims or await self._engine.segments.claims(segment)
-            upto = max(self._source.manifest.last, self._draft.target.manifest.last)
-            return known, await self._engine.index.probe(known, upto)
 
-        # If it does overlap, its header is the next thing needed.
-        return (await asyncio.gather(probe(), self._engine.segments.header(segment)))[0]
-
-    async def _adopt(self, number: int, segment: Segment, matches: Matches) -> bool:
-        """Adopt a segment whole, unless it overlaps the target or another segment of this merge."""
-        candidate = await self._draft.examine(number, segment, distinct(matches.numbers()).tolist())
-        if not self._unseen.keys().isdisjoint(candidate.rivals) or await self._draft.is_opposed(candidate):
-            return False
-        self._draft.adopt(candidate, written=False)
-        return True
-
-    async def _translate(self, addresses: I64, with_rows: Version) -> I64:
-        """The target's addresses for the source's rows, found through their ids where they differ."""
-        translated = addresses.copy()
-        if len(moved := np.flatnonzero(self._is_displaced(addresses))):
-            ids = (await self._engine.segments.take(addresses[moved], {"id": pa.string()}))["id"]
-            matches = await lookup.probe(self._engine, with_rows, claim_ids(self._engine.store.secret, ids))
-            translated[moved] = await lookup.find_rows(with_rows, matches, len(moved))
-        return translated
-
-    def _is_displaced(self, addresses: I64) -> Mask:
-        return np.isin(addresses >> POSITION_BITS, self._displaced)
+def _bits(rows: I64, chosen: Mask) -> U64:
+    """For each claim of values for these rows, the bits of the chosen ones."""
+    bits = chosen.astype(np.uint64) << (rows & 63).view(np.uint64)
+    return np.bitwise_or.reduceat(bits, run_starts(rows >> 6))

@@ -29,7 +29,18 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
     intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", datetime.now(UTC)
     if source is None:
         root = StoredCommit(
-            (), intent.op_id, intent.author, intent.message, now, 0, 0, line, 0, {}, [], Manifest()
+            (),
+            intent.op_id,
+            intent.author,
+            intent.message,
+            now,
+            0,
+            0,
+            line,
+            0,
+            {},
+            [],
+            Manifest(is_counted=True),
         )
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
     else:

@@ -7,16 +7,18 @@ whether the branch has any of it and who its rivals are. A write that is likely 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import values
 from hedgerow.engine import lookup
 from hedgerow.engine.intake import Intake
+from hedgerow.engine.lookup import Found
 from hedgerow.engine.operation import Attempt
-from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.value_revisions import Revisions
+from hedgerow.engine.writing import keys, moves, rows
+from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
 from hedgerow.format.claims import claim_addresses
 from hedgerow.outcomes import Commit
-from hedgerow.revisions import Policy, Revisions
+from hedgerow.revisions import Policy
 from hedgerow.tasks import map_limited, offload
 
 _COMPARE_FIRST_BYTES = 8 << 20
@@ -24,57 +26,73 @@ _COMPARE_FIRST_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 
 
-async def import_rows(attempt: Attempt, branch: str, intake: Intake) -> Commit:
+async def import_rows(attempt: Attempt, branch: str, intake: Intake, policy: Policy = "attach") -> Commit:
     table = intake.table
     draft = await _begin(attempt, branch, table.schema, "")
-    draft.unchanged += intake.repeats
+    draft.counts.unchanged += intake.repeats
 
     async def add(part: slice) -> None:
-        rows, claims = table[part], intake.claims.take(part)
-        if rows.nbytes <= _COMPARE_FIRST_BYTES:
-            candidate = await draft.stage(None, (), _arrays(rows), claims)
-            if not await draft.is_opposed(candidate):
-                return draft.adopt(candidate, written=True)
-        await draft.join_rows(rows, claims, np.zeros(rows.num_rows, np.int64))
+        given, claims = table[part], intake.claims.take(part)
+        stored, upto = Found(*np.zeros((2, len(given)), np.int64)), draft.target.manifest.last
+        if policy == "attach" and given.nbytes <= _COMPARE_FIRST_BYTES:
+            staged = await draft.stage(None, given.column_names, rows.arrays(given), claims)
+            if await _keep_if_new(draft, staged, ""):
+                return
+            stored = stored._replace(rows=segment.addresses_of(staged.number, staged.segment))
+            upto = max(upto, staged.number)
+        await rows.join(
+            draft, rows.Offer(claims, stored, given), policy, await draft.engine.index.probe(claims, upto)
+        )
 
     # One part at a time, so that the rows take their addresses in the order given.
     for part in await offload(table.nbytes, segment.cut, table):
         await add(part)
-    await draft.check(f"the import into {branch!r}")
-    return await draft.land()
+    if draft.moves:
+        await moves.carry(draft)
+        await moves.count(draft)
+    return await draft.land(f"the import into {branch!r}")
 
 
 async def attach(attempt: Attempt, branch: str, producer: str, intake: Intake, policy: Policy) -> Commit:
-    table = intake.table.drop_columns("id")
-    keys = tuple(table.column_names)
+    engine, table = attempt.engine, intake.table.drop_columns("id")
+    names = table.column_names
     draft = await _begin(attempt, branch, table.schema, f"{producer}/")
-    draft.unchanged += intake.repeats * len(keys)
-    addresses = await lookup.require_rows(attempt.engine, draft.target, intake.table["id"], intake.claims)
+    draft.counts.unchanged += intake.repeats * len(names)
+    addresses = await lookup.require_rows(engine, draft.target, intake.table["id"], intake.claims)
     if (addresses[1:] < addresses[:-1]).any():
         order = np.argsort(addresses)
         addresses, table = addresses[order], await offload(table.nbytes, table.take, order)
 
     async def add(part: slice) -> None:
-        where, columns = addresses[part], _arrays(table[part])
+        where, columns = addresses[part], rows.arrays(table[part])
         if policy != "replace" and table[part].nbytes <= _COMPARE_FIRST_BYTES:
-            candidate = await draft.stage(producer, keys, columns, claim_addresses(producer, where))
-            if not await draft.is_opposed(candidate):
-                return draft.adopt(candidate, written=True)
-        given = {key: Revisions.first(columns[key]) for key in keys}
-        await draft.join_values(producer, where, given, np.zeros(len(where), np.int64), policy)
+            staged = await draft.stage(producer, names, columns, claim_addresses(producer, where))
+            if await _keep_if_new(draft, staged, f"{producer}/"):
+                return
+        offer = keys.Offer(producer, where, {key: Revisions.first(column) for key, column in columns.items()})
+        ours = await lookup.find_values(engine, draft.target, producer, names, where, with_removals=True)
+        await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
-    await draft.check(f"the attach to {branch!r}")
-    return await draft.land()
+    return await draft.land(f"the attach to {branch!r}")
 
 
 async def _begin(attempt: Attempt, branch: str, schema: pa.Schema, prefix: str) -> Draft:
     draft = await Draft.begin(attempt, branch)
-    clashes = draft.take_types({prefix + field.name: segment.encode_type(field.type) for field in schema})
-    for column, (ours, theirs) in clashes.items():
+    types = {prefix + field.name: field.type for field in schema}
+    for column in draft.target.widened({name: segment.encode_type(type) for name, type in types.items()})[1]:
+        ours, theirs = draft.target.type(column), types[column]
         raise InvalidInput(f"the column {column!r} is {ours} on {branch!r}, but {theirs} in this write")
+    draft.types.update(types)
     return draft
 
 
-def _arrays(table: pa.Table) -> dict[str, pa.Array]:
-    return {name: values.canonical(table[name]) for name in table.column_names}
+async def _keep_if_new(draft: Draft, staged: Staged, prefix: str) -> bool:
+    """Keep a segment whole, unless the branch has something for one of its cells."""
+    if len(staged.rivals) and (await draft.target.are_live(staged.rivals)).any():
+        return False
+    await draft.keep(staged)
+    size, names = staged.segment.size, staged.segment.keys
+    draft.gained.update({prefix + name: size for name in names})
+    draft.counts.added += size * (len(names) if prefix else 1)
+    return True

@@ -2,19 +2,18 @@
 
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine import directory
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import reads
 from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes
 from hedgerow.engine.rowset import RowSet
+from hedgerow.engine.version import Version
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format import records, tree
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK
+from hedgerow.format import records
+from hedgerow.format.claims import I64
 from hedgerow.service.handlers.reading import version_at
 from hedgerow.service.registry import handler
 
@@ -47,10 +46,7 @@ async def find(engine: Engine, request: protocol.FindGaps) -> tuple[int, pa.Tabl
     pieces: list[reads.Piece] = []
     while (at := start + sum(piece.stop - piece.start for piece in pieces)) < stop:
         pieces += await reads.pieces(engine, version, at, stop)
-    firsts = np.array([piece.segment << POSITION_BITS for piece in pieces])
-    rows = RowSet.spanning(
-        firsts + [piece.start for piece in pieces], firsts + [piece.stop for piece in pieces]
-    )
+    rows = RowSet.spanning(*await reads.ranges_of(version, pieces))
     addresses, gaps = await find_gaps(engine, version, request.job.producer, request.job.keys, rows)
     found = await _columns(engine, version, addresses, request.columns)
     if gaps:
@@ -69,10 +65,11 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[int, pa.Tabl
     if (
         addresses[0] < 0
         or (addresses[1:] <= addresses[:-1]).any()
-        or (addresses & POSITION_MASK >= await version.states(addresses >> POSITION_BITS) & tree.ROWS).any()
+        or not await version.may_be_rows(addresses)
     ):
         raise InvalidInput(f"the addresses are not those of ascending rows of {request.job.trunk!r}")
     job = request.job
+    addresses = addresses[await version.holds(addresses)]
     addresses, gaps = addresses[await have_keys(engine, version, job.inputs, addresses)], 0
     if len(addresses):
         addresses, gaps = await find_gaps(engine, version, job.producer, job.keys, RowSet.of(addresses))

@@ -7,11 +7,11 @@ import pyarrow as pa
 from hedgerow import limits
 from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
-from hedgerow.engine.intake import take_in
+from hedgerow.engine.intake import Intake, take_in
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.operation import Attempt, Intent, Stale, outcomes, perform
-from hedgerow.engine.writing import merges, naming, writes
-from hedgerow.errors import Unavailable
+from hedgerow.engine.writing import merges, naming, undo, writes
+from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.outcomes import Commit, Outcome
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import fingerprint
@@ -53,7 +53,9 @@ async def import_rows(engine: Engine, request: messages.ImportRows, data: pa.Tab
         engine,
         intent_of(request, intake.digest, intake.former_digest),
         [request.branch],
-        lambda attempt: writes.import_rows(attempt, request.branch, intake),
+        lambda attempt: writes.import_rows(
+            attempt, request.branch, intake, "replace" if request.replace else "attach"
+        ),
     )
 
 
@@ -74,8 +76,48 @@ async def merge(engine: Engine, request: messages.Merge) -> Outcome:
         engine,
         intent_of(request),
         [request.source, request.into],
-        lambda attempt: merges.merge(attempt, request.source, request.into, request.policy),
+        merges.Merge(request.source, request.into, request.policy).attempt,
     )
+
+
+@handler
+async def remove(engine: Engine, request: messages.Remove, data: pa.Table) -> Outcome:
+    intake = await _take_in_ids(engine, data)
+    return await perform(
+        engine,
+        intent_of(request, intake.digest),
+        [request.branch],
+        lambda attempt: undo.remove(attempt, request.branch, intake),
+    )
+
+
+@handler
+async def detach(engine: Engine, request: messages.Detach, data: pa.Table) -> Outcome:
+    limits.check_plain_name("the producer", request.producer)
+    intake = await _take_in_ids(engine, data)
+    ids = None if request.from_all else intake
+    return await perform(
+        engine,
+        intent_of(request, intake.digest),
+        [request.branch],
+        lambda attempt: undo.detach(attempt, request.branch, request.producer, request.keys, ids),
+    )
+
+
+@handler
+async def revert(engine: Engine, request: messages.Revert) -> Outcome:
+    return await perform(
+        engine,
+        intent_of(request),
+        [request.commit, request.branch],
+        lambda attempt: undo.revert(attempt, request.commit, request.branch),
+    )
+
+
+async def _take_in_ids(engine: Engine, data: pa.Table) -> Intake:
+    if data.column_names != ["id"]:
+        raise InvalidInput(f"the data must have only the column 'id', not {data.column_names!r:.200}")
+    return await offload(await weigh(data), take_in, engine.store.secret, data, None)
 
 
 @handler
@@ -88,11 +130,25 @@ async def try_merge(engine: Engine, request: messages.TryMerge) -> Commit:
     try:
         async with Lease(engine.refs) as lease:
             lease.hold(fence.epoch)
-            draft, source_id = await merges.plan(attempt, request.source, request.into, request.policy)
+            source_id, counts = await merges.Merge(request.source, request.into, request.policy).trial(
+                attempt
+            )
     except Stale:
         raise Unavailable("a collection interrupted the trial") from None
     parents = attempt.branch(request.into)[0].head, source_id
-    return Commit("", parents, "", draft.added, draft.unchanged, datetime.now(UTC), "", "")
+    return Commit(
+        "",
+        parents,
+        "",
+        counts.added,
+        counts.unchanged,
+        datetime.now(UTC),
+        "",
+        "",
+        counts.removed,
+        counts.suppressed,
+        request.source,
+    )
 
 
 @handler

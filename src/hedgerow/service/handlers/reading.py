@@ -8,11 +8,11 @@ import pyarrow as pa
 
 from hedgerow import limits, values
 from hedgerow.engine import directory
-from hedgerow.engine.commits import Version
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import resolve, resolve_commit
 from hedgerow.engine.reading import ancestry, reads
 from hedgerow.engine.reading.views import View
+from hedgerow.engine.version import Version
 from hedgerow.engine.writing import naming
 from hedgerow.errors import InvalidInput
 from hedgerow.outcomes import RefInfo, RefKind

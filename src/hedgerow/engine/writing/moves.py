@@ -1,0 +1,71 @@
+"""The keys of rows that are removed, replaced or restored: they follow their row, and are counted with it."""
+
+from collections.abc import AsyncIterator, Iterable
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow.engine import layouts, lookup, value_revisions
+from hedgerow.engine.value_revisions import LINK
+from hedgerow.engine.version import Version
+from hedgerow.engine.writing import keys, patches
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.writing.patches import Patch
+from hedgerow.format.claims import I64, Mask
+from hedgerow.format.segment import MAX_ROWS
+
+
+async def carry(draft: Draft) -> None:
+    """Give each row that takes over from another a copy of its revisions. Do this before any value is joined."""
+    rows, anchors = (
+        np.fromiter(side, np.int64) for side in (draft.moves.carried, draft.moves.carried.values())
+    )
+    async for producer, names, part, stored in _find(draft, draft.target, (), anchors, with_removals=True):
+        async for at, found in value_revisions.read(draft.engine.segments, names, stored):
+            made = []
+            for key, each in found.items():
+                for is_removal in False, True:
+                    which = np.flatnonzero(each.present != is_removal)
+                    copied = pa.nulls(len(which)) if is_removal else each.values.take(which)
+                    columns = {key: copied, key + LINK: pa.array(-each.origins()[which])}
+                    made.append(Patch(key, rows[part[at[which]]], columns, is_removal, None))
+            await patches.store(draft, producer, made)
+
+
+async def count(draft: Draft) -> None:
+    """Count the keys of the rows that left and came. Do this last."""
+    if not draft.moves:
+        return
+    left, came = np.array(draft.moves.left, np.int64), np.array(draft.moves.came, np.int64)
+    async for producer, names, _, stored in _find(draft, draft.target, (), left):
+        draft.counts.removed += len(stored) * len(names)
+        draft.lost.update({f"{producer}/{key}": len(stored) for key in names})
+    async for producer, names, _, stored in _find(draft, await draft.so_far(), list(draft.types), came):
+        draft.counts.added += len(stored) * len(names)
+        for at, types in await layouts.groups(draft.engine.segments, stored, names):
+            for key in names:
+                draft.gain(f"{producer}/{key}", types[key], len(at))
+
+
+def fates(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> I64:
+    """For each of these anchors, given which the draft holds and which the source does."""
+    returns = np.isin(rows, draft.moves.came)
+    found: I64 = np.where(
+        is_held, returns * keys.RETURNING, np.where(is_brought, keys.SUPPRESSED, keys.DORMANT)
+    )
+    return found
+
+
+async def _find(
+    draft: Draft, version: Version, more_columns: Iterable[str], rows: I64, with_removals: bool = False
+) -> AsyncIterator[tuple[str, list[str], I64, I64]]:
+    """All that is attached to these rows: a producer, some keys, indexes of rows that have those, and where."""
+    for producer, names in version.keys_by_producer(more_columns).items() if len(rows) else ():
+        for start in range(0, len(rows), MAX_ROWS):
+            part = rows[start : start + MAX_ROWS]
+            found = await lookup.find_values(
+                draft.engine, version, producer, names, part, with_removals=with_removals
+            )
+            for stored, group in keys.together(found):
+                if len(at := np.flatnonzero(stored)):
+                    yield producer, group, at + start, stored[at]

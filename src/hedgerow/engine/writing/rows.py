@@ -1,0 +1,230 @@
+"""Joining rows into a draft. A row that is new is held where it lies, and one that is there already is masked out."""
+
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import revisions, values
+from hedgerow.engine import layouts, lookup, row_revisions
+from hedgerow.engine.lookup import Found
+from hedgerow.engine.row_revisions import Anchors
+from hedgerow.engine.writing.conflicts import Clash
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
+from hedgerow.format.records import ROW_PRODUCER
+from hedgerow.format.segment import addresses_of
+from hedgerow.revisions import MERGES, Lineage, Policy, Ruling
+
+
+class Offer(NamedTuple):
+    """For each of some distinct ids, a row or its absence."""
+
+    claims: Claims
+    stored: Found
+    table: pa.Table | None = None
+    """The rows of a write, which need not be stored yet."""
+
+    def take(self, which: I64) -> "Offer":
+        table = None if self.table is None else self.table.take(which)
+        return Offer(self.claims.take(which), self.stored.take(which), table)
+
+    def present(self) -> Mask:
+        found: Mask = (self.stored.rows != 0) | (self.table is not None)
+        return found
+
+
+async def join(
+    draft: Draft, offer: Offer, policy: Policy, matches: Matches, among: I64 | None = None
+) -> None:
+    """Join the offer, or the part of it at the indexes `among`. `matches` are those of all its claims."""
+    ours = await lookup.find(draft.target, matches, len(offer.claims.keys))
+    at = np.arange(len(ours.rows)) if among is None else among
+    is_plain = ((ours.revisions | offer.stored.revisions) == 0) & offer.present() & (policy != "undo")
+    plain, ruled = at[is_plain[at]], at[~is_plain[at]]
+    new, known = plain[ours.rows[plain] == 0], plain[ours.rows[plain] != 0]
+    refuses = policy in ("attach", "merge")
+    differing = known[~await _compare(draft, offer, ours.rows, known, refuses)]
+    draft.counts.unchanged += len(known) - len(differing)
+    if not refuses:
+        ruled = np.union1d(ruled, differing)
+    taken, decision = new, None
+    if len(ruled):
+        decision = await _decide(draft, offer.take(ruled), ours.take(ruled), policy)
+        taken = np.union1d(new, ruled[decision.ruling.takes_theirs])
+    if draft.conflicts.total and policy not in MERGES:
+        return
+    addresses = await _hold(draft, offer, taken, matches)
+    if decision:
+        await _revise(draft, offer.claims.take(ruled), ours.rows[ruled], addresses[ruled], decision)
+
+
+async def _compare(draft: Draft, offer: Offer, ours: I64, at: I64, refuses: bool) -> Mask:
+    """Whether the rows at these indexes are equal. If it `refuses`, those that differ are conflicts."""
+    equal = await _are_twins(draft, ours[at], offer.stored.rows[at])
+    unknown = np.flatnonzero(~equal)
+    async for group, here in layouts.read(draft.engine.segments, ours[at[unknown]]):
+        async for within, there in _offered(draft, offer, at[unknown[group]]):
+            which, absent = unknown[group[within]], pa.nulls(len(within))
+            mine = here if len(within) == len(group) else {name: c.take(within) for name, c in here.items()}
+            pairs = {
+                name: (mine.get(name, absent), there.get(name, absent)) for name in sorted({*here, *there})
+            }
+            unequal = {name: mask for name, pair in pairs.items() if (mask := values.differ(*pair)).any()}
+            equal[which] = ~np.logical_or.reduce(list(unequal.values())) if unequal else True
+            if unequal and refuses:
+                differing = np.flatnonzero(~equal[which])
+                sides = {name: pairs[name] for name in unequal}
+                _refuse(draft, sides, differing, ours[at[which]], offer.stored.rows[at[which]])
+    return equal
+
+
+async def _are_twins(draft: Draft, ours: I64, theirs: I64) -> Mask:
+    """Which pairs of rows with one id are known to be equal, because their segments have the same content."""
+    found: Mask = ours == theirs
+    if len(theirs) and theirs.all() and (theirs >> POSITION_BITS == theirs[0] >> POSITION_BITS).all():
+        number = int(theirs[0]) >> POSITION_BITS
+        aligned = distinct(ours[(ours ^ theirs) & POSITION_MASK == 0] >> POSITION_BITS)
+        entries = await draft.engine.segments.entries([number, *aligned.tolist()])
+        if content := entries[number].content_hash:
+            found |= np.isin(
+                ours >> POSITION_BITS, [n for n, e in entries.items() if e.content_hash == content]
+            )
+    return found
+
+
+async def _offered(draft: Draft, offer: Offer, at: I64) -> AsyncIterator[tuple[I64, dict[str, pa.Array]]]:
+    if offer.table is None:
+        async for found in layouts.read(draft.engine.segments, offer.stored.rows[at]):
+            yield found
+    elif len(at):
+        yield np.arange(len(at)), arrays(offer.table if len(at) == len(offer.table) else offer.table.take(at))
+
+
+def _refuse(
+    draft: Draft, sides: dict[str, tuple[pa.Array, pa.Array]], at: I64, ours: I64, theirs: I64
+) -> None:
+    listed = at[: draft.conflicts.room]
+    shown = {}
+    for name, (here, there) in sides.items():
+        if (type := values.unify(here.type, there.type)) is None:
+            draft.clashes[name] = here.type, there.type
+            return
+        shown[name] = [values.canonical(side.take(listed), type) for side in (here, there)]
+    here, there = (
+        pa.StructArray.from_arrays(list(side), list(shown)) for side in zip(*shown.values(), strict=True)
+    )
+    draft.conflicts.add(len(at), Clash(None, None, ours[listed], here, there, ours[listed], theirs[listed]))
+
+
+class _Decision(NamedTuple):
+    ruling: Ruling
+    anchors: list[Anchors]
+    is_changed: Mask
+    payloads: list[bytes | None]
+    """The name of each offered row's payload."""
+
+
+async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _Decision:
+    segments = draft.engine.segments
+    here = await row_revisions.read(segments, ours)
+    if offer.table is None:
+        there = await row_revisions.read(segments, offer.stored)
+    else:
+        content, payloads = row_revisions.name_rows(arrays(offer.table))
+        there = row_revisions.RowRevisions(Lineage.first(content), payloads.to_pylist(), [])
+    equal = values.equal(here.lineage.content, there.lineage.content)
+    ruling = revisions.join(here.lineage, there.lineage, equal, policy)
+    if ruling.refused.any():
+        await _compare(draft, offer, ours.rows, np.flatnonzero(ruling.refused & (ours.rows != 0)), True)
+        removed = np.flatnonzero(ruling.refused & (ours.rows == 0))
+        listed = removed[: draft.conflicts.room]
+        rows = np.array([min(here.anchors[at].values()) for at in listed.tolist()], np.int64)
+        nothing = pa.nulls(len(listed))
+        clash = Clash(
+            None, None, rows, nothing, nothing, ours.revisions[listed], np.zeros_like(rows), "removed"
+        )
+        draft.conflicts.add(len(removed), clash)
+        ruling = ruling._replace(takes_theirs=ruling.takes_theirs & ~ruling.refused)
+    anchors = here.anchors
+    if policy in MERGES:
+        anchors = [others | mine for mine, others in zip(here.anchors, there.anchors, strict=True)]
+    is_changed = ~ruling.is_ours | np.array(
+        [len(a) > len(b) for a, b in zip(anchors, here.anchors, strict=True)]
+    )
+    offered = np.ones(len(equal), bool) if policy == "undo" else offer.present() & ~ruling.suppressed
+    is_kept = ruling.keeps_ours | (ours.rows == 0)
+    draft.counts.suppressed += int(np.count_nonzero(ruling.suppressed)) * (policy in MERGES)
+    draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruling.takes_theirs))
+    draft.renamed += int(np.count_nonzero(is_changed & ruling.keeps_ours))
+    return _Decision(ruling, anchors, is_changed & ~ruling.refused, there.payloads)
+
+
+async def _hold(draft: Draft, offer: Offer, taken: I64, matches: Matches) -> I64:
+    """Hold the offered rows at these indexes. Returns the offer's addresses, with those of any that it stored."""
+    addresses, segments = offer.stored.rows.copy(), draft.engine.segments
+    if not len(taken):
+        return addresses
+    draft.counts.added += len(taken)
+    # A write does not keep a segment of which it needs less than half.
+    if offer.table is not None and (not addresses[0] or 2 * len(taken) < len(addresses)):
+        rows = offer.table if len(taken) == len(addresses) else offer.table.take(taken)
+        staged = await draft.stage(None, rows.column_names, arrays(rows), offer.claims.take(taken))
+        await draft.keep(staged)
+        addresses[taken] = addresses_of(staged.number, staged.segment)
+        gain_rows(draft, rows.schema, len(taken))
+        return addresses
+    is_taken = np.zeros(len(addresses), bool)
+    is_taken[taken] = True
+    met = lookup.met(matches.take(is_taken[matches.queries]))
+    groups = dict(grouped(addresses[taken] >> POSITION_BITS))
+    for number, segment in (await segments.entries(list(groups))).items():
+        await draft.hold(
+            number, segment, addresses[taken[groups[number]]] & POSITION_MASK, met[met != number]
+        )
+        if offer.table is None:
+            gain_rows(draft, pa.schema((await segments.types(segment)).items()), len(groups[number]))
+        else:
+            gain_rows(draft, offer.table.schema, len(taken))
+            draft.written[number] = segment
+            draft.see(number)
+    return addresses
+
+
+async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision: _Decision) -> None:
+    """Store the new revisions, and let go of the rows that they supersede."""
+    ruling, anchors, is_changed, payloads = decision
+    if not len(changed := np.flatnonzero(is_changed)):
+        return
+    leaves = is_changed & (ours != 0) & ~ruling.keeps_ours
+    keeps_payload = np.zeros(len(ours), bool)
+    for at in np.flatnonzero(ruling.takes_theirs).tolist():
+        payload, address = payloads[at], int(theirs[at])
+        assert payload
+        if (anchor := anchors[at].get(payload, address)) != address:
+            draft.moves.carried[address] = anchor
+        keeps_payload[at] = anchor == ours[at]
+        anchors[at] = anchors[at] | {payload: address}
+    draft.moves.left += ours[leaves & ~keeps_payload].tolist()
+    draft.moves.came += theirs[ruling.takes_theirs & ~keeps_payload].tolist()
+    draft.counts.removed += int(np.count_nonzero(leaves & ~ruling.takes_theirs))
+    draft.supersedes |= bool(leaves.any()) or bool((ruling.takes_theirs & ~ruling.is_theirs).any())
+    draft.revises_rows = True
+    groups = dict(grouped(ours[leaves] >> POSITION_BITS))
+    for number, segment in (await draft.engine.segments.entries(list(groups))).items():
+        draft.release(number, segment, ours[leaves][groups[number]] & POSITION_MASK)
+        draft.lost.update(
+            dict.fromkeys(await draft.engine.segments.row_columns(segment), len(groups[number]))
+        )
+    columns = row_revisions.columns(ruling, anchors, changed)
+    await draft.keep(await draft.stage(ROW_PRODUCER, columns, columns, claims.take(changed)))
+
+
+def gain_rows(draft: Draft, schema: pa.Schema, count: int) -> None:
+    for field in schema:
+        draft.gain(field.name, field.type, count)
+
+
+def arrays(table: pa.Table) -> dict[str, pa.Array]:
+    return {name: values.canonical(table[name]) for name in table.column_names}

@@ -1,0 +1,222 @@
+"""Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine import lookup, row_revisions, value_revisions
+from hedgerow.engine.intake import Intake
+from hedgerow.engine.lookup import Found
+from hedgerow.engine.operation import Attempt
+from hedgerow.engine.value_revisions import Revisions
+from hedgerow.engine.version import Version
+from hedgerow.engine.writing import keys, moves, rows
+from hedgerow.engine.writing.conflicts import Clash
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
+from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
+from hedgerow.outcomes import Commit
+from hedgerow.tasks import map_limited
+
+_SEGMENTS_AT_ONCE = 4
+
+
+async def remove(attempt: Attempt, branch: str, intake: Intake) -> Commit:
+    draft = await Draft.begin(attempt, branch)
+    ids = intake.table["id"]
+    for start in range(0, len(ids), MAX_ROWS):
+        claims = intake.claims.take(slice(start, start + MAX_ROWS))
+        matches, count = await lookup.probe(draft.engine, draft.target, claims), len(claims.keys)
+        ours = await lookup.find(draft.target, matches, count)
+        lookup.require(ids[start:], ours.rows | ours.revisions)
+        await rows.join(draft, rows.Offer(claims, Found(*np.zeros((2, count), np.int64))), "undo", matches)
+    await moves.count(draft)
+    return await draft.land(f"the removal from {branch!r}")
+
+
+async def detach(
+    attempt: Attempt, branch: str, producer: str, names: Sequence[str] | None, intake: Intake | None
+) -> Commit:
+    """Detach these keys, or all of the producer's, from these rows, or from all."""
+    draft, engine = await Draft.begin(attempt, branch), attempt.engine
+    if not (known := draft.target.keys_by_producer().get(producer)):
+        raise NotFound(f"no sample has a key of the producer {producer!r}")
+    for key in set(names or ()) - set(known):
+        raise NotFound(f"there is no column {f'{producer}/{key}'!r}")
+    wanted = known if names is None else sorted(set(names))
+    if intake:
+        addresses = np.sort(
+            await lookup.require_rows(engine, draft.target, intake.table["id"], intake.claims)
+        )
+    else:
+        addresses = await _rows_with(draft, producer, wanted)
+        draft.rests_on_all_values = True
+
+    async def detach_from(start: int) -> None:
+        where = addresses[start : start + MAX_ROWS]
+        ours = await lookup.find_values(engine, draft.target, producer, wanted, where)
+        offered = {key: stored != 0 for key, stored in ours.items()}
+        nothing = dict.fromkeys(wanted, Revisions.first(pa.nulls(len(where)), present=False))
+        draft.rests_on_all_values |= not all(mask.all() for mask in offered.values())
+        await keys.join(draft, keys.Offer(producer, where, nothing, offered), ours, "undo")
+
+    await map_limited(detach_from, range(0, len(addresses) if wanted else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
+    return await draft.land(f"the detach from {branch!r}")
+
+
+async def _rows_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
+    """The rows that a live segment gives one of these keys."""
+    segments, found = draft.engine.segments, [np.zeros(0, np.int64)]
+
+    async def claimed(segment: Segment) -> I64:
+        return claimed_addresses(producer, await segments.claims(segment))
+
+    async for numbers, _ in draft.target.live():
+        kinds = await segments.kinds.get(numbers)
+        described = {number: segments.kind(number) for number in distinct(kinds).tolist()}
+        wanted = [
+            n
+            for n, kind in described.items()
+            if kind.producer == producer and not kind.keys.isdisjoint(names)
+        ]
+        found += await map_limited(
+            claimed, (await segments.entries(numbers[np.isin(kinds, wanted)].tolist())).values()
+        )
+    addresses = distinct(np.concatenate(found))
+    return addresses[await draft.target.holds(addresses)]
+
+
+async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
+    commits, commit_id = attempt.engine.commits, await attempt.resolve(commit)
+    reverted = await commits.get(commit_id)
+    if not reverted.parents:
+        raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
+    draft = await Draft.begin(attempt, branch)
+    await _Revert(draft, await commits.version(reverted.parents[0]), await commits.version(commit_id)).plan()
+    draft.reverts = dict.fromkeys(draft.target.reverted_by(reverted.op_id), "")
+    if len(reverted.parents) > 1:
+        draft.reverts[reverted.parents[1]] = attempt.intent.op_id
+    return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
+
+
+class _Revert:
+    """Each cell that the commit changed gets its content from `before` again, if it still has that of `after`."""
+
+    def __init__(self, draft: Draft, before: Version, after: Version) -> None:
+        self._draft = draft
+        self._engine = draft.engine
+        self._before = before
+        self._after = after
+
+    async def plan(self) -> None:
+        draft, before, after = self._draft, self._before, self._after
+        came, left = await self._gained(after, before), await self._gained(before, after)
+        for gained, is_new in (came, True), (left, False):
+            found = [addresses_of(number, s)[at] for number, s, at in gained if s.producer is None]
+            addresses = np.concatenate([np.zeros(0, np.int64), *found])
+            for start in range(0, len(addresses), MAX_ROWS):
+                await self._revert_rows(addresses[start : start + MAX_ROWS], is_new)
+        await moves.carry(draft)
+        now = await draft.so_far()
+        of_values = [each for each in came if not each[1].claims_ids]
+        await map_limited(lambda each: self._revert_values(now, *each), of_values, _SEGMENTS_AT_ONCE)
+        await moves.count(draft)
+
+    async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
+        """The segments with positions that only `ours` holds."""
+        entries = await self._engine.segments.entries((await ours.beyond(theirs)).live().tolist())
+        return [
+            (n, s, await ours.held(n, s.size) & ~await theirs.held(n, s.size))
+            for n, s in sorted(entries.items())
+        ]
+
+    async def _revert_rows(self, addresses: I64, is_new: bool) -> None:
+        draft, engine = self._draft, self._engine
+        claims, found = await lookup.find_again(engine, addresses, self._before, self._after, draft.target)
+        before, after, now = (each.rows for each in found)
+        if not is_new:  # A row that has a successor is reverted with that.
+            gone = np.flatnonzero(after == 0)
+            claims, addresses, before, after, now = (
+                claims.take(gone),
+                addresses[gone],
+                before[gone],
+                after[gone],
+                now[gone],
+            )
+        is_same = now == after  # Most rows are as the commit left them, and need not be read here.
+        names = [
+            (await row_revisions.names_at(engine.segments, side * ~is_same))[0]
+            for side in (before, after, now)
+        ]
+        undone, refused = _sort_out(*names)
+        undone |= is_same
+        listed = np.flatnonzero(refused)[: draft.conflicts.room]
+        nothing = pa.nulls(len(listed))
+        clash = Clash(None, None, addresses[listed], nothing, nothing, now[listed], before[listed], "changed")
+        draft.conflicts.add(int(np.count_nonzero(refused)), clash)
+        offer = rows.Offer(claims, Found(before, np.zeros_like(before)))
+        matches = await lookup.probe(
+            engine, max(self._after, draft.target, key=lambda v: v.manifest.last), claims
+        )
+        await rows.join(draft, offer, "undo", matches, np.flatnonzero(undone))
+        # The commit need not be in this branch's history, so nothing else may keep the rows that return.
+        returned = before[undone & (before != 0)]
+        draft.written |= await engine.segments.entries(distinct(returned >> POSITION_BITS).tolist())
+
+    async def _revert_values(self, now: Version, number: int, segment: Segment, gained: Mask) -> None:
+        draft, engine, producer = self._draft, self._engine, segment.producer
+        assert producer
+        changed = claimed_addresses(producer, await engine.segments.claims(segment))[gained]
+        earlier, anchors = [
+            await row_revisions.translate(engine, changed, self._after, v) for v in (self._before, now)
+        ]
+        # The keys of a row that the commit brought leave with it.
+        at = np.flatnonzero(await self._before.holds(earlier) & (anchors != 0))
+        stored, anchors = addresses_of(number, segment)[gained][at], anchors[at]
+        fates = moves.fates(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
+        before, after, ours = [
+            await lookup.find_values(engine, version, producer, segment.keys, where, with_removals=True)
+            for version, where in ((self._before, earlier[at]), (self._after, changed[at]), (now, anchors))
+        ]
+        for key in segment.keys:
+            names = [
+                await value_revisions.names_at(engine.segments, key, side[key])
+                for side in (before, after, ours)
+            ]
+            undone, refused = (mask & (after[key] == stored) for mask in _sort_out(*names))
+            await self._refuse(
+                producer, key, anchors, ours[key], before[key], refused & (fates < keys.SUPPRESSED)
+            )
+            which = np.flatnonzero(undone)
+            async for group, found in value_revisions.read(engine.segments, [key], before[key][which]):
+                restored = Revisions.first(found[key].values)._replace(present=found[key].present)
+                offer = keys.Offer(
+                    producer, anchors[which[group]], {key: restored}, fates=fates[which[group]]
+                )
+                await keys.join(draft, offer, {key: ours[key][which[group]]}, "undo")
+
+    async def _refuse(
+        self, producer: str, key: str, anchors: I64, ours: I64, theirs: I64, refused: Mask
+    ) -> None:
+        segments, conflicts, at = self._engine.segments, self._draft.conflicts, np.flatnonzero(refused)
+        async for group, here in value_revisions.read(segments, [key], ours[at]):
+            async for within, there in value_revisions.read(segments, [key], theirs[at[group]]):
+                listed = within[: conflicts.room]
+                sides, which = (
+                    (here[key].values.take(listed), there[key].values[: len(listed)]),
+                    at[group[listed]],
+                )
+                conflicts.add(
+                    len(within),
+                    Clash(producer, key, anchors[which], *sides, ours[which], theirs[which], "changed"),
+                )
+
+
+def _sort_out(before: pa.Array, after: pa.Array, now: pa.Array) -> tuple[Mask, Mask]:
+    """From the names of three contents: which cells a revert sets, and which have changed again since."""
+    is_changed = ~values.equal(before, after)
+    is_known = values.equal(now, after) | values.equal(now, before)
+    return is_changed & is_known, is_changed & ~is_known

@@ -1,0 +1,67 @@
+"""What an operation does to a commit's content, and what must be true there for that to be right."""
+
+import msgspec
+
+MASK_BYTES_AN_ENTRY = 16
+
+
+class Change(msgspec.Struct, array_like=True, omit_defaults=True):
+    states: dict[int, int] = {}
+    """For each segment that is held differently afterwards, all of its state but the shadow. Flags are only added."""
+    counts: dict[str, int] = {}
+    """How many more rows have each column."""
+    changes_values: bool = False
+    types: dict[str, bytes] = {}
+    """Those to widen the schema by. An empty one only notes a key of removed rows."""
+    shadows: list[int] = []
+    """The rivals of what becomes held."""
+    seen: list[int] = []
+    masks: dict[int, bytes] = {}
+    supersedes: bool = False
+    """Whether it replaces or removes anything."""
+    removes: bool = False
+    """Whether it changes which row stands for an id that already had one, or had its row removed."""
+    retyped: dict[str, int] = {}
+    """The columns that all their rows lose, and how many those are. They then take their new type."""
+    reverts: dict[str, str] = {}
+    recounts: bool = False
+    """Whether `counts` makes up for the row columns that format 1 did not count."""
+
+    def tail_size(self) -> int:
+        """About how many entries it adds to the tail of a manifest."""
+        mask_bytes = sum(map(len, self.masks.values()))
+        return (
+            len(self.states)
+            + len(self.shadows)
+            + len(self.seen)
+            + len(self.types)
+            + mask_bytes // MASK_BYTES_AN_ENTRY
+        )
+
+
+class Premises(msgspec.Struct, array_like=True, omit_defaults=True):
+    states: dict[int, int] = {}
+    """These segments have these states."""
+    removals: int = 0
+    """The manifest's count of the same name."""
+    absent: list[int] = []
+    """These segments are not live."""
+    attaches: int | None = None
+    """The manifest's count of the same name, for a plan that rests on every key of some rows."""
+
+
+class Counts(msgspec.Struct, array_like=True, omit_defaults=True):
+    """Of rows plus values, as in `Commit`."""
+
+    added: int = 0
+    unchanged: int = 0
+    removed: int = 0
+    suppressed: int = 0
+
+
+class Plan(msgspec.Struct, array_like=True):
+    """It is right on any commit of the branch at which its premises hold."""
+
+    change: Change
+    premises: Premises
+    counts: Counts

@@ -1,0 +1,45 @@
+"""Masks: which positions of a segment a commit holds.
+
+A mask is its *cuts*: the ascending positions at which held ranges start and stop, in turn. So a position is held if
+an odd number of cuts lie at or before it, and the cuts of many segments can be searched as one array.
+"""
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow.format.claims import I64, Mask
+
+CUT_BITS = 17
+"""A cut can lie just past the last position."""
+CUT_MASK = (1 << CUT_BITS) - 1
+NO_CUTS = np.zeros(0, np.int64)
+
+
+def cuts_of(held: Mask) -> I64:
+    return np.flatnonzero(np.diff(held, prepend=False, append=False))
+
+
+def holds(cuts: I64, positions: I64) -> Mask:
+    return (cuts.searchsorted(positions, "right") & 1).astype(bool)
+
+
+def between(cuts: I64, start: int, stop: int) -> I64:
+    """The mask of those of the held positions that are from the `start`th up to the `stop`th."""
+    lengths = cuts[1::2] - cuts[::2]
+    before = np.cumsum(lengths) - lengths
+    starts, stops = (cuts[::2] + np.clip(end - before, 0, lengths) for end in (start, stop))
+    found: I64 = np.column_stack([starts, stops])[starts < stops].reshape(-1)
+    return found
+
+
+def encode(cuts: I64) -> bytes:
+    steps = np.diff(cuts, prepend=0).astype("<u4")
+    planes = steps.view(np.uint8).reshape(-1, 4).T.tobytes()
+    return len(cuts).to_bytes(4, "little") + bytes(pa.compress(planes, "zstd", asbytes=True))
+
+
+def decode(data: bytes) -> I64:
+    if not (count := int.from_bytes(data[:4], "little")):
+        return NO_CUTS
+    planes = np.frombuffer(pa.decompress(data[4:], 4 * count, "zstd"), np.uint8).reshape(4, count)
+    return np.cumsum(np.ascontiguousarray(planes.T).view("<u4"), dtype=np.int64)
