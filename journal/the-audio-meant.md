@@ -83,3 +83,16 @@ The ledger and the durations added about 0.15 s to 100,000 clips, of about 3 s. 
 `gc.freeze`, eight writers and a shorter switch interval won nothing that showed above the noise. The size of a batch did: the
 store copies each batch, and glibc maps fresh pages for anything of 32 MiB or more. Batches of 22 MiB, which stay below that,
 cut page faults from 269,000 to 122,000 and CPU time from 8.1 to 7.4 s (medians of five, on a busy machine).
+
+Whole commands on a folder store, with clips of 8 kB, alternating with 0.3.0. These are medians of three, in seconds, at a load
+average of about 50 on 32 cores, where one run differs from the next by 0.2 s or more:
+
+| corpus | 10,000 clips: 0.3.0 | now | 100,000 clips: 0.3.0 | now |
+| --- | --- | --- | --- | --- |
+| Common Voice | 0.97 | 1.30 | 3.83 | 3.58 |
+| NeMo | 0.93 | 1.04 | 3.38 | 3.35 |
+| a plain folder | 0.99 | 1.06 | 3.13 | 3.36 |
+
+So it is level at 100,000 and slower at 10,000. Thirteen runs of the first case gave 1.05 and 1.09 s. The gap is a fixed cost: one
+clip takes 0.56 and 0.66 s, and turning off the ledger or the durations did not close it. About 0.04 s of it is loading psutil and
+opening the folder.

@@ -35,3 +35,12 @@ def test_a_duration_that_someone_replaced_stays(lab):
     lab.store.branch("main").attach("import", {"id": ["a.wav"], "duration": [9.0]}, replace=True)
     assert (lab.load({})["a.wav"][KEY], lab.report.left_out) == (9, 0)
     assert KEY in lab.report.notes[-1]
+
+
+def test_batches_by_duration_need_nothing_more_than_an_import(lab):
+    pytest.importorskip("torch")
+    from hedgerow.torch import Batches
+
+    lab.load({"a.wav": wav(0, 1), "b.wav": wav(0, 1), "c.wav": wav(0, 2)})
+    batches = Batches(lab.store.pin("main", "run"), ["id"], max_duration=2)
+    assert sorted(sorted(batch["id"]) for batch in batches) == [["a.wav", "b.wav"], ["c.wav"]]
