@@ -22,6 +22,7 @@ import uvloop
 from traffic import CORPUS, write
 
 import hedgerow
+from hedgerow.access import OWNER
 from hedgerow.bench.data import count_from
 from hedgerow.client.signing import signed
 from hedgerow.cluster import config, local, setup
@@ -83,7 +84,7 @@ async def contend(folder: Path, process: int, contenders: int, rows: int, design
         request = kind(*fields, **signed(None))
         while True:
             try:
-                outcome, _ = await serve(engine, None, request, data)
+                outcome, _ = await serve(engine, None, OWNER, request, data)
                 assert not isinstance(outcome, Failure), outcome
                 return outcome
             except Unavailable:

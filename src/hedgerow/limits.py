@@ -1,4 +1,4 @@
-"""The limits on what a request may hold, and the checks of names."""
+"""The limits on what a request may hold, and the forms of names."""
 
 import re
 
@@ -13,6 +13,7 @@ MAX_COLUMN_NAME_BYTES = 200
 MAX_MESSAGE_BYTES = 4096
 
 COMMIT_ID = re.compile(r"[0-9a-f]{50}")
+SHORT_COMMIT_ID = re.compile(r"(?P<start>[0-9a-f]{8,49})(?:\.(?P<position>[0-9a-f]{2}))?")
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
@@ -27,7 +28,7 @@ def check_name(what: str, name: object, max_bytes: int = MAX_NAME_BYTES) -> None
 
 def check_new_ref_name(name: str) -> None:
     check_name("the name", name)
-    if COMMIT_ID.fullmatch(name):
+    if COMMIT_ID.fullmatch(name) or ("." in name and SHORT_COMMIT_ID.fullmatch(name)):
         raise InvalidInput(f"the name {name!r} has the form of a commit id")
     if name != name.strip() or {"", ".", ".."} & set(name.split("/")):
         raise InvalidInput(f"the name {name!r} has a space at one end, or an empty, '.' or '..' part")
@@ -38,3 +39,14 @@ def check_plain_name(what: str, name: str) -> None:
     check_name(what, name, MAX_COLUMN_NAME_BYTES)
     if "/" in name:
         raise InvalidInput(f"{what} {name!r} may not hold '/'")
+
+
+def short_commit_id(commit_id: str) -> str:
+    """The epoch, 40 bits of the pack's hash, and the position in the pack."""
+    return f"{commit_id[:18]}.{commit_id[-2:]}"
+
+
+def abbreviates(text: str, commit_id: str) -> bool:
+    if short := SHORT_COMMIT_ID.fullmatch(text):
+        return commit_id.startswith(short["start"]) and commit_id.endswith(short["position"] or "")
+    return text == commit_id

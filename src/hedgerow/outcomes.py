@@ -88,6 +88,7 @@ class RefInfo(msgspec.Struct, frozen=True):
     message: str = ""
     untouched: bool = False
     """Whether it counts as merged only because nothing has been written to it yet."""
+    protected: bool = False
 
 
 class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):

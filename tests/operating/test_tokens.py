@@ -9,6 +9,7 @@ from click.testing import CliRunner
 import hedgerow
 from hedgerow import Unauthorized
 from hedgerow.cli import main
+from hedgerow.client import signing
 from hedgerow.client.session import Session
 from hedgerow.cluster.front.access import FRESH_SECONDS
 from hedgerow.service.tokens import ListTokens
@@ -92,3 +93,40 @@ def test_late_copies_of_changes_to_a_token_do_nothing(shared_cluster, token, n, 
             with suppress(hedgerow.AlreadyExists, hedgerow.NotFound):
                 call(admin, request)
             assert valid() == before, request
+
+
+def test_a_token_works_until_it_expires_and_then_frees_its_name(shared_cluster, token, n):
+    store = hedgerow.connect(shared_cluster["url"], token("create", n.lab, "--expires", "3s")["token"])
+    store.branches()
+    assert token("create", n.lab)["error"] == "AlreadyExists"
+    time.sleep(3)
+    with pytest.raises(Unauthorized, match="expired at"):
+        store.branches()
+    assert "token" in token("create", n.lab)
+
+
+def test_limits_are_listed_and_nonsense_is_refused(token, n):
+    token("create", n.lab, "--refs", "a/*", "main", "--access", "write", "--refs", "b", "--can-replace")
+    (listed,) = (it for it in token("list") if it["name"] == n.lab)
+    assert (listed["refs"], listed["can_replace"], listed["expires"]) == (["a/*", "main", "b"], True, None)
+    for options in (
+        ["--refs", "a/*"],
+        ["--can-replace"],
+        ["--access", "write", "--refs", ""],
+        ["--expires", "0s"],
+        ["--expires", "99999999w"],
+    ):
+        assert token("create", n.other, *options)["error"] == "InvalidInput"
+    assert token("create", "admin.token")["error"] == "AlreadyExists"
+
+
+def test_a_commit_names_its_token_whatever_the_client_says(shared_cluster, token, n, monkeypatch):
+    monkeypatch.setattr(signing, "_author", lambda: "the boss")
+    secret = token("create", n.intern, "--access", "write")["token"]
+    store = hedgerow.connect(shared_cluster["url"], secret)
+    store.create_branch(n.main).import_rows(ROW)
+    assert {(commit.author, commit.token) for commit in store.log(n.main)} == {("the boss", n.intern)}
+    printed = CliRunner().invoke(
+        main, ["log", n.main, "--store", shared_cluster["url"]], env={"HEDGEROW_TOKEN": secret}
+    )
+    assert f"token {n.intern}  as the boss" in printed.stdout

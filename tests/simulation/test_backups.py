@@ -11,6 +11,7 @@ from test_collector_races import Lab
 from test_random_histories import Story, assert_no_surprises
 from world import EAGER_PARKING, MemoryRefs, Process, World, _Link, simulate
 
+from hedgerow.access import OWNER
 from hedgerow.backup import contents, cut, restoring, saving
 from hedgerow.collect import check
 from hedgerow.collect.routine import Collector
@@ -48,7 +49,7 @@ def exchange(process):
     async def send(request, data):
         for _ in range(20):
             with suppress(Unavailable):
-                return await serve(process().engine, None, request, data)
+                return await serve(process().engine, None, OWNER, request, data)
             await asyncio.sleep(0.1)
         raise Unavailable("no answer")
 

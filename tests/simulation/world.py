@@ -15,10 +15,11 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
+from hedgerow.access import OWNER
 from hedgerow.collect import archive, keys, ledger, logparts, parking
 from hedgerow.engine import batch, log, tables
 from hedgerow.engine.core import Engine
-from hedgerow.engine.writing import merged, naming
+from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import SLOTS
 from hedgerow.index.shard import Shard
@@ -163,7 +164,7 @@ class Process:
         """A coroutine function that is given the method and its arguments."""
 
     async def request(self, request, data=None):
-        answer, table = await serve(self.engine, None, request, data)
+        answer, table = await serve(self.engine, None, OWNER, request, data)
         return answer if table is None else table
 
     async def call(self, target, method, *args):
@@ -269,8 +270,6 @@ def simulate(seed, story, settings=()):
             (random, "randrange", world.random.randrange),
             (time, "monotonic", loop.time),
             (time, "time", lambda: START + loop.now),
-            (batch, "datetime", clock),
-            (naming, "datetime", clock),
             (merged, "datetime", clock),
         ]:
             stack.enter_context(patch.object(target, name, value))

@@ -14,7 +14,7 @@ from hedgerow.errors import HedgerowError
 
 # name -> ("module:attribute" within this package, its line in `hedgerow --help`)
 COMMANDS = {
-    "branch": ("branch:branch", "Create, list and delete branches."),
+    "branch": ("branch:branch", "Create, list, protect and delete branches."),
     "merge": ("refs:merge", "Merge one ref into a branch."),
     "pin": ("refs:pin", "Give a snapshot a permanent name, or list the pins."),
     "log": ("read:log", "List a ref's commits."),

@@ -2,33 +2,33 @@
 
 from __future__ import annotations
 
-import re
 from datetime import UTC, datetime, timedelta
 from fnmatch import fnmatchcase
 
 import click
 
 from hedgerow import NotFound, NotMerged, RefInfo, Store
-from hedgerow.cli.options import json_option, new_store_option, op_id_option, store_option
+from hedgerow.cli.novelty import making_branch
+from hedgerow.cli.options import (
+    UNIT_SECONDS,
+    json_option,
+    message_option,
+    new_store_option,
+    op_id_option,
+    parse_age,
+    store_option,
+)
 from hedgerow.cli.output import echo_json, echo_table, safe
-
-_UNIT_SECONDS = {"w": 604_800, "d": 86_400, "h": 3_600, "m": 60, "s": 1}
-
-
-def _parse_age(_: click.Context, __: click.Parameter, text: str | None) -> timedelta | None:
-    if text is None:
-        return None
-    if not re.fullmatch(r"[0-9]{1,8}[wdhms]", text):
-        raise click.BadParameter("give a whole number and one of s, m, h, d and w, such as 36h")
-    return timedelta(seconds=int(text[:-1]) * _UNIT_SECONDS[text[-1]])
 
 
 def _age(ref: RefInfo) -> str:
     seconds = int((datetime.now(UTC) - ref.updated).total_seconds())
-    return next((f"{seconds // size}{unit}" for unit, size in _UNIT_SECONDS.items() if seconds >= size), "0s")
+    return next((f"{seconds // size}{unit}" for unit, size in UNIT_SECONDS.items() if seconds >= size), "0s")
 
 
 def _state(ref: RefInfo) -> str:
+    if ref.protected:
+        return "protected"
     return "untouched" if ref.untouched else "merged" if ref.merged else "unmerged"
 
 
@@ -46,13 +46,13 @@ def _select(store: Store, pattern: str, older_than: timedelta | None, merged: bo
 
 
 _older_than_option = click.option(
-    "--older-than", callback=_parse_age, metavar="AGE", help="Only those idle this long, such as 90m or 7d."
+    "--older-than", callback=parse_age, metavar="AGE", help="Only those idle this long, such as 90m or 7d."
 )
 
 
 @click.group()
 def branch() -> None:
-    """Create, list and delete branches."""
+    """Create, list, protect and delete branches."""
 
 
 @branch.command()
@@ -66,7 +66,8 @@ def create(
     store: Store, name: str, source: str | None, exist_ok: bool, op_id: str | None, as_json: bool
 ) -> None:
     """Create the branch NAME."""
-    store.create_branch(name, source=source, exist_ok=exist_ok, op_id=op_id)
+    with making_branch(store, name):
+        store.create_branch(name, source=source, exist_ok=exist_ok, op_id=op_id)
     if as_json:
         echo_json({"branch": name})
     else:
@@ -119,7 +120,7 @@ def prune(store: Store, pattern: str, older_than: timedelta | None, dry_run: boo
     """
     deleted = []
     for ref in _select(store, pattern, older_than, merged=True):
-        if ref.untouched and older_than is None:
+        if ref.protected or (ref.untouched and older_than is None):
             continue
         try:
             if not dry_run:
@@ -133,3 +134,37 @@ def prune(store: Store, pattern: str, older_than: timedelta | None, dry_run: boo
         echo_json({"would_delete" if dry_run else "deleted": deleted})
     elif not deleted:
         click.echo("No merged branch matches.")
+
+
+@branch.command()
+@click.argument("name")
+@message_option
+@op_id_option
+@store_option
+@json_option
+def protect(store: Store, name: str, message: str, op_id: str | None, as_json: bool) -> None:
+    """Let the branch NAME change only by merges, reverts and enrich, and keep it from being deleted.
+
+    To replace or remove anything there then takes an administrator, or a token made with --can-replace.
+    """
+    store.protect(name, op_id, message=message)
+    _echo_protection(name, True, as_json)
+
+
+@branch.command()
+@click.argument("name")
+@message_option
+@op_id_option
+@store_option
+@json_option
+def unprotect(store: Store, name: str, message: str, op_id: str | None, as_json: bool) -> None:
+    """Let any writer change or delete the branch NAME again."""
+    store.unprotect(name, op_id, message=message)
+    _echo_protection(name, False, as_json)
+
+
+def _echo_protection(name: str, is_protected: bool, as_json: bool) -> None:
+    if as_json:
+        echo_json({"branch": name, "protected": is_protected})
+    else:
+        click.echo(f"Branch {safe(name)} is {'protected' if is_protected else 'not protected'}.")

@@ -8,6 +8,7 @@ import click
 from tqdm import tqdm
 
 import hedgerow
+from hedgerow.cli import novelty
 from hedgerow.cli.options import json_option, read_token, store_option
 from hedgerow.cli.output import echo_json, safe
 
@@ -35,7 +36,7 @@ def copy(
 ) -> None:
     """Copy PIN to another store, with the same digest. If it is stopped, run it again."""
     token = read_token(to_token_file or click.get_current_context().params["token_file"])
-    receiver = hedgerow.connect(target, token, store.session.timeout, str(to_ca_file) if to_ca_file else None)
+    receiver = novelty.connect(target, token, store.session.timeout, str(to_ca_file) if to_ca_file else None)
     rows, name = store.snapshot(pin).count(), pin if name is None else name
     with tqdm(total=rows, unit=" rows", unit_scale=True, disable=None, leave=False) as bar:
         copied = store.copy(pin, receiver, name, progress=lambda done: bar.update(done - bar.n))

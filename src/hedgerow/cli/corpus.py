@@ -12,6 +12,7 @@ from tqdm import tqdm
 
 from hedgerow import Store
 from hedgerow.cli.failure import EXIT_FAILED
+from hedgerow.cli.novelty import making_branch
 from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
 from hedgerow.cli.output import echo_json, safe
 from hedgerow.cli.where import parse_where
@@ -119,11 +120,12 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
     Rows that cannot be imported are listed by file and line, and the exit status is then 1.
     Run it again after a crash or a fix: it adds exactly what is missing.
     """
-    _run(
-        lambda **watchers: import_corpus(store, path, into, **options, **watchers),
-        lambda r: f"Imported {r.format} into {into}: {r.added:,} added, {r.unchanged:,} unchanged",
-        as_json,
-    )
+    with making_branch(store, into):
+        _run(
+            lambda **watchers: import_corpus(store, path, into, **options, **watchers),
+            lambda r: f"Imported {r.format} into {into}: {r.added:,} added, {r.unchanged:,} unchanged",
+            as_json,
+        )
 
 
 @click.command()

@@ -4,16 +4,41 @@ from __future__ import annotations
 
 import functools
 import os
+import re
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import click
 
 import hedgerow
+from hedgerow.cli import novelty
 from hedgerow.cli.output import JSON_MODE
 
 Callback = Callable[..., Any]
+
+UNIT_SECONDS = {"w": 604_800, "d": 86_400, "h": 3_600, "m": 60, "s": 1}
+_AGE = re.compile(r"[0-9]{1,8}[wdhms]")
+
+
+def parse_age(_: click.Context, __: click.Parameter, text: str | None) -> timedelta | None:
+    if text is None:
+        return None
+    if not _AGE.fullmatch(text):
+        raise click.BadParameter("give a whole number and one of s, m, h, d and w, such as 36h")
+    return timedelta(seconds=int(text[:-1]) * UNIT_SECONDS[text[-1]])
+
+
+def parse_time(ctx: click.Context, parameter: click.Parameter, text: str | None) -> datetime | None:
+    if text is None:
+        return None
+    try:
+        if _AGE.fullmatch(text):
+            return datetime.now(UTC) - (parse_age(ctx, parameter, text) or timedelta())
+        return datetime.fromisoformat(text)
+    except (ValueError, OverflowError):
+        raise click.BadParameter("give a time such as '2027-01-05 14:30', or an age such as 36h") from None
 
 
 def read_token(token_file: Path | None) -> str | None:
@@ -70,10 +95,11 @@ def store_option(command: Callback, may_be_new: bool = False, connects: bool = T
     def connected(store: str, token_file: Path | None, timeout: float, **options: Any) -> Any:
         if not (may_be_new or "://" in store or os.path.exists(store)):
             raise hedgerow.NotFound(
-                f"there is no folder {store!r}; `import` or `branch create` makes a new store"
+                f"there is no folder {store!r}; `import` or `branch create` makes a new store."
+                + novelty.close_stores(store)
             )
         arguments = store, read_token(token_file), timeout
-        return command(store=hedgerow.connect(*arguments) if connects else arguments, **options)
+        return command(store=novelty.connect(*arguments) if connects else arguments, **options)
 
     return connected
 

@@ -2,34 +2,90 @@
 
 from __future__ import annotations
 
+from datetime import datetime
 from typing import BinaryIO
 
 import click
 
 from hedgerow import Commit, NotFound, Store
-from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.options import Callback, json_option, parse_time, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table, safe
+from hedgerow.limits import short_commit_id
 
 
 def _echo_commit(commit: Commit) -> None:
-    click.echo(f"commit {commit.id}{' (merge)' if len(commit.parents) > 1 else ''}")
-    click.echo(f"  {commit.time.isoformat(' ', 'seconds')}  {safe(commit.author)}  op {safe(commit.op_id)}")
-    click.echo(f"  {commit.added:,} added, {commit.unchanged:,} unchanged")
+    click.echo(f"commit {commit.id}{f' ({what})' if (what := _merge_of(commit)) else ''}")
+    click.echo(f"  {commit.time.isoformat(' ', 'seconds')}  {_signer(commit)}  op {safe(commit.op_id)}")
+    click.echo(f"  {_counts(commit)}")
     for line in commit.message.split("\n") if commit.message else ():
         click.echo(f"    {safe(line)}")
 
 
+def _one_line(commit: Commit) -> str:
+    parts = (
+        short_commit_id(commit.id),
+        commit.time.isoformat(" ", "seconds"),
+        _signer(commit),
+        _merge_of(commit),
+        _counts(commit),
+        safe(commit.message.partition("\n")[0]),
+    )
+    return "  ".join(filter(None, parts))
+
+
+def _merge_of(commit: Commit) -> str:
+    if len(commit.parents) < 2:
+        return ""
+    return f"merge of {safe(commit.source)}" if commit.source else "merge"
+
+
+def _signer(commit: Commit) -> str:
+    """The token comes first, since the author is whatever the client said."""
+    return f"token {safe(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
+
+
+def _counts(commit: Commit) -> str:
+    rare = {"removed": commit.removed, "suppressed": commit.suppressed}
+    counts = {"added": commit.added, "unchanged": commit.unchanged} | {k: n for k, n in rare.items() if n}
+    return ", ".join(f"{count:,} {name}" for name, count in counts.items())
+
+
+def _time_option(name: str, meaning: str) -> Callback:
+    return click.option(
+        name,
+        callback=parse_time,
+        metavar="TIME",
+        help=f"{meaning}: '2027-01-05 14:30', or an age such as 36h.",
+    )
+
+
 @click.command()
 @click.argument("ref")
+@click.argument("sample_id", metavar="[ID]", required=False)
 @click.option("-n", "--limit", type=click.IntRange(0), default=20, help="Default: 20. Give 0 for all.")
 @click.option("--merged", is_flag=True, help="Add the commits that merges brought in.")
+@_time_option("--since", "No commit before this")
+@_time_option("--until", "No commit after this")
+@click.option("--oneline", is_flag=True, help="One line for each commit, with a short id.")
 @store_option
 @json_option
-def log(store: Store, ref: str, limit: int, merged: bool, as_json: bool) -> None:
-    """List the commits of REF, newest first. With --json, one object a line."""
-    for commit in store.log(ref, limit=limit or None, merged=merged):
+def log(
+    store: Store,
+    ref: str,
+    sample_id: str | None,
+    limit: int,
+    merged: bool,
+    since: datetime | None,
+    until: datetime | None,
+    oneline: bool,
+    as_json: bool,
+) -> None:
+    """List the commits of REF, newest first, or those that touched the sample ID. With --json, one object a line."""
+    for commit in store.log(ref, limit or None, merged, since=since, until=until, id=sample_id):
         if as_json:
             echo_json(commit)
+        elif oneline:
+            click.echo(_one_line(commit))
         else:
             _echo_commit(commit)
 
@@ -37,11 +93,12 @@ def log(store: Store, ref: str, limit: int, merged: bool, as_json: bool) -> None
 @click.command()
 @click.argument("ref")
 @click.option("--digest", is_flag=True, help="Add the hash of its contents, which reads all of them.")
+@_time_option("--at", "As it was then")
 @store_option
 @json_option
-def show(store: Store, ref: str, digest: bool, as_json: bool) -> None:
+def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: bool) -> None:
     """Describe REF: its commit, rows, columns and keys."""
-    snapshot = store.snapshot(ref)
+    snapshot = store.snapshot(ref, at)
     commit = next(iter(store.log(snapshot.id, limit=1)), None)
     rows, keys = snapshot.count(), snapshot.keys()
     columns = {field.name: str(field.type) for field in snapshot.schema}

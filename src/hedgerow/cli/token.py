@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 import secrets
+from datetime import timedelta
 
 import click
 
 from hedgerow import InvalidInput, Store
-from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.options import json_option, parse_age, store_option
 from hedgerow.cli.output import echo_json, echo_table, safe
 from hedgerow.client.session import Session
 from hedgerow.request import Access
-from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, digest_of
+from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token, digest_of
 
 
 @click.group()
@@ -19,15 +20,40 @@ def token() -> None:
     """Create, list and revoke a cluster's tokens. Each of these takes an administrator's token."""
 
 
-@token.command()
+class _TakesPatterns(click.Command):
+    """Reads `--refs a b` as `--refs a --refs b`, since an option of click has a fixed number of values."""
+
+    def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
+        spread: list[str] = []
+        for word in args:
+            spread += ["--refs", word] if spread[-2:-1] == ["--refs"] and not word.startswith("-") else [word]
+        return super().parse_args(ctx, spread)
+
+
+@token.command(cls=_TakesPatterns)
 @click.argument("name")
 @click.option("--access", type=click.Choice(["read", "write", "admin"]), default="read", show_default=True)
+@click.option(
+    "--refs", multiple=True, metavar="PATTERN...", help="It may change only these, such as 'asr/*' main."
+)
+@click.option("--expires", callback=parse_age, metavar="AGE", help="How long it lasts, such as 12h or 30d.")
+@click.option("--can-replace", is_flag=True, help="It may replace and remove things on protected branches.")
 @store_option
 @json_option
-def create(store: Store, name: str, access: Access, as_json: bool) -> None:
+def create(
+    store: Store,
+    name: str,
+    access: Access,
+    refs: tuple[str, ...],
+    expires: timedelta | None,
+    can_replace: bool,
+    as_json: bool,
+) -> None:
     """Make a token called NAME, and print it. It cannot be shown again."""
     cluster, secret = _cluster(store), secrets.token_hex(32)
-    cluster.call(CreateToken(name, cluster.call(GetTokenRevision(name)), digest_of(secret), access))
+    lifetime = None if expires is None else expires.total_seconds()
+    revision = cluster.call(GetTokenRevision(name))
+    cluster.call(CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime))
     if as_json:
         echo_json({"name": name, "access": access, "token": secret})
     else:
@@ -38,13 +64,25 @@ def create(store: Store, name: str, access: Access, as_json: bool) -> None:
 @store_option
 @json_option
 def list_(store: Store, as_json: bool) -> None:
-    """List the valid tokens, other than the one in the cluster's secrets folder."""
+    """List the tokens that are not revoked, other than the one in the cluster's secrets folder."""
     tokens = _cluster(store).call(ListTokens())
     if as_json:
-        echo_json([{"name": it.name, "access": it.allows, "created": it.created} for it in tokens])
+        fields = "created", "expires", "refs", "can_replace"
+        echo_json(
+            [{"name": it.name, "access": it.allows} | {f: getattr(it, f) for f in fields} for it in tokens]
+        )
     else:
-        rows = [(it.name, it.allows, it.created.isoformat(" ", "seconds")) for it in tokens]
-        echo_table(["TOKEN", "ACCESS", "MADE"], rows)
+        echo_table(["TOKEN", "ACCESS", "MADE", "EXPIRES", "REFS"], map(_row, tokens))
+
+
+def _row(it: Token) -> tuple[str, ...]:
+    return (
+        it.name,
+        it.allows + (", can replace" if it.can_replace else ""),
+        it.created.isoformat(" ", "seconds"),
+        it.expires.isoformat(" ", "seconds") if it.expires else "never",
+        " ".join(it.refs) or "*",
+    )
 
 
 @token.command()

@@ -9,6 +9,7 @@ from typing import Any
 import pyarrow as pa
 
 import hedgerow.service.handlers  # noqa: F401
+from hedgerow.access import OWNER
 from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.folder import OpenFolder
 from hedgerow.errors import Unauthorized, Unavailable
@@ -39,7 +40,7 @@ class Embedded:
         if isinstance(request, Operation):
             folder.start_collector()
         try:
-            return await serve(folder.engine, folder.coordinator, request, data)
+            return await serve(folder.engine, folder.coordinator, OWNER, request, data)
         except Unavailable:
             folder.start_collector()
             raise

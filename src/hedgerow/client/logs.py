@@ -1,12 +1,22 @@
 """Reading a log. A commit names only its parents, so a long log is read in stretches, from several commits at once."""
 
-from collections.abc import Iterator
-from itertools import chain, pairwise
+import sys
+from collections.abc import Iterable, Iterator
+from datetime import UTC, datetime
+from itertools import chain, dropwhile, islice, pairwise, takewhile
 
 from hedgerow.client.session import Session
 from hedgerow.client.streams import prefetch
+from hedgerow.errors import InvalidInput
 from hedgerow.outcomes import Commit
-from hedgerow.service.messages import ListCommits, ListWaypoints, LogPage
+from hedgerow.service.messages import (
+    Describe,
+    FindCommit,
+    ListCommits,
+    ListSampleCommits,
+    ListWaypoints,
+    LogPage,
+)
 
 _FIRST_PAGES = 32, 128, 512
 """Most callers want only the newest commits."""
@@ -16,7 +26,45 @@ _MOST_AHEAD = 8192
 """The most commits of one stretch that are read before their turn."""
 
 
-def log(session: Session, head: str, limit: int, merged: bool) -> Iterator[Commit]:
+def log(
+    session: Session,
+    ref: str,
+    limit: int | None,
+    merged: bool,
+    since: datetime | None,
+    until: datetime | None,
+    sample_id: str | None,
+) -> Iterator[Commit]:
+    if limit is not None and (not isinstance(limit, int) or limit < 0):
+        raise InvalidInput(f"limit must be a whole number, not {limit!r}")
+    first = datetime.min.replace(tzinfo=UTC) if since is None else instant("since", since)
+    last = datetime.max.replace(tzinfo=UTC) if until is None else instant("until", until)
+    limit = sys.maxsize if limit is None else min(limit, sys.maxsize)
+    commits: Iterable[Commit]
+    if sample_id is not None:
+        commits = session.call(ListSampleCommits(ref, sample_id, merged))
+    elif until is None:
+        commits = _walk(session, session.call(Describe(ref)).id, limit, merged)
+    elif merged:  # A commit of that time may have been merged at any time since.
+        commits = _walk(session, session.call(Describe(ref)).id, sys.maxsize, merged)
+    else:
+        head = session.call(FindCommit(ref, last))
+        commits = _walk(session, head, limit, merged) if head else ()
+    commits = dropwhile(lambda commit: commit.time > last, commits)
+    return islice(takewhile(lambda commit: commit.time >= first, commits), limit)
+
+
+def instant(what: str, given: object) -> datetime:
+    """A time without a zone is local, as it is to `datetime` itself."""
+    if not isinstance(given, datetime):
+        raise InvalidInput(f"{what} must be a datetime, not {given!r:.80}")
+    try:
+        return datetime.combine((utc := given.astimezone(UTC)).date(), utc.timetz())  # Not pandas' subclass.
+    except (ValueError, OverflowError, OSError) as error:
+        raise InvalidInput(f"{what} is out of range: {error}") from None
+
+
+def _walk(session: Session, head: str, limit: int, merged: bool) -> Iterator[Commit]:
     frontier = [head]
 
     def passing(pages: Iterator[LogPage]) -> Iterator[Commit]:

@@ -80,6 +80,7 @@ class Session:
                 if (left := deadline - time.monotonic()) <= pause:
                     message = f"no answer within {self.timeout:g} s: {error}"
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
+            request = _failing_over(request)
             time.sleep(min(left, random.uniform(0, pause)))
             pause = min(pause * 2, _LONGEST_PAUSE_SECONDS)
 
@@ -97,6 +98,10 @@ class Session:
         from hedgerow.client.embedded import Embedded
 
         return Embedded(self.target)
+
+
+def _failing_over(request: Request[Any]) -> Request[Any]:
+    return msgspec.structs.replace(request, is_failover=True) if isinstance(request, Operation) else request
 
 
 def _unpickled(target: str, ca_file: str | None, timeout: float, handle: str) -> Session:

@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from datetime import datetime
 from numbers import Real
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -150,6 +151,15 @@ class Store:
         )
         return deleted.head
 
+    def protect(self, name: str, op_id: str | None = None, *, message: str | None = None) -> "Branch":
+        """Let a branch change only by merges, reverts and `enrich`, and keep it from being deleted."""
+        self.session.operate(messages.Protect(name, True, **signed(op_id, message)))
+        return Branch(self, name)
+
+    def unprotect(self, name: str, op_id: str | None = None, *, message: str | None = None) -> "Branch":
+        self.session.operate(messages.Protect(name, False, **signed(op_id, message)))
+        return Branch(self, name)
+
     def merge(
         self,
         source: str,
@@ -183,15 +193,29 @@ class Store:
         pinned = self.session.operate(messages.CreateRef("pin", name, source, **signed(op_id, message)))
         return Snapshot(self.session, pinned.head)
 
-    def snapshot(self, ref: str) -> Snapshot:
-        """The content of a branch, pin or commit, as of now."""
-        return Snapshot.at(self.session, ref)
+    def snapshot(self, ref: str, at: datetime | None = None) -> Snapshot:
+        """The content of a branch, pin or commit, as of now, or as it was `at` some time."""
+        if at is None:
+            return Snapshot.at(self.session, ref)
+        if (commit_id := self.session.call(messages.FindCommit(ref, logs.instant("at", at)))) is None:
+            raise NotFound(f"{ref!r} has no commit as old as {at}")
+        return Snapshot(self.session, commit_id)
 
-    def log(self, ref: str, limit: int | None = None, merged: bool = False) -> Iterator[Commit]:
-        """Commits, newest first, along first parents. `merged` adds those that merges brought in."""
-        if limit is not None and (not isinstance(limit, int) or limit < 0):
-            raise InvalidInput(f"limit must be a whole number, not {limit!r}")
-        return logs.log(self.session, self.snapshot(ref).id, 2**63 if limit is None else limit, bool(merged))
+    def log(
+        self,
+        ref: str,
+        limit: int | None = None,
+        merged: bool = False,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        id: str | None = None,
+    ) -> Iterator[Commit]:
+        """Commits, newest first, along first parents. `merged` adds those that merges brought in.
+
+        With `id`, only those that wrote, removed or merged in that sample's row or one of its values.
+        """
+        return logs.log(self.session, ref, limit, bool(merged), since, until, id)
 
     def diff(self, old: str, new: str) -> pa.RecordBatchReader:
         """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""

@@ -17,6 +17,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.enriching import RunHome
+from hedgerow.cluster.front.clock import clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.homes import ClusterHomes, candidates, home_handlers, relay_log
@@ -50,7 +51,7 @@ async def run_front(cluster: Cluster, me: Node, peers: Peers, belonging: Belongi
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
     await when_available(belonging.check_disk, front.refuse)
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
-    front.engine = await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse)
+    front.start(await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse))
 
 
 async def run_blobs(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
@@ -74,7 +75,9 @@ async def run_home(cluster: Cluster, me: Node, peers: Peers, belonging: Belongin
     relay = relay_handlers(refs, relay_log(cluster, peers, refs, objects, _SMALL_CACHE_BYTES))
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     landing = belonging.guard(home_handlers(homes), but=("queues",))
-    await serve(cluster, me, "home", {**landing, **relay, **runs.handlers(), **metrics.handlers()})
+    await serve(
+        cluster, me, "home", {**landing, **relay, **runs.handlers(), **metrics.handlers(), **clock_handlers()}
+    )
     await when_available(belonging.check_disk)
     await runs.sweep()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 
 import msgspec
 
@@ -21,7 +21,7 @@ MAX_FORKS = 8
 SHARED_TAIL = 32
 PRIVATE_TAIL = 96
 """A longer tail goes into the tree. A private branch inherits a tail from its trunk, and seldom pays for it."""
-_TICK = timedelta(microseconds=1)
+TICK = timedelta(microseconds=1)
 """A commit is later than its parents whatever the clocks say, so that time orders a log."""
 
 
@@ -37,6 +37,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     request: bytes
     author: str
     message: str
+    time: datetime
+    """The earliest that its commit may have. The process that lands it does not look at its own clock."""
     plan: Plan
     segments: dict[int, bytes]
     """Those that it wrote, with their seals."""
@@ -45,7 +47,6 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     token: str = ""
     source_name: str = ""
     source: Pointer | None = None
-    source_time: datetime | None = None
     merged: dict[str, int] = {}
     """The lines, and the depths in them, that this merge takes in."""
     reserve_seconds: float = 0
@@ -105,14 +106,13 @@ async def _chain(
     forks = parent.forks
     if parent.line != ref.line:
         forks = dict([*forks.items(), (parent.line, parent.depth)][-MAX_FORKS:])
-    now = max(
-        datetime.now(UTC), parent.time + _TICK, *(p.source_time + _TICK for p in proposals if p.source_time)
-    )
     accepted: dict[str, Proposal] = {}
     chain: list[StoredCommit] = []
     for p in proposals:
         if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
             continue
+        if ref.protected and not p.ref.protected:
+            continue  # Its permit has yet to rule on that.
         accepted[p.op_id] = p
         version, counts = await version.apply(p.plan.change), p.plan.counts
         parent = StoredCommit(
@@ -120,7 +120,7 @@ async def _chain(
             op_id=p.op_id,
             author=p.author,
             message=p.message,
-            time=now + len(chain) * _TICK,
+            time=max(p.time, parent.time + TICK),
             added=counts.added,
             unchanged=counts.unchanged,
             line=ref.line,

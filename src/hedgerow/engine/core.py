@@ -1,8 +1,12 @@
 """The parts of an open store, which every operation uses."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from typing import Protocol
+from weakref import WeakValueDictionary
 
 import numpy as np
 import pyarrow as pa
@@ -51,6 +55,10 @@ class LocalHomes:
         return await self.queues.land(proposal)
 
 
+async def _own_clock() -> datetime:
+    return datetime.fromtimestamp(time.time(), UTC)
+
+
 @dataclass(frozen=True)
 class Engine:
     store: Store
@@ -68,6 +76,10 @@ class Engine:
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
     role: bytes = b""
     """As it was at the opening. A process opens the store again when it changes."""
+    now: Callable[[], Awaitable[datetime]] = _own_clock
+    """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
+    turns: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
+    """For each op id that this process is working on."""
 
     @classmethod
     async def open(

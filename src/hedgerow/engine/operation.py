@@ -1,5 +1,6 @@
 """Running an operation exactly once under its op id, however often it is submitted or restarted."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
@@ -8,8 +9,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from hedgerow import limits
+from hedgerow.access import Permit
 from hedgerow.engine import directory
+from hedgerow.engine.commit_ids import resolve_commit
 from hedgerow.engine.core import Engine
+from hedgerow.engine.joining import Claim
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.log import Fence
 from hedgerow.errors import (
@@ -21,12 +25,11 @@ from hedgerow.errors import (
     OpIdReused,
     Unavailable,
 )
-from hedgerow.format import pack, records
+from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, Ref, decode, encode, ref_in
 from hedgerow.outcomes import Failure, Outcome
-from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import Entry
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
@@ -43,14 +46,14 @@ class Stale(Exception):
 class Intent:
     """Who asks for an operation, under which op id, and a hash of what they ask."""
 
+    permit: Permit
     op_id: str
     request: bytes
     author: str = ""
     message: str = ""
     former_request: bytes = b""
     """The hash that format 1 recorded for the same request, where that differs."""
-    token: str = ""
-    """The name of the caller's token."""
+    is_failover: bool = False
 
 
 @dataclass(frozen=True)
@@ -112,23 +115,42 @@ async def perform(
         limits.check_name("the name", name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
+    async with engine.turns.setdefault(intent.op_id, asyncio.Lock()):
+        claim = Claim(engine.refs, intent.op_id, intent.is_failover)
+        return await claim.around(lambda: _attempts(engine, intent, names, work, claim))
+
+
+async def _attempts(
+    engine: Engine,
+    intent: Intent,
+    names: Sequence[str],
+    work: Callable[[Attempt], Awaitable[Outcome]],
+    claim: Claim,
+) -> Outcome:
     async with Lease(engine.refs) as lease:
-        for earlier in range(_MAX_ATTEMPTS):
-            fence, found, _, (stored,) = await directory.read(engine, names, (), [records.OP + intent.op_id])
+        earlier = 0
+        while earlier < _MAX_ATTEMPTS:
+            fence, found, (claimed,), (stored,) = await directory.read(
+                engine, names, [claim.key], [records.OP + intent.op_id]
+            )
             if stored is not None:
                 record = decode(stored, type=OpRecord)
                 if record.request not in (intent.request, intent.former_request):
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
-            lease.cover(fence.epoch)
-            if (entries := await directory.thaw(engine, fence, found)) is None:
+            target = ref_in(found.get(intent.permit.target or ""))
+            intent.permit.require(bool(target and target.protected))
+            if not await claim.before_attempt(fence.epoch, claimed):
                 continue
-            attempt = Attempt(engine, intent, fence, entries, earlier, lease.key)
-            with suppress(Stale):
-                try:
-                    return await work(attempt)
-                except _FINAL_REFUSALS as refusal:
-                    return await attempt.settle(Failure.of(refusal))
+            lease.cover(fence.epoch)
+            if (entries := await directory.thaw(engine, fence, found)) is not None:
+                attempt = Attempt(engine, intent, fence, entries, earlier, lease.key)
+                with suppress(Stale):
+                    try:
+                        return await work(attempt)
+                    except _FINAL_REFUSALS as refusal:
+                        return await attempt.settle(Failure.of(refusal))
+            earlier += 1
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
 
 
@@ -136,22 +158,6 @@ async def resolve(engine: Engine, name: str) -> Pointer:
     """The commit at a branch, a pin or a commit id, as of now."""
     ref = await directory.get(engine, name)
     return ref.head if ref else await resolve_commit(engine, name)
-
-
-async def resolve_commit(engine: Engine, commit_id: str) -> Pointer:
-    if not limits.COMMIT_ID.fullmatch(commit_id):
-        raise NotFound(f"there is no branch, pin or commit {commit_id!r}")
-    name, _ = pack.split(commit_id)
-    _, (doubt,), (gone,) = await engine.read([records.DOUBT + name], [records.GONE + name])
-    if gone is not None:
-        raise NotFound(f"the commit {commit_id} was collected, because no branch or pin held it")
-    if doubt:
-        raise Unavailable(f"the collector is checking whether any branch or pin holds the commit {commit_id}")
-    try:
-        await engine.commits.get(commit_id)
-    except Absent:
-        raise NotFound(f"there is no commit {commit_id}") from None
-    return commit_id
 
 
 async def outcomes(engine: Engine, op_ids: Sequence[str]) -> list[Outcome | None]:

@@ -149,6 +149,10 @@ class Sync(Request[Reply], frozen=True):
     def access(self) -> Access:
         return "write"
 
+    @property
+    def target(self) -> str:
+        return self.job.trunk
+
 
 class RunInfo(msgspec.Struct, frozen=True):
     """An enrichment run that is under way."""

@@ -116,6 +116,7 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     """Whether it is on its way to a table. Any change clears this."""
     origins: tuple[str, ...] = ()
     """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
+    protected: bool = False
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -13,6 +13,7 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
         {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok"},
     ),
     messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
+    messages.Protect: ("Protect", {"name": "name", "is_protected": "is_protected"}),
     messages.ImportRows: ("ImportRows", {"branch": "branch", "replace": "replace"}),
     messages.Remove: ("Remove", {"branch": "branch"}),
     messages.Detach: (
@@ -24,6 +25,7 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }
 """For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""
+UNHASHED = frozenset({"op_id", "author", "is_failover"})
 
 
 def fingerprint(request: messages.Operation, data_digest: str) -> bytes:
@@ -42,5 +44,5 @@ def _layout(kind: type[messages.Operation]) -> tuple[str, list[tuple[str, str, o
     """An attribute without a stored name raises here, so that none is left out of the hash unnoticed."""
     name, own = STORED_NAMES[kind]
     stored = {"message": "message", **own}
-    fields = (field for field in msgspec.structs.fields(kind) if field.name not in ("op_id", "author"))
+    fields = (field for field in msgspec.structs.fields(kind) if field.name not in UNHASHED)
     return name, [(field.name, stored[field.name], field.default) for field in fields]

@@ -1,11 +1,12 @@
 """The requests of the client, each with the type of its answer. Arrow data travels beside them."""
 
-from typing import Any, Literal, TypeAlias
+from datetime import datetime
+from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
 from hedgerow.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
-from hedgerow.request import Access, Position, Request
+from hedgerow.request import Access, IfProtected, Position, Request
 
 Piece: TypeAlias = tuple[int, int, int, int]
 """A segment's number, a start and a stop among its rows, and their size in bytes."""
@@ -14,12 +15,14 @@ Sparse: TypeAlias = tuple[bytes, bytes, bytes]
 
 
 class Operation(Request[Outcome], frozen=True, kw_only=True):
-    """A request that changes the store. All but its op id and author make it the request that it is."""
+    """A request that changes the store. All but its op id, author and `is_failover` make it the request that it is."""
 
     answer = Outcome
     op_id: str
     author: str = ""
     message: str = ""
+    is_failover: bool = False
+    """Whether a node has left it unanswered. The next one then starts at once, without waiting to hear from that."""
 
     @property
     def access(self) -> Access:
@@ -32,6 +35,14 @@ class CreateRef(Operation, frozen=True):
     source: str | None
     exist_ok: bool = False
 
+    @property
+    def target(self) -> str:
+        return self.name
+
+    @property
+    def if_protected(self) -> IfProtected:
+        return "allowed"
+
 
 class DeleteBranch(Operation, frozen=True):
     name: str
@@ -42,10 +53,35 @@ class DeleteBranch(Operation, frozen=True):
     def access(self) -> Access:
         return "admin" if self.force else "write"
 
+    @property
+    def target(self) -> str:
+        return self.name
+
+
+class Protect(Operation, frozen=True):
+    name: str
+    is_protected: bool
+
+    @property
+    def access(self) -> Access:
+        return "admin"
+
+    @property
+    def target(self) -> str:
+        return self.name
+
+    @property
+    def if_protected(self) -> IfProtected:
+        return "allowed"
+
 
 class ImportRows(Operation, frozen=True):
     branch: str
     replace: bool = False
+
+    @property
+    def target(self) -> str:
+        return self.branch
 
 
 class Attach(Operation, frozen=True):
@@ -53,15 +89,36 @@ class Attach(Operation, frozen=True):
     producer: str
     policy: Literal["attach", "replace", "fill"]
 
+    @property
+    def target(self) -> str:
+        return self.branch
+
+    @property
+    def if_protected(self) -> IfProtected:
+        """`enrich` fills, which takes no value away, even where it restores one that was detached."""
+        return "allowed" if self.policy == "fill" else "refused"
+
 
 class Merge(Operation, frozen=True):
     source: str
     into: str
     policy: Literal["merge", "into", "source"]
 
+    @property
+    def target(self) -> str:
+        return self.into
+
+    @property
+    def if_protected(self) -> IfProtected:
+        return "may add"
+
 
 class Remove(Operation, frozen=True):
     branch: str
+
+    @property
+    def target(self) -> str:
+        return self.branch
 
 
 class Detach(Operation, frozen=True):
@@ -71,10 +128,22 @@ class Detach(Operation, frozen=True):
     from_all: bool
     """Whether it is meant for every row, and not for the ids that travel with it."""
 
+    @property
+    def target(self) -> str:
+        return self.branch
+
 
 class Revert(Operation, frozen=True):
     commit: str
     branch: str
+
+    @property
+    def target(self) -> str:
+        return self.branch
+
+    @property
+    def if_protected(self) -> IfProtected:
+        return "may add"
 
 
 class TryMerge(Request[Commit], frozen=True):
@@ -86,6 +155,14 @@ class TryMerge(Request[Commit], frozen=True):
     @property
     def access(self) -> Access:
         return "write"
+
+    @property
+    def target(self) -> str:
+        return self.into
+
+    @property
+    def if_protected(self) -> IfProtected:
+        return "may add"
 
 
 class GetResult(Request[Outcome | None], frozen=True):
@@ -116,6 +193,21 @@ class Description(msgspec.Struct, frozen=True):
 class Describe(Request[Description], frozen=True):
     answer = Description
     ref: str
+
+
+class FindCommit(Request[str | None], frozen=True):
+    """The newest commit along the ref's first parents that is no later than `at`."""
+
+    answer = str | None
+    ref: str
+    at: Annotated[datetime, msgspec.Meta(tz=True)]
+
+
+class ListSampleCommits(Request[list[Commit]], frozen=True):
+    answer = list[Commit]
+    ref: str
+    id: str
+    merged: bool
 
 
 class LogPage(msgspec.Struct, frozen=True):

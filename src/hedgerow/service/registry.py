@@ -5,6 +5,7 @@ from typing import Any, TypeAlias, TypeVar, get_type_hints
 
 import pyarrow as pa
 
+from hedgerow.access import Caller
 from hedgerow.backup import filling
 from hedgerow.backup.protocol import Transfer
 from hedgerow.engine.core import Engine
@@ -17,31 +18,38 @@ Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)
 
 REQUESTS: dict[str, type[Request[Any]]] = {}
-_handlers: dict[type[Request[Any]], tuple[Handler, bool, bool]] = {}
+_handlers: dict[type[Request[Any]], tuple[Handler, frozenset[str]]] = {}
 
 
 def handler(function: H) -> H:
-    """Register `function(engine, request)`, which takes a third argument `data` if the request has Arrow data.
+    """Register a function of a `request`, and of those of `engine`, `coordinator`, `permit` and `data` that it names.
 
-    One that needs only the state of enrichment runs takes `coordinator` in place of `engine`.
     It returns the answer, a table, or a tuple of the two.
     """
     hints = get_type_hints(function)
     REQUESTS[hints["request"].__name__] = hints["request"]
-    _handlers[hints["request"]] = function, "coordinator" in hints, "data" in hints
+    _handlers[hints["request"]] = function, frozenset(hints) - {"return"}
     return function
 
 
 async def serve(
-    engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
+    engine: Engine, coordinator: Coordinator, caller: Caller, request: Request[Any], data: pa.Table | None
 ) -> tuple[Any, pa.Table | None]:
-    function, takes_coordinator, takes_data = _handlers[type(request)]
+    """Every request comes this way, on a cluster and in a folder, so none escapes the rules of access."""
+    permit = caller.admit(request)
+    function, wanted = _handlers[type(request)]
     if engine.role == records.RESTORING and not isinstance(request, Transfer):
         await filling.refuse(engine)
-    if takes_data and data is None:
+    if "data" in wanted and data is None:
         raise InvalidInput(f"{type(request).__name__} needs Arrow data")
-    subject = coordinator if takes_coordinator else engine
-    result = await (function(subject, request, data) if takes_data else function(subject, request))
+    offered = {
+        "engine": engine,
+        "coordinator": coordinator,
+        "permit": permit,
+        "request": request,
+        "data": data,
+    }
+    result = await function(**{name: offered[name] for name in wanted})
     if isinstance(result, pa.Table):
         return None, result
     return result if type(result) is tuple else (result, None)

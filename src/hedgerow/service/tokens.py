@@ -2,10 +2,11 @@
 
 from datetime import datetime
 from hashlib import sha256
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
+from hedgerow.access import Caller
 from hedgerow.format.records import TOKEN
 from hedgerow.request import Access, Request
 
@@ -13,6 +14,9 @@ T = TypeVar("T")
 
 PREFIX = TOKEN
 """In the refs, a `Token` for each name."""
+FIRST_ADMIN = "admin.token"
+"""The name of the token in the secrets folder. No other may take it."""
+_CENTURY_SECONDS = 100 * 366 * 86_400
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -21,6 +25,12 @@ class Token(msgspec.Struct, frozen=True):
     allows: Access
     created: datetime
     revoked: bool = False
+    refs: tuple[str, ...] = ()
+    can_replace: bool = False
+    expires: datetime | None = None
+
+    def caller(self) -> Caller:
+        return Caller(self.name, self.allows, self.refs, self.can_replace, self.expires)
 
 
 def digest_of(token: str) -> bytes:
@@ -45,6 +55,9 @@ class CreateToken(_ForAdmins[None], frozen=True):
     revision: int
     digest: bytes
     allows: Access
+    refs: Annotated[tuple[str, ...], msgspec.Meta(max_length=256)] = ()
+    can_replace: bool = False
+    lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=_CENTURY_SECONDS)] | None = None
 
 
 class RevokeToken(_ForAdmins[None], frozen=True):

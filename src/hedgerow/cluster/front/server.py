@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import AsyncExitStack
+from dataclasses import replace
 from http import HTTPStatus
 from time import monotonic
 from typing import Any
@@ -13,12 +14,14 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow import limits
+from hedgerow.access import Caller
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.enriching import ClusterCoordinator
 from hedgerow.cluster.front.accepting import Acceptor
-from hedgerow.cluster.front.access import Tokens, require
+from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import Gate
+from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.reach import Reach
 from hedgerow.cluster.secrets import Secrets
@@ -28,7 +31,7 @@ from hedgerow.enrich import protocol
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.outcomes import Failure
-from hedgerow.request import Access, Request
+from hedgerow.request import Request
 from hedgerow.service import changes, messages, wire
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.weighing import weigh
@@ -89,7 +92,8 @@ class Front:
         self._others = Gate(_OTHERS_AT_ONCE)
         gates = self._memory, writes, reads, lookups, self._others
         self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
-        self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs)
+        self._clock = Clock.of(cluster, peers)
+        self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now)
 
     async def listen(self) -> None:
         server = web.Server(
@@ -99,6 +103,10 @@ class Front:
         Acceptor(server, self._me.listen_host(), self._me.ports["front"], tls)
         spawn(self._metrics.report_forever())
         spawn(self._show_life())
+
+    def start(self, engine: Engine) -> None:
+        self.engine = replace(engine, now=self._clock.now)
+        spawn(self._clock.keep_forever())
 
     def refuse(self, reason: str) -> None:
         """Say why there is no engine yet. Clients go on to the other nodes, which may be set up rightly."""
@@ -162,7 +170,7 @@ class Front:
     async def _serve(
         self, http: web.BaseRequest, name: str, until_sent: AsyncExitStack
     ) -> list[bytes | memoryview]:
-        allowed = await self._tokens.allows(http.headers.get("Authorization", "").removeprefix("Bearer "))
+        caller = await self._tokens.caller(http.headers.get("Authorization", "").removeprefix("Bearer "))
         if http.raw_path == _STATUS_PATH:
             return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)]
         kind = REQUESTS.get(name)
@@ -170,30 +178,29 @@ class Front:
         if kind is None or size is None:
             raise InvalidInput(f"{http.raw_path!r:.80} is not a request, or came without its length")
         if issubclass(kind, messages.Operation):
-            require(allowed, "write")  # Before an upload is read.
+            caller.require("write")  # Before an upload is read.
         if size > limits.MAX_WRITE_BYTES:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {size:,}")
         if size <= _SMALL_BYTES:
-            return await self._run(http, kind, size, allowed, until_sent)
+            return await self._run(http, kind, size, caller, until_sent)
         async with self._memory.enter(size):
-            return await self._run(http, kind, size, allowed, until_sent)
+            return await self._run(http, kind, size, caller, until_sent)
 
     async def _run(
         self,
         http: web.BaseRequest,
         kind: type[Request[Any]],
         size: int,
-        allowed: Access,
+        caller: Caller,
         until_sent: AsyncExitStack,
     ) -> list[bytes | memoryview]:
         request, data = await offload(size, wire.decode_request, await _read(http, size), kind)
-        require(allowed, request.access)
         # Data that will grow, as a dictionary's does, counts as several writes.
         growth = max(0, await weigh(data) - size) if data and isinstance(request, messages.Operation) else 0
         async with self._gates.get(kind, self._others).enter(1 + growth * _WRITES_AT_ONCE // _HELD_BYTES):
             if http.transport is None or http.transport.is_closing():
                 raise Unavailable("the client has stopped waiting")
-            answer, table = await serve(self._ready(), self._coordinator, request, data)
+            answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
             size = table.get_total_buffer_size() if table else 0
             if size > _JOINED_BYTES:  # Inside the gate, so that no more answers are made while these wait.
                 await until_sent.enter_async_context(self._unsent.enter(size))

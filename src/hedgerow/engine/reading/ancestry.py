@@ -51,7 +51,7 @@ async def waypoints(commits: Commits, commit_id: Pointer) -> list[tuple[Pointer,
     for _ in range(tree.HEIGHT):
         nodes = await map_eagerly(commits.inner, pointers, _PACKS_AT_ONCE)
         pointers = [child for node in nodes for _, (child, _) in sorted(node.children.items())][-_WAYPOINTS:]
-    found = set(await map_eagerly(partial(_last_commit, commits), pointers, _PACKS_AT_ONCE))
+    found = set(await map_eagerly(partial(writer_of, commits), pointers, _PACKS_AT_ONCE))
     depth = (await commits.get(commit_id)).depth
     return [
         (commit_id, depth),
@@ -59,7 +59,7 @@ async def waypoints(commits: Commits, commit_id: Pointer) -> list[tuple[Pointer,
     ]
 
 
-async def _last_commit(commits: Commits, node: Pointer) -> tuple[Pointer, int]:
+async def writer_of(commits: Commits, node: Pointer) -> tuple[Pointer, int]:
     """The commit that wrote a node, and its depth."""
     name = pack.split(node)[0]
     held = (await commits.pack(name)).commits
@@ -90,9 +90,7 @@ async def _read_ahead(commits: Commits, start: Pointer, count: int, merged: bool
             break
         is_own = first.manifest.base.startswith(name)
         after = (
-            (first.parents[0], first.depth - 1)
-            if is_own
-            else await _last_commit(commits, first.manifest.base)
+            (first.parents[0], first.depth - 1) if is_own else await writer_of(commits, first.manifest.base)
         )
         stretches.append((start, min(depth - after[1], count)))
         count -= max(depth - after[1], 1)

@@ -30,7 +30,7 @@ async def history(engine: Engine, version: Version, sample_id: str) -> list[tupl
     ids = checked_ids(pa.array([sample_id]))
     claims = claim_ids(engine.store.secret, ids)
     await lookup.require_rows(engine, version, ids, claims)
-    writes = await _writes(engine, version, await _candidates(engine, version, claims))
+    writes = await _writes(engine, version, await candidates(engine, version, claims))
     columns: dict[tuple[str, str], list[_Write]] = {}
     for stored, commit in writes.items():
         number = stored >> POSITION_BITS
@@ -49,14 +49,14 @@ async def history(engine: Engine, version: Version, sample_id: str) -> list[tupl
     ]
 
 
-async def _candidates(engine: Engine, version: Version, claims: Claims) -> I64:
+async def candidates(engine: Engine, version: Version, claims: Claims) -> I64:
     """Where any branch has stored the sample's row, or values for it from one of the version's producers."""
     (end,) = await engine.refs.get(records.LOG_END)
     assert end
     upto = records.decode(end.value, type=int)
     rows = np.unique((await engine.index.probe(claims, upto)).addresses)
-    producers = sorted({column.partition("/")[0] for column in version.types if "/" in column})
-    if not producers:
+    producers = sorted(version.keys_by_producer())
+    if not (producers and len(rows)):
         return rows
     asked = [claim_addresses(producer, rows) for producer in producers]
     keys, bits = np.concatenate([c.keys for c in asked]), np.concatenate([c.details for c in asked])
@@ -70,13 +70,13 @@ async def _candidates(engine: Engine, version: Version, claims: Claims) -> I64:
     return np.concatenate([rows, stored[np.array(meant, bool)]])
 
 
-async def _writes(engine: Engine, version: Version, candidates: I64) -> dict[int, Commit]:
+async def _writes(engine: Engine, version: Version, addresses: I64) -> dict[int, Commit]:
     """The writer of each candidate that the version has seen, or that the source of a rewriting merge had."""
     writes: dict[int, Commit] = {}
     versions = [version]
     while versions:
-        seen = (await versions.pop().states(candidates >> POSITION_BITS) & SEEN).astype(bool)
-        found, candidates = candidates[seen], candidates[~seen]
+        seen = (await versions.pop().states(addresses >> POSITION_BITS) & SEEN).astype(bool)
+        found, addresses = addresses[seen], addresses[~seen]
         for stored, commit in zip(found.tolist(), await writers(engine, found), strict=True):
             assert isinstance(commit, Commit)
             writes[stored] = commit

@@ -20,7 +20,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.batch import Proposal
+from hedgerow.engine.batch import TICK, Proposal
 from hedgerow.engine.log import Fence
 from hedgerow.engine.operation import Attempt, Stale
 from hedgerow.engine.version import Version
@@ -324,6 +324,13 @@ async def propose(
     """Hand a plan to the branch's queue."""
     intent = attempt.intent
     ref, revision = attempt.branch(branch)
+    if not intent.permit.allows(ref.protected, plan.change.supersedes):
+        if not await (await attempt.engine.commits.version(ref.head)).admits(plan):
+            raise Stale  # It was planned on a fork. Here it may supersede nothing.
+        intent.permit.require(ref.protected, plan.change.supersedes)
+    time = await attempt.engine.now()
+    if source:
+        time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
     proposal = Proposal(
         name=branch,
         ref=ref,
@@ -333,13 +340,13 @@ async def propose(
         request=intent.request,
         author=intent.author,
         message=intent.message,
+        time=time,
         plan=plan,
         segments={number: segment.seal() for number, segment in written.items()},
         replay=replay,
-        token=intent.token,
+        token=intent.permit.token,
         source_name=source.name if source else "",
         source=source.commit if source else None,
-        source_time=(await attempt.engine.commits.get(source.commit)).time if source else None,
         merged=dict(source.lines) if source else {},
         reserve_seconds=attempt.reserve_seconds,
         lease=attempt.lease,

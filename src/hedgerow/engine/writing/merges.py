@@ -86,9 +86,9 @@ class Merge:
     async def trial(self, attempt: Attempt) -> tuple[Pointer, Counts]:
         """The source's commit, and the counts that the merge would have now."""
         source_id = await attempt.resolve(self._source)
-        return source_id, (
-            await (await self._plan(attempt, source_id)).finish(self._action, source_id)
-        ).counts
+        plan = await (await self._plan(attempt, source_id)).finish(self._action, source_id)
+        attempt.intent.permit.require(attempt.branch(self._into)[0].protected, plan.change.supersedes)
+        return source_id, plan.counts
 
     async def _plan(self, attempt: Attempt, source_id: Pointer) -> Draft:
         engine, (ref, _) = attempt.engine, attempt.branch(self._into)

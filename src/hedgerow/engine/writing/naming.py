@@ -1,7 +1,8 @@
-"""Making, listing and deleting branches and pins."""
+"""Making, protecting, listing and deleting branches and pins."""
 
 import os
-from datetime import UTC, datetime
+
+from msgspec.structs import replace
 
 from hedgerow import limits
 from hedgerow.engine import directory
@@ -26,7 +27,7 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
         return await attempt.settle(RefOutcome(kind, name, existing.head))
     if existing:
         raise AlreadyExists(f"there is already a {existing.kind} {name!r}")
-    intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", datetime.now(UTC)
+    intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", await attempt.engine.now()
     if source is None:
         root = StoredCommit(
             (),
@@ -41,6 +42,7 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
             {},
             [],
             Manifest(is_counted=True),
+            token=intent.permit.token,
         )
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
     else:
@@ -54,7 +56,7 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
 
 async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> Outcome:
     ref, revision = attempt.branch(name)
-    if head not in (None, ref.head):
+    if head is not None and not limits.abbreviates(head, ref.head):
         raise NotFound(f"there is no branch {name!r} at {head!r:.80}: it is at {ref.head}")
     is_merged, guards, changes = await merged.ending(attempt, ref)
     if not (is_merged or force):
@@ -69,6 +71,14 @@ async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> 
     return await attempt.settle(RefOutcome("delete", name, ref.head), guards | {key: revision}, changes)
 
 
+async def protect(attempt: Attempt, name: str, is_protected: bool) -> Outcome:
+    """The flag is in the ref, which every operation reads and every change swaps, so it costs them nothing."""
+    ref, revision = attempt.branch(name)
+    key = records.REF + name
+    changed = replace(ref, protected=is_protected, message=attempt.intent.message, leaving=False)
+    return await attempt.settle(RefOutcome("branch", name, ref.head), {key: revision}, {key: encode(changed)})
+
+
 async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInfo]:
     """The next `PAGE` refs in the order of their names. Finding which are merged takes a read for each."""
 
@@ -76,7 +86,9 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
         name, ref = item
         is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
         is_untouched = is_merged and merged.is_untouched(ref, await engine.commits.get(ref.head))
-        return RefInfo(name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched)
+        return RefInfo(
+            name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched, ref.protected
+        )
 
     entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
     return await map_limited(

@@ -1,10 +1,9 @@
 """Requests that change the store, each under an op id."""
 
-from datetime import UTC, datetime
-
 import pyarrow as pa
 
 from hedgerow import limits
+from hedgerow.access import Permit
 from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import Intake, take_in
@@ -20,38 +19,60 @@ from hedgerow.service.weighing import weigh
 from hedgerow.tasks import offload
 
 
-def intent_of(request: messages.Operation, data_digest: str = "", former_digest: str = "") -> Intent:
+def intent_of(
+    permit: Permit, request: messages.Operation, data_digest: str = "", former_digest: str = ""
+) -> Intent:
     former = fingerprint(request, former_digest) if former_digest else b""
-    return Intent(request.op_id, fingerprint(request, data_digest), request.author, request.message, former)
+    return Intent(
+        permit,
+        request.op_id,
+        fingerprint(request, data_digest),
+        request.author,
+        request.message,
+        former,
+        request.is_failover,
+    )
 
 
 @handler
-async def create_ref(engine: Engine, request: messages.CreateRef) -> Outcome:
+async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef) -> Outcome:
     names = [request.name] if request.source is None else [request.name, request.source]
     return await perform(
         engine,
-        intent_of(request),
+        intent_of(permit, request),
         names,
         lambda attempt: naming.create(attempt, request.kind, request.name, request.source, request.exist_ok),
     )
 
 
 @handler
-async def delete_branch(engine: Engine, request: messages.DeleteBranch) -> Outcome:
+async def delete_branch(engine: Engine, permit: Permit, request: messages.DeleteBranch) -> Outcome:
     return await perform(
         engine,
-        intent_of(request),
+        intent_of(permit, request),
         [request.name],
         lambda attempt: naming.delete(attempt, request.name, request.force, request.head),
     )
 
 
 @handler
-async def import_rows(engine: Engine, request: messages.ImportRows, data: pa.Table) -> Outcome:
+async def protect(engine: Engine, permit: Permit, request: messages.Protect) -> Outcome:
+    return await perform(
+        engine,
+        intent_of(permit, request),
+        [request.name],
+        lambda attempt: naming.protect(attempt, request.name, request.is_protected),
+    )
+
+
+@handler
+async def import_rows(
+    engine: Engine, permit: Permit, request: messages.ImportRows, data: pa.Table
+) -> Outcome:
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, None)
     return await perform(
         engine,
-        intent_of(request, intake.digest, intake.former_digest),
+        intent_of(permit, request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.import_rows(
             attempt, request.branch, intake, "replace" if request.replace else "attach"
@@ -60,55 +81,55 @@ async def import_rows(engine: Engine, request: messages.ImportRows, data: pa.Tab
 
 
 @handler
-async def attach(engine: Engine, request: messages.Attach, data: pa.Table) -> Outcome:
+async def attach(engine: Engine, permit: Permit, request: messages.Attach, data: pa.Table) -> Outcome:
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, request.producer)
     return await perform(
         engine,
-        intent_of(request, intake.digest, intake.former_digest),
+        intent_of(permit, request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.attach(attempt, request.branch, request.producer, intake, request.policy),
     )
 
 
 @handler
-async def merge(engine: Engine, request: messages.Merge) -> Outcome:
+async def merge(engine: Engine, permit: Permit, request: messages.Merge) -> Outcome:
     return await perform(
         engine,
-        intent_of(request),
+        intent_of(permit, request),
         [request.source, request.into],
         merges.Merge(request.source, request.into, request.policy).attempt,
     )
 
 
 @handler
-async def remove(engine: Engine, request: messages.Remove, data: pa.Table) -> Outcome:
+async def remove(engine: Engine, permit: Permit, request: messages.Remove, data: pa.Table) -> Outcome:
     intake = await _take_in_ids(engine, data)
     return await perform(
         engine,
-        intent_of(request, intake.digest),
+        intent_of(permit, request, intake.digest),
         [request.branch],
         lambda attempt: undo.remove(attempt, request.branch, intake),
     )
 
 
 @handler
-async def detach(engine: Engine, request: messages.Detach, data: pa.Table) -> Outcome:
+async def detach(engine: Engine, permit: Permit, request: messages.Detach, data: pa.Table) -> Outcome:
     limits.check_plain_name("the producer", request.producer)
     intake = await _take_in_ids(engine, data)
     ids = None if request.from_all else intake
     return await perform(
         engine,
-        intent_of(request, intake.digest),
+        intent_of(permit, request, intake.digest),
         [request.branch],
         lambda attempt: undo.detach(attempt, request.branch, request.producer, request.keys, ids),
     )
 
 
 @handler
-async def revert(engine: Engine, request: messages.Revert) -> Outcome:
+async def revert(engine: Engine, permit: Permit, request: messages.Revert) -> Outcome:
     return await perform(
         engine,
-        intent_of(request),
+        intent_of(permit, request),
         [request.commit, request.branch],
         lambda attempt: undo.revert(attempt, request.commit, request.branch),
     )
@@ -121,12 +142,12 @@ async def _take_in_ids(engine: Engine, data: pa.Table) -> Intake:
 
 
 @handler
-async def try_merge(engine: Engine, request: messages.TryMerge) -> Commit:
+async def try_merge(engine: Engine, permit: Permit, request: messages.TryMerge) -> Commit:
     names = [request.source, request.into]
     for name in names:
         limits.check_name("the name", name)
     fence, entries, _, _ = await directory.read(engine, names)
-    attempt = Attempt(engine, Intent("", b""), fence, entries, 0)
+    attempt = Attempt(engine, Intent(permit, "", b""), fence, entries, 0)
     try:
         async with Lease(engine.refs) as lease:
             lease.hold(fence.epoch)
@@ -142,7 +163,7 @@ async def try_merge(engine: Engine, request: messages.TryMerge) -> Commit:
         "",
         counts.added,
         counts.unchanged,
-        datetime.now(UTC),
+        await engine.now(),
         "",
         "",
         counts.removed,

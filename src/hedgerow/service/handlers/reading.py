@@ -8,14 +8,15 @@ import pyarrow as pa
 
 from hedgerow import limits, values
 from hedgerow.engine import directory
+from hedgerow.engine.commit_ids import resolve_commit
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operation import resolve, resolve_commit
-from hedgerow.engine.reading import ancestry, reads
+from hedgerow.engine.operation import resolve
+from hedgerow.engine.reading import ancestry, reads, search
 from hedgerow.engine.reading.views import View
 from hedgerow.engine.version import Version
 from hedgerow.engine.writing import naming
 from hedgerow.errors import InvalidInput
-from hedgerow.outcomes import RefInfo, RefKind
+from hedgerow.outcomes import Commit, RefInfo, RefKind
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.weighing import weigh
@@ -57,6 +58,18 @@ async def list_commits(engine: Engine, request: messages.ListCommits) -> message
     async with _expecting(engine, request.frontier):
         page = await ancestry.walk(engine.commits, request.frontier, request.limit, request.merged)
     return messages.LogPage(*page)
+
+
+@handler
+async def find_commit(engine: Engine, request: messages.FindCommit) -> str | None:
+    return await search.commit_at(engine.commits, await resolve(engine, request.ref), request.at)
+
+
+@handler
+async def list_sample_commits(engine: Engine, request: messages.ListSampleCommits) -> list[Commit]:
+    return await search.commits_of_sample(
+        engine, await resolve(engine, request.ref), request.id, request.merged
+    )
 
 
 @handler

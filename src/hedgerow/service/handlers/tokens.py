@@ -1,15 +1,23 @@
 """Requests that manage tokens. Each is safe to repeat, however late."""
 
-from datetime import UTC, datetime
+from datetime import timedelta
 
 from msgspec import structs
 
 from hedgerow import limits
 from hedgerow.engine.core import Engine
-from hedgerow.errors import AlreadyExists, NotFound
+from hedgerow.errors import AlreadyExists, InvalidInput, NotFound
 from hedgerow.format.records import decode, encode
 from hedgerow.service.registry import handler
-from hedgerow.service.tokens import PREFIX, CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token
+from hedgerow.service.tokens import (
+    FIRST_ADMIN,
+    PREFIX,
+    CreateToken,
+    GetTokenRevision,
+    ListTokens,
+    RevokeToken,
+    Token,
+)
 from hedgerow.storage.refs import Refs, scan_prefix
 
 
@@ -20,12 +28,28 @@ async def get_token_revision(engine: Engine, request: GetTokenRevision) -> int:
 
 @handler
 async def create_token(engine: Engine, request: CreateToken) -> None:
-    token = Token(request.name, request.digest, request.allows, datetime.now(UTC))
+    if request.name == FIRST_ADMIN:
+        raise AlreadyExists(f"{FIRST_ADMIN!r} is the name of the token in the cluster's secrets folder")
+    if request.allows == "read" and (request.refs or request.can_replace):
+        raise InvalidInput("--refs and --can-replace are about writing, so they need --access write or admin")
+    for pattern in request.refs:
+        limits.check_name("the pattern", pattern)
+    now = await engine.now()
+    token = Token(
+        request.name,
+        request.digest,
+        request.allows,
+        created=now,
+        refs=request.refs,
+        can_replace=request.can_replace,
+        expires=now + timedelta(seconds=request.lifetime_seconds) if request.lifetime_seconds else None,
+    )
     while True:
         existing, revision = await _read(engine.refs, request.name)
         if existing and existing.digest == token.digest:
             return
-        if revision != request.revision or (existing and not existing.revoked):
+        is_over = not existing or existing.revoked or (existing.expires and existing.expires <= now)
+        if revision != request.revision or not is_over:
             raise AlreadyExists(f"there is already a token {request.name!r}")
         if await _write(engine.refs, token, revision):
             return
@@ -43,10 +67,10 @@ async def revoke_token(engine: Engine, request: RevokeToken) -> None:
 
 @handler
 async def list_tokens(engine: Engine, request: ListTokens) -> list[Token]:
-    return await valid_tokens(engine.refs)
+    return await unrevoked_tokens(engine.refs)
 
 
-async def valid_tokens(refs: Refs) -> list[Token]:
+async def unrevoked_tokens(refs: Refs) -> list[Token]:
     tokens = (decode(entry.value, type=Token) for _, entry in await scan_prefix(refs, PREFIX))
     return [token for token in tokens if not token.revoked]
 

@@ -1,0 +1,97 @@
+"""The cluster's time: that of most of the nodes that hold the refs. It stamps commits, and ends tokens.
+
+A commit is later than its parents, so one stamp from the future would carry into every commit after it. A front
+therefore keeps the others' time against its own monotonic clock, and uses its wall clock only while the two agree.
+"""
+
+import asyncio
+import struct
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from functools import partial
+from statistics import median_low
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.config import Cluster
+from hedgerow.errors import Unavailable
+from hedgerow.tasks import abandon, spawn
+
+TOLERANCE_SECONDS = 1.0
+"""Clocks that are this close agree. An answer that took longer says too little, and is dropped."""
+_POLL_SECONDS = 10.0
+_TRUSTED_SECONDS = 60.0
+_MOST_VOTERS = 5
+"""Where no node holds the refs."""
+_TIME = struct.Struct("<d")
+
+
+class Clock:
+    def __init__(self, voters: Sequence[Callable[[], Awaitable[float]]]) -> None:
+        """Each voter tells its time, in seconds since 1970."""
+        self._voters = voters
+        self._offset: float | None = None
+        """The agreed time, less the monotonic clock."""
+        self._polled_at = float("-inf")
+        self._polling: asyncio.Task[None] | None = None
+
+    @classmethod
+    def of(cls, cluster: Cluster, peers: Peers) -> "Clock":
+        async def read(call: Callable[[], Awaitable[bytes]]) -> float:
+            return float(_TIME.unpack(await call())[0])
+
+        voters = [node for node in cluster.nodes if node.refs] or cluster.nodes[:_MOST_VOTERS]
+        return cls([partial(read, partial(peers.call, node, "home", "time", b"")) for node in voters])
+
+    async def now(self) -> datetime:
+        """It waits for the voters only at the start, or after this process or its monotonic clock has leapt."""
+        if self._offset is None or abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
+            await self._poll_once()
+        if self._offset is None:
+            raise Unavailable("too few nodes have told this one the time")
+        own, agreed = time.time(), time.monotonic() + self._offset
+        return datetime.fromtimestamp(own if abs(own - agreed) <= TOLERANCE_SECONDS else agreed, UTC)
+
+    async def keep_forever(self) -> None:
+        while True:
+            await self._poll_once()
+            await asyncio.sleep(TOLERANCE_SECONDS if self._offset is None else _POLL_SECONDS)
+
+    async def _poll_once(self) -> None:
+        if self._polling is None or self._polling.done():
+            self._polling = spawn(self._poll())
+        await asyncio.shield(self._polling)
+
+    async def _poll(self) -> None:
+        """Of two middle times it takes the earlier, since a stamp that is too early does not spread."""
+        offsets: list[float] = []
+        majority = len(self._voters) // 2 + 1
+        asking = [asyncio.create_task(_offset_of(voter)) for voter in self._voters]
+        for answer in asyncio.as_completed(asking):
+            with suppress(Unavailable, TimeoutError):
+                offsets.append(await answer)
+                if sum(abs(each - median_low(offsets)) <= TOLERANCE_SECONDS for each in offsets) >= majority:
+                    break
+        abandon(asking)
+        if len(offsets) >= majority:
+            self._offset = median_low(offsets)
+        elif abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
+            self._offset = None
+        self._polled_at = time.monotonic()
+
+
+async def _offset_of(voter: Callable[[], Awaitable[float]]) -> float:
+    asked = time.monotonic()
+    told = await asyncio.wait_for(voter(), TOLERANCE_SECONDS)
+    if (heard := time.monotonic()) - asked > TOLERANCE_SECONDS:
+        raise TimeoutError
+    return told - (asked + heard) / 2
+
+
+def clock_handlers() -> Mapping[str, Handler]:
+    async def tell(_: bytes) -> bytes:
+        return _TIME.pack(time.time())
+
+    return {"time": tell}

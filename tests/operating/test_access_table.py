@@ -1,0 +1,286 @@
+"""Every request against every kind of token. A request that has no entry here fails the first test."""
+
+import json
+import time
+from datetime import UTC, datetime
+from uuid import uuid4
+
+import pyarrow as pa
+import pytest
+from click.testing import CliRunner
+
+import hedgerow
+from hedgerow import Unauthorized
+from hedgerow.backup import protocol as backups
+from hedgerow.cli import main
+from hedgerow.enrich import protocol
+from hedgerow.service import changes, handlers, messages, registry, tokens  # noqa: F401
+from hedgerow.service.messages import Operation
+
+KINDS = {
+    "expired": ["--access", "admin", "--expires", "1s"],
+    "reader": ["--access", "read"],
+    "stranger": ["--access", "write", "--can-replace", "--refs", "theirs/*", "ours"],
+    "member": ["--access", "write", "--refs", "nothing", "ours/*", "--expires", "1d"],
+    "writer": ["--access", "write"],
+    "replacer": ["--access", "write", "--can-replace"],
+    "their_admin": ["--access", "admin", "--refs", "theirs/*"],
+    "our_admin": ["--access", "admin", "--refs", "ours/*"],
+    "admin": ["--access", "admin"],
+}
+NOBODY = set()
+STORE_ADMINS = {"admin"}
+ADMINS = STORE_ADMINS | {"our_admin"}
+REPLACERS = ADMINS | {"replacer"}
+WRITERS = REPLACERS | {"writer", "member"}
+READERS = set(KINDS) - {"expired"}
+
+IDS = pa.table({"id": ["a"]})
+NEW_ROW, OTHER_ROW = pa.table({"id": ["new"]}), pa.table({"id": ["a"], "lang": ["xx"]})
+NEW_VALUE, OTHER_VALUE = pa.table({"id": ["b"], "k": [2]}), pa.table({"id": ["a"], "k": [9]})
+
+
+class Trunk:
+    """A new branch that matches `ours/*`, with the rows a and b, and a value for a."""
+
+    def __init__(self, store, base):
+        self.store, self.head, self.name = store, base, f"ours/{uuid4().hex}"
+        store.create_branch(self.name, base)
+
+    def fork(self, change):
+        change(branch := self.store.create_branch(f"forks/{uuid4().hex}", self.name))
+        return branch.name
+
+    def sync(self):
+        scope = self.store.session.call(protocol.GetScope(self.name, "p", ("k",)))
+        return protocol.Sync(self.job(scope.line), "worker", scope, 1, [], leaving=True)
+
+    def job(self, line=""):
+        return protocol.Job(self.name, line, "p", ("k",), b"")
+
+
+def op(kind, *fields):
+    return kind(*fields, op_id=uuid4().hex)
+
+
+def merge_of(change, policy="merge"):
+    return lambda t: op(messages.Merge, t.fork(change), t.name, policy)
+
+
+def merge_over_a_rival(policy):
+    def make(t):
+        source = t.fork(lambda b: b.attach("p", NEW_VALUE))
+        t.store.branch(t.name).attach("p", pa.table({"id": ["b"], "k": [3]}))
+        return op(messages.Merge, source, t.name, policy)
+
+    return make
+
+
+def replacing(branch):
+    branch.attach("p", OTHER_VALUE, replace=True)
+
+
+def correcting_its_own(branch):
+    branch.attach("p", pa.table({"id": ["b"], "k": [3]}))
+    branch.attach("p", NEW_VALUE, replace=True)
+
+
+def merge_again(t):
+    t.store.merge(source := t.fork(replacing), t.name)
+    return op(messages.Merge, source, t.name, "merge")
+
+
+def fill_detached(t):
+    t.store.branch(t.name).detach("p")
+    return op(messages.Attach, t.name, "p", "fill")
+
+
+# A case is the request, its data, who may make it on a plain branch, and who may on a protected one.
+CHANGES = {
+    "a branch": (lambda t: op(messages.CreateRef, "branch", t.name + "/x", t.name), None, WRITERS, WRITERS),
+    "a pin": (lambda t: op(messages.CreateRef, "pin", t.name + "/x", t.name), None, WRITERS, WRITERS),
+    "exist_ok": (lambda t: op(messages.CreateRef, "branch", t.name, None, True), None, WRITERS, WRITERS),
+    "delete": (lambda t: op(messages.DeleteBranch, t.name, False), None, WRITERS, NOBODY),
+    "delete by force": (lambda t: op(messages.DeleteBranch, t.name, True), None, ADMINS, NOBODY),
+    "protect": (lambda t: op(messages.Protect, t.name, True), None, ADMINS, ADMINS),
+    "unprotect": (lambda t: op(messages.Protect, t.name, False), None, ADMINS, ADMINS),
+    "import": (lambda t: op(messages.ImportRows, t.name), NEW_ROW, WRITERS, NOBODY),
+    "replace a row": (lambda t: op(messages.ImportRows, t.name, True), OTHER_ROW, WRITERS, NOBODY),
+    "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, WRITERS, NOBODY),
+    "replace a value": (lambda t: op(messages.Attach, t.name, "p", "replace"), OTHER_VALUE, WRITERS, NOBODY),
+    "fill": (lambda t: op(messages.Attach, t.name, "p", "fill"), NEW_VALUE, WRITERS, WRITERS),
+    "fill what was detached": (fill_detached, OTHER_VALUE, WRITERS, WRITERS),
+    "remove": (lambda t: op(messages.Remove, t.name), IDS, WRITERS, NOBODY),
+    "detach": (lambda t: op(messages.Detach, t.name, "p", None, False), IDS, WRITERS, NOBODY),
+    "revert": (lambda t: op(messages.Revert, t.head, t.name), None, WRITERS, REPLACERS),
+    "merge rows": (merge_of(lambda b: b.import_rows(NEW_ROW)), None, WRITERS, WRITERS),
+    "merge values": (merge_of(lambda b: b.attach("p", NEW_VALUE), "source"), None, WRITERS, WRITERS),
+    "merge a corrected new value": (merge_of(correcting_its_own), None, WRITERS, WRITERS),
+    "merge a replaced value": (merge_of(replacing), None, WRITERS, REPLACERS),
+    "merge that again": (merge_again, None, WRITERS, WRITERS),
+    "merge a replaced row": (
+        merge_of(lambda b: b.import_rows(OTHER_ROW, replace=True)),
+        None,
+        WRITERS,
+        REPLACERS,
+    ),
+    "merge a removal": (merge_of(lambda b: b.remove(["a"])), None, WRITERS, REPLACERS),
+    "merge a detach": (merge_of(lambda b: b.detach("p")), None, WRITERS, REPLACERS),
+    "prefer the source": (merge_over_a_rival("source"), None, WRITERS, REPLACERS),
+    "prefer the target": (merge_over_a_rival("into"), None, WRITERS, WRITERS),
+    "try a merge": (lambda t: messages.TryMerge(t.head, t.name, "merge"), None, WRITERS, WRITERS),
+    "try to replace": (
+        lambda t: messages.TryMerge(t.fork(replacing), t.name, "merge"),
+        None,
+        WRITERS,
+        REPLACERS,
+    ),
+    "join a run": (Trunk.sync, None, WRITERS, WRITERS),
+}
+# These change no ref, so one try with each token does.
+OF_THE_STORE = [
+    messages.Collect(-1),
+    messages.AcceptRefs(),
+    tokens.CreateToken("", 0, b"", "read"),
+    tokens.RevokeToken("nobody", 0),
+    tokens.GetTokenRevision("nobody"),
+    tokens.ListTokens(),
+    backups.ReadRefs(),
+    backups.ReadObject("0" * 48),
+    backups.HoldEpochs("0" * 16, False),
+    backups.BeginRestore("0" * 16, b"cut"),
+    backups.FindLacking([]),
+    backups.RestoreObject("0" * 16, "0" * 48),
+    backups.RestoreRefs("0" * 16, {}),
+    backups.FinishRestore("0" * 16, b"cut", b"", b""),
+]
+JOB = protocol.Job("nothing", "", "p", ("k",), b"")
+READS = [
+    messages.GetResult("x"),
+    messages.GetRef("x"),
+    messages.ListRefs("~", False),
+    messages.Describe("x"),
+    messages.FindCommit("x", datetime.now(UTC)),
+    messages.ListCommits(["x"], 1, False),
+    messages.ListSampleCommits("x", "a", False),
+    messages.ListWaypoints("x"),
+    messages.ListPieces("x", 0, 1),
+    messages.Read("x", [], []),
+    messages.Get("x", []),
+    messages.Take("x", []),
+    messages.MissingIn("x", "p", "k", []),
+    messages.CountMissing("x", "p", "k", []),
+    messages.SampleMissing("x", "p", "k", []),
+    messages.MissingAmong("x", "p", "k"),
+    messages.Status(),
+    messages.GetEpoch(),
+    messages.Check("access"),
+    changes.ListParts("x", "x", 0),
+    changes.Compare("x", "x", []),
+    changes.GetHistory("x", "a"),
+    protocol.ListRuns(),
+    protocol.GetScope("nothing", "p", ("k",)),
+    protocol.FindGaps(JOB, protocol.Survey(1, "x", 0, 1), [], []),
+    protocol.ReadGaps(JOB, protocol.Samples(0, 0, 1, b""), []),
+]
+
+
+@pytest.fixture(scope="module")
+def root(shared_cluster):
+    return hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
+
+
+@pytest.fixture(scope="module")
+def stores(shared_cluster):
+    """For each kind of token, its name and a store that uses it."""
+    environment = {"HEDGEROW_STORE": shared_cluster["url"], "HEDGEROW_TOKEN": shared_cluster["token"]}
+    made = {}
+    for kind, options in KINDS.items():
+        name = f"{kind}-{uuid4().hex}"
+        printed = CliRunner().invoke(main, ["token", "create", name, *options, "--json"], env=environment)
+        made[kind] = name, hedgerow.connect(shared_cluster["url"], json.loads(printed.stdout)["token"])
+    time.sleep(1)
+    return made
+
+
+@pytest.fixture(scope="module")
+def base(root):
+    branch = root.create_branch(f"base/{uuid4().hex}")
+    branch.import_rows(pa.table({"id": ["a", "b"], "lang": ["en", "fr"]}))
+    return branch.attach("p", pa.table({"id": ["a"], "k": [1]})).id
+
+
+def is_let_in(store, request):
+    try:
+        store.session.call(request)
+    except Unauthorized:
+        return False
+    except (hedgerow.AlreadyExists, hedgerow.InvalidInput, hedgerow.NotFound):
+        pass
+    return True
+
+
+def test_every_request_has_an_entry(root, base):
+    listed = [*READS, *OF_THE_STORE, *(make(Trunk(root, base)) for make, *_ in CHANGES.values())]
+    assert {type(request).__name__ for request in listed} == {*registry.REQUESTS, "Status"}
+
+
+@pytest.mark.parametrize("asked", READS + OF_THE_STORE, ids=lambda asked: type(asked).__name__)
+def test_requests_that_change_no_ref(stores, base, asked):
+    """With `base` the store is not empty, so no restore begins."""
+    let_in = {kind for kind, (_, store) in stores.items() if is_let_in(store, asked)}
+    assert let_in == (READERS if asked in READS else STORE_ADMINS)
+
+
+@pytest.mark.parametrize("is_protected", [False, True], ids=["plain", "protected"])
+@pytest.mark.parametrize("case", CHANGES)
+def test_changes_and_their_replays(root, stores, base, case, is_protected):
+    make, data, on_plain, on_protected = CHANGES[case]
+    allowed = on_protected if is_protected else on_plain
+
+    def prepare():
+        request = make(trunk := Trunk(root, base))
+        if is_protected:
+            root.protect(trunk.name)
+        return trunk, request
+
+    trunk, request = prepare()
+    before = root.snapshot(trunk.name).id
+    for kind in sorted(set(KINDS) - allowed):
+        with pytest.raises(Unauthorized):
+            stores[kind][1].session.call(request, data)
+    assert root.snapshot(trunk.name).id == before
+    assert not isinstance(request, Operation) or root.result(request.op_id) is None
+
+    for at, kind in enumerate(sorted(allowed)):
+        request = prepare()[1] if at else request  # The first shows that a refusal did not use up the op id.
+        name, store = stores[kind]
+        answer = store.session.operate(request, data)
+        if isinstance(request, Operation) and isinstance(answer, hedgerow.Commit):
+            assert answer.token == name
+    for kind, (_, store) in stores.items() if allowed and isinstance(request, Operation) else ():
+        if kind in on_plain:  # A replay changes nothing, so protection has no say in it.
+            assert store.session.operate(request, data) == answer
+        else:
+            with pytest.raises(Unauthorized):
+                store.session.call(request, data)
+
+
+@pytest.mark.parametrize("is_protected", [False, True], ids=["plain", "protected"])
+def test_enrich(root, stores, base, is_protected):
+    def compute(rows):
+        computed.append(len(rows))
+        return pa.table({"id": rows["id"], "k": [5] * len(rows)})
+
+    for kind, (name, store) in stores.items():
+        trunk, computed = Trunk(root, base).name, []
+        if is_protected:
+            root.protect(trunk)
+        if kind in WRITERS:
+            assert store.enrich(trunk, "p", ["k"], compute).committed == 1
+            assert next(root.log(trunk)).token == name
+            assert root.snapshot(trunk).get(["a", "b"])["p/k"].to_pylist() == [1, 5]
+        else:
+            with pytest.raises(Unauthorized):
+                store.enrich(trunk, "p", ["k"], compute)
+            assert (computed, root.snapshot(trunk).id) == ([], base)
