@@ -85,6 +85,8 @@ class Folder:
         """The commit (part 1) or node (part 2) at a pointer, and the name of its pack."""
         name, position = (pointer[:48], pointer[48:]) if len(pointer) > 48 else (within, pointer)
         pack = decode(self.object(name))
+        if isinstance(pack[1], int):
+            pack = decode(pa.decompress(pack[2], pack[1], "zstd"))
         assert len(pack) == 3 and pack[0] == self.version
         return pack[part][int(position, 16)], name
 

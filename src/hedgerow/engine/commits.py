@@ -41,9 +41,10 @@ class Commits:
         async def fetch() -> tuple[Pack, int]:
             data = await self._objects.get(name)
             try:
-                return pack.decode(name, data), len(data) * _DECODED_BYTES_PER_BYTE
+                content = pack.decode(name, data)
             except msgspec.DecodeError:
                 raise NotFound(f"no commit starts with {name}") from None
+            return content, content.size_bytes * _DECODED_BYTES_PER_BYTE
 
         return self._packs.get(name) or await self._packs.load(name, fetch)
 
@@ -52,7 +53,7 @@ class Commits:
         data = pack.encode(commits, nodes)
         name = object_name(epoch, data)
         content = pack.decode(name, data)
-        self._packs.put(name, content, len(data) * _DECODED_BYTES_PER_BYTE)
+        self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
         return NewPack(name, data, content)
 
     async def store(self, new: NewPack) -> None:

@@ -9,6 +9,7 @@ from datetime import datetime
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
+import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.format import VERSION, check_version, states
@@ -18,6 +19,7 @@ from hedgerow.storage.objects import Bytes
 T = TypeVar("T")
 Pointer: TypeAlias = str
 _NAME_LENGTH = 48
+_COMPRESSED_BYTES = 4096
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):
@@ -120,6 +122,8 @@ class _Lazy(Sequence[T]):
 class Pack(NamedTuple):
     commits: Sequence[StoredCommit]
     nodes: Sequence[Node]
+    size_bytes: int
+    """Uncompressed."""
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -128,11 +132,14 @@ class _Stored(msgspec.Struct, array_like=True):
     nodes: list[msgspec.Raw]
 
 
-class _Version(msgspec.Struct, array_like=True):
+class _Head(msgspec.Struct, array_like=True):
     version: int
+    size_or_commits: msgspec.Raw
+    rest: msgspec.Raw
 
 
-_VERSION = msgspec.msgpack.Decoder(_Version)
+_HEAD = msgspec.msgpack.Decoder(_Head)
+_SIZE: msgspec.msgpack.Decoder[int | list[msgspec.Raw]] = msgspec.msgpack.Decoder(int | list[msgspec.Raw])
 _STORED = msgspec.msgpack.Decoder(_Stored)
 _COMMIT = msgspec.msgpack.Decoder(StoredCommit)
 _NODE: msgspec.msgpack.Decoder[Node] = msgspec.msgpack.Decoder(Node)
@@ -147,12 +154,19 @@ def split(pointer: Pointer) -> tuple[str, int]:
 
 
 def encode(commits: list[StoredCommit], nodes: list[Node]) -> bytes:
-    return msgspec.msgpack.encode((VERSION, commits, nodes))
+    """The commits of a batch repeat each other's tails, and a wide schema its types, so a large pack is compressed."""
+    data = msgspec.msgpack.encode((VERSION, commits, nodes))
+    if len(data) < _COMPRESSED_BYTES:
+        return data
+    return msgspec.msgpack.encode((VERSION, len(data), pa.compress(data, "zstd", asbytes=True)))
 
 
 def decode(name: str, data: Bytes) -> Pack:
     """Decode a pack, making its pointers whole. Raises `msgspec.DecodeError` for any other kind of object."""
-    check_version(_VERSION.decode(data).version)
+    head = _HEAD.decode(data)
+    check_version(head.version)
+    if isinstance(size := _SIZE.decode(head.size_or_commits), int):
+        data = pa.decompress(msgspec.msgpack.decode(head.rest, type=bytes), size, "zstd", asbytes=True)
     stored = _STORED.decode(data)
 
     def whole(pointer: Pointer) -> Pointer:
@@ -179,4 +193,4 @@ def decode(name: str, data: Bytes) -> Pack:
             return replace(node, large={number: whole(mask) for number, mask in node.large.items()})
         return node
 
-    return Pack(_Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node))
+    return Pack(_Lazy(stored.commits, whole_commit), _Lazy(stored.nodes, whole_node), len(data))

@@ -24,7 +24,7 @@ HELD, RETURNING, SUPPRESSED, DORMANT = range(4)
 """What becomes of a row. The keys of one that returns are counted once all are joined. One that is not held keeps its
 keys out of sight, and they count as suppressed if the source held it."""
 _MOST_PATCHES = 8
-"""If a write's keys change for more different sets of rows than this, they are stored for all of those rows."""
+"""If a write's keys change for more different sets of rows than this, all are stored for all of those rows."""
 
 
 class Offer(NamedTuple):
@@ -69,6 +69,10 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
         if not (draft.conflicts.total or draft.clashes):
             is_write = policy not in (*MERGES, "undo")
             pads = is_write and len({each.is_changed.tobytes() for each in joins}) > _MOST_PATCHES
+            if pads and 2 * _count(changes) > len(
+                part
+            ):  # Without gaps, a scan need not read the old ones at all.
+                changes[part] = True
             wanted = (changes[each.at] if pads else each.is_changed & ~held[each.at] for each in joins)
             made = [p for each, which in zip(joins, wanted, strict=True) for p in each.patches(which)]
             await patches.store(draft, offer.producer, made)
