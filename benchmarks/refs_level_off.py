@@ -1,4 +1,4 @@
-"""Show that etcd levels off under load, while the oldest op ids are still replayed.
+"""Show that the refs level off under load, while the oldest op ids are still replayed.
 
 python benchmarks/refs_level_off.py FOLDER [CYCLES_A_SECOND] [SECONDS] [keep]
 
@@ -21,7 +21,8 @@ import pyarrow as pa
 
 import hedgerow
 from hedgerow.cluster import config, local
-from hedgerow.cluster.refs import connect_refs
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.journal import JournalRefs
 from hedgerow.collect import keys
 from hedgerow.format import records
 
@@ -31,15 +32,16 @@ THREADS = 32
 
 
 async def census(folder: Path) -> tuple[Counter[str], int]:
-    """How many keys etcd holds under each prefix, and their bytes."""
+    """How many keys the refs hold under each prefix, and their bytes."""
     cluster = config.load(folder / "cluster.toml")
-    refs = connect_refs(cluster, cluster.nodes[0])
+    peers = Peers(cluster, cluster.nodes[0])
+    refs = JournalRefs(cluster, peers)
     counts, size_bytes = Counter[str](), 0
     for letter in "abcdefghijklmnopqrstuvwxyz":
         async for page in keys.pages(refs, letter):
             counts.update("".join(key.partition("/")[:2]) for key, _ in page)
             size_bytes += sum(len(key) + len(entry.value) for key, entry in page)
-    await refs.close()
+    await peers.close()
     return counts, size_bytes
 
 

@@ -23,7 +23,9 @@ from faults.network import Network, address
 
 HEDGEROW = [sys.executable, "-m", "hedgerow"]
 FIRST_PORT = 7400
-ETCD_PORT_OFFSET = 5
+ETCD_PORT_OFFSET = 7
+ELECTION_S = 1.5
+ELECTIONS = 4
 DISK_BYTES = 8 << 30
 RECOVERY_LIMIT_S = 120
 
@@ -105,8 +107,7 @@ class Cluster(ABC):
         with opener.open(url, json.dumps(fields).encode(), timeout=1) as response:
             return json.load(response)
 
-    def leader(self) -> int | None:
-        """The node whose etcd member leads."""
+    def _etcd_leader(self) -> int | None:
         for node in self.nodes:
             with contextlib.suppress(OSError):
                 status = self._ask_etcd(node, "status")
@@ -114,20 +115,28 @@ class Cluster(ABC):
                     return node
         return None
 
-    def elect(self, node: int) -> bool:
+    def lead_etcd(self, node: int) -> bool:
         """Asks etcd's leader to hand over to a node's member. Returns whether that leads now."""
         with contextlib.suppress(OSError):
             member = self._ask_etcd(node, "status")["header"]["member_id"]
-            self._ask_etcd(self.leader() or node, "transfer-leadership", targetID=member)
-        return self.leader() == node
+            self._ask_etcd(self._etcd_leader() or node, "transfer-leadership", targetID=member)
+        return self._etcd_leader() == node
 
-    def home(self, branch: str) -> int | None:
-        """The node that queues a busy branch's merges."""
-        for _ in range(30):
-            for node, report in zip(self.nodes, self.status()["nodes"], strict=False):
-                if branch in (report.get("queues") or ()):
-                    return node
-        return None
+    def leader(self) -> int | None:
+        """The node that leads the journal, and so queues every merge."""
+        reports = zip(self.nodes, self.status()["nodes"], strict=False)
+        return next((node for node, report in reports if report["refs_leading"]), None)
+
+    def elect(self, node: int) -> bool:
+        """Pauses the journal's leaders in turn, until the lot falls on this node. Returns whether it has."""
+        for _ in range(ELECTIONS):
+            if (leader := self.leader()) is None or leader == node:
+                break
+            self.send(leader, signal.SIGSTOP)
+            time.sleep(ELECTION_S)
+            self.send(leader, signal.SIGCONT)
+            self.wait_until_whole()
+        return self.leader() == node
 
 
 def _hedgerow(*words: object) -> None:

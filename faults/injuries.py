@@ -112,7 +112,7 @@ def damage(cluster: Cluster, node: int, rng: random.Random, part: str, harm: fil
 
 
 @contextmanager
-def flip_revisions(cluster: Cluster, node: int, rng: random.Random, aim: revisions.Aim) -> Iterator[None]:
+def flip_hot_keys(cluster: Cluster, node: int, rng: random.Random, aim: revisions.Aim) -> Iterator[None]:
     """Keeps flipping under a running member, since a hot key's newest record is soon replaced."""
     keys = b"|".join(rng.sample(revisions.HOT_KEYS, rng.randint(1, len(revisions.HOT_KEYS))))
     flipper = revisions.Flipper(cluster.data(node), keys, aim, random.Random(rng.random()))
@@ -144,10 +144,10 @@ DAMAGE: dict[str, Injury] = {
     **{
         f"{harm.__name__} {part}": partial(damage, part=part, harm=harm)
         for harm in (files.flip, files.truncate, files.delete)
-        for part in ("objects", "index", "etcd", "repair")
+        for part in ("objects", "index", "journal", "arbiter", "repair")
     },
-    "flip mod_revision": partial(flip_revisions, aim=revisions.mod_revision),
-    "flip revision key": partial(flip_revisions, aim=revisions.revision_key),
+    "flip hot value": partial(flip_hot_keys, aim=revisions.value),
+    "flip hot revision": partial(flip_hot_keys, aim=revisions.revision),
 }
 NEED_ISOLATION: dict[str, Injury] = {
     "cut from all": partial(cut, way="all"),

@@ -17,11 +17,11 @@ RESTART_WITH_BAD_DISKS = "restart all, bad disks"
 RESTART_WITHOUT_REFS = "restart all, no refs"
 RESTARTS = (RESTART, RESTART_WITH_BAD_DISKS, RESTART_WITHOUT_REFS)
 WAKE = "wake while others are cut off"
-# Damage to etcd's leader, and then a fault on another node before anything need have noticed it.
+# Damage to the journal's leader, and then a fault on another node before anything need have noticed it.
 PAIRS = {
-    "flip mod_revision, kill another": ("flip mod_revision", "kill"),
-    "flip revision key, kill another": ("flip revision key", "kill"),
-    "flip etcd, fill another": ("flip etcd", "full disk"),
+    "flip hot value, kill another": ("flip hot value", "kill"),
+    "flip hot revision, kill another": ("flip hot revision", "kill"),
+    "flip journal, fill another": ("flip journal", "full disk"),
 }
 HOLD_S = (3.2, 4.5)  # longer than the gap that is allowed, so that healing cannot hide a missed failover
 SHORT_HOLD_S = (0.1, 1.5)
@@ -129,10 +129,13 @@ class Nemesis:
     def _aim(self, kind: str) -> Fault:
         if kind in injuries.DAMAGE:
             return Fault(kind, self._rng.choice(self._fragile))
-        aim, anyone = self._rng.choice(("any", "leader", "home")), self._rng.choice(self._cluster.nodes)
-        found = None
-        if aim != "any":
-            found = self._cluster.leader() if aim == "leader" else self._cluster.home(self._plan.bulk_trunk)
+        aim, anyone = (
+            self._rng.choice(("any", "leader", "both leaders")),
+            self._rng.choice(self._cluster.nodes),
+        )
+        found = self._cluster.leader() if aim != "any" else None
+        if found and aim == "both leaders" and not self._cluster.lead_etcd(found):
+            aim = "leader"
         return Fault(kind, found, aim) if found else Fault(kind, anyone)
 
     @contextlib.contextmanager
@@ -148,7 +151,7 @@ class Nemesis:
             time.sleep(rng.uniform(*hold))
 
     def _pair(self, episode: Episode, name: str) -> None:
-        """A member that rejoins takes its copy of the refs from the leader."""
+        """A member that returns takes its copy of the refs from the leader."""
         rng, episode.name = self._rng, name
         first, second = PAIRS[name]
         node = rng.choice(self._fragile)

@@ -1,8 +1,10 @@
-"""What clients and nodes must agree on about addresses."""
+"""What clients and nodes must agree on about addresses and messages."""
 
 import ipaddress
 
 DEFAULT_PORT = 7400
+PROTOCOL = 2
+"""Raise it with any change to the messages. Clients and nodes refuse to talk to those with another."""
 
 
 def is_loopback(host: str) -> bool:

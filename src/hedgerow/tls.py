@@ -1,27 +1,18 @@
-"""A client's TLS settings, in the two forms that its libraries take."""
+"""A client's TLS settings."""
 
 import ssl
 from pathlib import Path
 
 
-class ClientTls(ssl.SSLContext):
-    """A context that also keeps what it was made from, since gRPC has a TLS library of its own."""
-
-    roots: bytes | None
-    chain: bytes | None
-    key: bytes | None
-
-
 def client_tls(
     ca: Path | str | None, certificate: Path | str | None = None, key: Path | str | None = None
-) -> ClientTls:
+) -> ssl.SSLContext:
     """Without `ca` it trusts the system's authorities. Without `key`, the certificate's file holds that too."""
-    tls = ClientTls(ssl.PROTOCOL_TLS_CLIENT)
-    tls.roots = tls.chain = tls.key = None
-    if ca := ca or ssl.get_default_verify_paths().cafile:
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if ca:
         tls.load_verify_locations(ca)
-        tls.roots = Path(ca).read_bytes()
+    else:
+        tls.load_default_certs()
     if certificate:
         tls.load_cert_chain(certificate, key)
-        tls.chain, tls.key = Path(certificate).read_bytes(), Path(key or certificate).read_bytes()
     return tls

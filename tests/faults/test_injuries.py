@@ -3,13 +3,19 @@
 import contextlib
 import os
 import random
+import re
+import shutil
 import signal
+from itertools import accumulate, pairwise
 
+import msgspec
 import pytest
 
 import hedgerow
 from faults import files, injuries, revisions
 from faults.clusters import LoopbackCluster
+from hedgerow.metadata import frames
+from hedgerow.metadata.files import Files
 
 MIB = 1 << 20
 HARMS = [files.flip, files.truncate, files.delete]
@@ -55,33 +61,46 @@ def test_an_old_disk_lacks_what_was_appended_since(tmp_path):
 
 
 @pytest.fixture(scope="module")
-def database(tmp_path_factory):
-    """A real member's file, so that a change of etcd's or of the keys' names shows."""
+def member(tmp_path_factory):
+    """A real member's folder, so that a change of its files or of the keys' names shows."""
     with contextlib.closing(LoopbackCluster(tmp_path_factory.mktemp("aim") / "cluster", 1)) as cluster:
         store = cluster.target.connect()
         for name in ("run/bulk/main", "run/arena0/left"):
             trunk = store.create_branch(name)
             for number in range(20):
                 trunk.import_rows({"id": [str(number)]})
+        store.create_branch("last")
         cluster.stop(1, signal.SIGTERM)
-    return (cluster.data(1) / revisions.DATABASE).read_bytes()
+    return cluster.data(1)
 
 
 @pytest.mark.parametrize("keys", revisions.HOT_KEYS)
-@pytest.mark.parametrize("aim", [revisions.mod_revision, revisions.revision_key])
-def test_an_aimed_flip_changes_what_a_hot_key_resolves_to(tmp_path, database, keys, aim):
-    path = tmp_path / revisions.DATABASE
-    path.parent.mkdir(parents=True)
-    path.write_bytes(database)
+@pytest.mark.parametrize("aim", [revisions.value, revisions.revision])
+def test_an_aimed_flip_changes_what_a_hot_key_resolves_to(tmp_path, member, keys, aim):
+    def decoded():
+        """With no regard to checksums: the revision at which each batch ends, and the hot key's values."""
+        content, ends, values = path.read_bytes(), [], []
+        for start, end in spans:
+            for _, (_, revision, _), body in msgspec.msgpack.decode(content[start:end])[2]:
+                ends.append(revision)
+                for changes in msgspec.msgpack.decode(body) if body else ():
+                    values += [value for key, value in changes.items() if re.fullmatch(keys, key.encode())]
+        return ends, values
+
+    shutil.copytree(member / "journal", tmp_path / "journal")
+    path = max(tmp_path.glob(revisions.BATCHES))
+    head = len(frames.frame(b"", 0))
+    limits = list(
+        accumulate((head + len(each) for each in frames.unframe(path.read_bytes()).payloads), initial=0)
+    )
+    spans = [(start + head, end) for start, end in pairwise(limits)]
+    ends, values = decoded()
     revisions.Flipper(tmp_path, keys, aim, random.Random(0)).strike()
-    flipped = path.read_bytes()
-    [before], [after] = (revisions.records(content, keys).values() for content in (database, flipped))
-    newest = before[-1]
-    if aim is revisions.mod_revision:
-        main = newest.revision >> 8 * (revisions.REVISION_KEY_BYTES - revisions.MAIN_BYTES)
-        assert database[newest.mod_revision_offset] & 127 == main & 127
-        assert flipped[newest.mod_revision_offset] & 127 != main & 127
-    else:
-        assert [r for r in before if r.revision == newest.revision] != [
-            r for r in after if r.revision == newest.revision
-        ]
+    flipped_ends, flipped_values = decoded()
+    assert (flipped_ends != ends, flipped_values[-1] != values[-1]) == (
+        aim is revisions.revision,
+        aim is revisions.value,
+    )
+    journal = Files(tmp_path / "journal")
+    journal.load()
+    assert journal.damage

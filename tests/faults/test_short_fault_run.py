@@ -10,7 +10,7 @@ import pytest
 from faults import network
 
 TOO_SLOW = 3
-DISK_FAULTS = ["flip objects", "truncate objects", "old disk", "flip etcd"]
+DISK_FAULTS = ["flip objects", "truncate objects", "old disk", "flip journal"]
 """A short run draws few of the kinds, and each new kind changes which. These are asked for by name."""
 MIX_UPS = ["another store's objects", "another store's index", "restart all, no refs"]
 

@@ -6,10 +6,11 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import psutil
 import pytest
 
 import hedgerow
@@ -102,55 +103,34 @@ def lab(tmp_path):
         each.down()
 
 
-@contextmanager
-def running_etcd(data, port):
-    client, peer = (f"http://127.0.0.1:{each}" for each in (port, port + 1))
-    urls = {"listen-client": client, "advertise-client": client, "listen-peer": peer}
-    flags = [f"--{name}-urls={url}" for name, url in (urls | {"initial-advertise-peer": peer}).items()]
-    command = [Path(sys.executable).with_name("etcd"), f"--data-dir={data}", *flags]
-    command[0] = command[0] if command[0].exists() else "etcd"
-    with subprocess.Popen([*command, f"--initial-cluster=default={peer}"], stderr=subprocess.DEVNULL) as etcd:
-        try:
-            yield {"endpoints": [client]}
-        finally:
-            etcd.kill()
-
-
-@pytest.fixture
-def etcd_port(tmp_path):
-    (tmp_path / "ports").mkdir()
-    return ports.reserve(tmp_path / "ports", 1)[0]
-
-
-@pytest.fixture
-def etcd(tmp_path, etcd_port):
-    with running_etcd(tmp_path / "etcd", etcd_port) as table:
-        yield table
-
-
-def test_an_empty_etcd_founds_nothing_over_the_disks(lab, etcd):
+def test_empty_refs_found_nothing_over_the_disks(lab, tmp_path):
     (one := lab()).write("a")
     one.down()
-    before = one.held()
-    one.describe(etcd=etcd)
+    before, parts = one.held(), [*one.folder.glob("node1/joined.*"), one.folder / "node1/journal"]
+    for part in parts:
+        part.rename(tmp_path / part.name)
+    (one.folder / "secrets/new-cluster").touch()
     one.assert_refuses("the refs are empty, but beside them are the objects of store")
-    one.describe()
+    shutil.rmtree(one.folder / "node1/journal")
+    for part in parts:
+        (tmp_path / part.name).rename(part)
     one.assert_reads("a")
     assert one.held() == before
 
 
 @pytest.mark.parametrize("has_a_store", [False, True])
-def test_a_second_cluster_on_one_etcd_is_refused(lab, etcd, has_a_store):
-    first, second = lab(etcd=etcd), lab()
-    first.up()
+def test_the_journal_of_another_cluster_is_refused(lab, has_a_store):
+    first, second = lab(), lab()
+    first.write("a")
+    first.down()
     if has_a_store:
         second.write("b")
         second.down()
-    second.describe(etcd=etcd)
+        shutil.rmtree(second.folder / "node1/journal")
+    shutil.copytree(first.folder / "node1/journal", second.folder / "node1/journal")
+    before = second.held() if has_a_store else set()
     second.assert_refuses("holds the objects of store" if has_a_store else "missing, or another store's")
-    first.write("a")
-    first.up().gc()
-    first.assert_reads("a")
+    assert second.held() == before
 
 
 @pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
@@ -220,22 +200,31 @@ def assert_goes_on_and_keeps(lab, newer):
     assert (store.check().kept, store.check().findings) == ("", [])
 
 
-def test_an_etcd_is_restored_under_running_nodes(lab, tmp_path, etcd_port):
-    with running_etcd(data := tmp_path / "etcd", etcd_port) as table:
-        (one := lab(etcd=table)).write("a")
-    shutil.copytree(data, tmp_path / "backup")
+def test_a_journal_is_restored_under_running_workers(lab, tmp_path):
+    def replace_journal(change):
+        """Only the journal's process starts again."""
+        node = psutil.Process(local._Local(one.folder).pids()["node1"])
+        node.suspend()
+        [process] = [child for child in node.children() if child.cmdline()[-1:] == ["journal"]]
+        process.kill()
+        eventually(lambda: process.status() == psutil.STATUS_ZOMBIE)
+        change(one.folder / "node1/journal")
+        node.resume()
+
+    (one := lab()).write("a")
+    replace_journal(lambda journal: shutil.copytree(journal, tmp_path / "backup"))
     older = one.held()
-    with running_etcd(data, etcd_port):
-        one.write("lost")
-        one.assert_reads("lost")
-        marks = one.marks()
-        one.connect().branch("main").import_rows(rows("more"))
-        eventually(lambda: not marks & one.marks())
+    one.write("lost")
+    one.assert_reads("lost")
+    marks = one.marks()
+    one.connect().branch("main").import_rows(rows("more"))
+    eventually(lambda: not marks & one.marks())
     newer = one.held() - older
-    with running_etcd(tmp_path / "backup", etcd_port):
-        eventually(lambda: one.connect(timeout=1).status()["kept"])
-        eventually(lambda: len(one.connect(timeout=1).status()["nodes"][0]["restarts"]) == 5)
-        assert_goes_on_and_keeps(one, newer)
+    replace_journal(lambda journal: (shutil.rmtree(journal), (tmp_path / "backup").rename(journal)))
+    eventually(lambda: one.connect(timeout=1).status()["kept"])
+    workers = {"front", "blobs", "index", "home", "keeper"}
+    eventually(lambda: workers <= set(one.connect(timeout=1).status()["nodes"][0]["restarts"]))
+    assert_goes_on_and_keeps(one, newer)
 
 
 def test_a_salvage_needs_no_other_step(lab, tmp_path):

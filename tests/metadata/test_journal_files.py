@@ -81,6 +81,15 @@ def test_a_torn_tail_is_not_damage(folder):
     assert set(rows_of(load(folder)[1])) == {"store", "seed", "a", "b", "d"}
 
 
+def test_two_bad_frames_at_the_end_are_no_torn_tail(folder):
+    (path,) = folder.glob("batches-*")
+    path.write_bytes(
+        path.read_bytes().replace(b"\xa1b\xc4", b"\xa1x\xc4").replace(b"\xa1c\xc4", b"\xa1y\xc4")
+    )
+    files, saved = load(folder)
+    assert files.damage and not saved.standing.is_sound
+
+
 def test_any_flipped_byte_before_the_tail_is_damage(folder):
     for path in folder.iterdir():
         whole = path.read_bytes()

@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 from hedgerow.cli.status import _state
 from hedgerow.cluster import status
-from hedgerow.cluster.supervisor.protocol import Usage
+from hedgerow.cluster.node.protocol import Usage
 from hedgerow.errors import Unavailable
 
 

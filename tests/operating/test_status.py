@@ -36,6 +36,14 @@ def shown(cluster, *options):
     return CliRunner().invoke(main, ["status", *options], env=environment, catch_exceptions=False).stdout
 
 
+def answer(cluster, path):
+    try:
+        with urlopen(cluster["nodes"][0]["url"].replace("hedgerow://", "http://") + path) as response:
+            return response.status
+    except HTTPError as error:
+        return error.code
+
+
 def test_status_counts_the_bytes_and_the_failures_left(cluster):
     store = hedgerow.connect(cluster["url"], cluster["token"])
     trunk = store.create_branch("main")
@@ -47,8 +55,10 @@ def test_status_counts_the_bytes_and_the_failures_left(cluster):
     )
     for node in status["nodes"]:
         assert node["up"] and node["stored_bytes"] < 4e6 and node["missing_copies"] == 0
-        assert {"front", "blobs", "index", "home", "keeper", "etcd"} <= set(node["cpu_by_role"])
+        assert {"front", "blobs", "index", "home", "keeper", "journal", "etcd"} <= set(node["cpu_by_role"])
         assert node["cpu_seconds"] == pytest.approx(sum(node["cpu_by_role"].values()))
+    [leader] = [node["name"] for node in status["nodes"] if node["refs_leading"]]
+    assert f"{leader} leads the refs" in shown(cluster)
     assert "can take 1 more failure." in shown(cluster)
     assert json.loads(shown(cluster, "--json"))["coverage"] == {"main": {"rows": 2, "keys": {"p/y": 1}}}
 
@@ -80,29 +90,21 @@ def test_metrics_add_up_the_requests_of_all_of_a_nodes_fronts(cluster):
             (it.name, *sorted(it.labels.values())): it.value for family in families for it in family.samples
         }
 
-    # The node's home keeps the totals, and a front can serve through another node's before it has started.
-    eventually(
-        lambda: hedgerow.connect(url, cluster["token"]).status()["nodes"][0],
-        lambda it: it["queues"] is not None,
-    )
+    # The node's home keeps the totals, and a front can serve before it has started.
+    eventually(lambda: answer(cluster, "/metrics"), lambda status: status == 200)
     refusals = "hedgerow_request_seconds_count", "Describe", "Unauthorized"
     eventually(scrape, lambda found: found.get(refusals) == 20)
     for found in (scrape() for _ in range(10)):
         assert found[refusals] == 20
         assert found["hedgerow_cpu_seconds_total",] > 0
+    assert found["hedgerow_refs_serving",] == found["hedgerow_etcd_serving",] == 1
+    assert found["hedgerow_refs_revision",] > 0
 
 
 def test_health_checks_need_no_token_and_only_alive_outlasts_the_quorum(cluster):
-    def answer(path):
-        try:
-            with urlopen(cluster["nodes"][0]["url"].replace("hedgerow://", "http://") + path) as response:
-                return response.status
-        except HTTPError as error:
-            return error.code
-
     for path in "/alive", "/health", "/metrics":
-        eventually(lambda path=path: answer(path), lambda status: status == 200)
+        eventually(lambda path=path: answer(cluster, path), lambda status: status == 200)
     for node in cluster["nodes"][1:]:
         os.killpg(node["pid"], signal.SIGKILL)
-    eventually(lambda: answer("/health"), lambda status: status == 503)
-    assert answer("/alive") == 200
+    eventually(lambda: answer(cluster, "/health"), lambda status: status == 503)
+    assert answer(cluster, "/alive") == 200

@@ -18,6 +18,9 @@ class End(Framed):
     def on_frame(self, *frame):
         self.frames.append(frame)
 
+    def get_extra_info(self, name):
+        return None
+
     def is_closing(self):
         return False
 

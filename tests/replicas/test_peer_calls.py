@@ -11,7 +11,7 @@ import pytest
 from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.calls import serving
-from hedgerow.cluster.calls.frames import Kind
+from hedgerow.cluster.calls.frames import Kind, greeting
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Link
 from hedgerow.cluster.calls.peers import Hedging, ranked
 from hedgerow.cluster.secrets import Secrets
@@ -81,7 +81,7 @@ async def test_only_the_peer_secret_opens_the_port(rig):
         with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
             return await reader.read(1)
 
-    right, call = Secrets(rig.cluster.secrets).peer_secret.encode(), frame(Kind.CALL, b"x", b"work")
+    right, call = greeting(Secrets(rig.cluster.secrets).peer_secret), frame(Kind.CALL, b"x", b"work")
     for sent in (
         f"POST /work HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode(),
         call,

@@ -1,34 +1,37 @@
-"""Real supervisors and etcd members with no workers, and the faults that tests inflict on them."""
+"""Real supervisors, journals and etcd members with no other workers, and the faults that tests inflict on them."""
 
 import asyncio
 import contextlib
 import inspect
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
-from hedgerow.cluster import config, ports, setup
-from hedgerow.cluster.refs import connect_refs
+import aiohttp
+
+from hedgerow.cluster import config, journal, ports, setup
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.etcd.arbiter import connect_arbiter
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.secrets import Secrets
-from hedgerow.cluster.supervisor.etcd import Connections
-from hedgerow.cluster.supervisor.protobuf import encode
-from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import Unavailable
-from hedgerow.storage.etcd import EtcdRefs
+from hedgerow.metadata.files import Files
+from hedgerow.metadata.table import Table
 from hedgerow.storage.refs import scan_prefix
 
 NODE = """
 import pathlib, sys
-from hedgerow.cluster.supervisor.main import run_node
+from hedgerow.cluster.node.supervisor import run_node
 run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: [])
 """
 PATIENCE_S = 120
+OUTRUN_MIB = 96
 
 
 async def eventually(check):
@@ -58,23 +61,21 @@ class Rig(contextlib.AsyncExitStack):
 
     async def __aenter__(self):
         self.supervisors = await self.enter_async_context(Supervisors(self.secrets.client_context()))
-        self.etcds = await self.enter_async_context(Connections(self.secrets.client_context()))
+        self.peers = Peers(self.cluster, self.cluster.nodes[0])
+        self.push_async_callback(self.peers.close)
         self.callback(lambda: self.kill(list(self.processes)))
         self.refs = self.connect(self.names[0])
         return self
 
     def connect(self, name):
-        refs = connect_refs(self.cluster, self.cluster.node(name))
-        self.push_async_callback(refs.close)
-        return refs
+        peers = Peers(self.cluster, self.cluster.node(name))
+        self.push_async_callback(peers.close)
+        return journal.JournalRefs(self.cluster, peers)
 
-    def alone(self, name, prefix="hedgerow/"):
-        """Refs through one member, with no failover."""
-        refs = EtcdRefs(
-            [f"https://{self.cluster.node(name).address('etcd')}"], self.secrets.client_context(), prefix
-        )
-        self.push_async_callback(refs.close)
-        return refs
+    def arbiter(self, name):
+        arbiter = connect_arbiter(self.cluster, self.cluster.node(name))
+        self.push_async_callback(arbiter.close)
+        return arbiter
 
     def edit(self, old, new):
         self.file.write_text(self.file.read_text().replace(old, new))
@@ -94,13 +95,14 @@ class Rig(contextlib.AsyncExitStack):
 
         async def serving():
             statuses = [await self.status(name) for name in names]
-            return all(status and status.refs == "serving" and status.has_leader for status in statuses)
+            return all(status and status.is_voter and status.etcd_serving is not False for status in statuses)
 
         await eventually(serving)
 
     def signal(self, names, number):
         for name in names:
-            os.killpg(self.processes[name].pid, number)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.processes[name].pid, number)
 
     def kill(self, names):
         groups = [self.processes[name].pid for name in names]
@@ -110,10 +112,14 @@ class Rig(contextlib.AsyncExitStack):
         while any(map(group_members, groups)):
             time.sleep(0.01)
 
-    def etcd_pid(self, name):
-        leader = self.processes[name].pid
-        [pid] = set(group_members(leader)) - {leader}
-        return pid
+    def pid(self, name, role):
+        """That of the node's `journal` or `etcd`, or None while there is none."""
+        for pid in group_members(self.processes[name].pid):
+            with contextlib.suppress(OSError):
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+                if words and role in (words[-1], Path(words[0]).name) and "--version" not in words:
+                    return pid
+        return None
 
     async def status(self, name):
         return await self.supervisors.status(self.cluster.node(name))
@@ -126,20 +132,51 @@ class Rig(contextlib.AsyncExitStack):
         await eventually(waiting)
 
     async def member(self, name):
-        """The status of the node's etcd member."""
-        return await eventually(self.etcds.to(self.cluster.node(name)).gateway.status)
+        """The status of the node's member of the journal."""
+
+        async def ask():
+            with contextlib.suppress(Unavailable):
+                return await journal.ask_status(self.peers, self.cluster.node(name))
+
+        return await eventually(ask)
 
     async def leader(self):
         async def find():
-            members = {name: await self.member(name) for name in self.processes}
-            return next(
-                (name for name, each in members.items() if each.leader == each.header.member_id), None
-            )
+            states = {name: (await self.member(name)).state for name in self.processes}
+            return next((name for name, state in states.items() if state == "leading"), None)
 
         return await eventually(find)
 
+    async def ask_etcd(self, name, call, **request):
+        url = f"https://{self.cluster.node(name).address('etcd')}/v3/maintenance/{call}"
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as session:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with session.post(url, json=request, ssl=self.secrets.client_context()) as response:
+                    return await response.json()
+        return {}
+
+    async def lead_etcd(self, name):
+        """Make this node's member the leader of etcd."""
+
+        async def leads():
+            if "header" not in (status := await self.ask_etcd(name, "status")):
+                return False
+            for other in self.processes:
+                await self.ask_etcd(other, "transfer-leadership", targetID=status["header"]["member_id"])
+            return status.get("leader") == status["header"]["member_id"]
+
+        await eventually(leads)
+
+    def generation(self, name):
+        """The number of the etcd that the node last joined."""
+        return max((int(folder.name) for folder in (self.folder / name / "arbiter").glob("*")), default=0)
+
     def messages(self, name):
-        return [json.loads(line)["msg"] for line in (self.folder / f"{name}.log").read_text().splitlines()]
+        lines = (self.folder / f"{name}.log").read_text().splitlines()
+        return [json.loads(line)["msg"] if line.startswith("{") else line for line in lines]
+
+    async def logs(self, name, words):
+        await eventually(lambda: asyncio.sleep(0, any(words in line for line in self.messages(name))))
 
     def save_disk(self, name, label="old"):
         """Copy the folder of a stopped or paused node."""
@@ -153,47 +190,32 @@ class Rig(contextlib.AsyncExitStack):
         subprocess.run(["cp", "-a", "--sparse=always", saved, self.folder / name], check=True)
 
     async def save_live_disk(self, name):
-        """A copy that has the member's current id, as a snapshot of a running machine does."""
+        """A copy as a snapshot of a running machine makes it."""
         self.signal(name, signal.SIGSTOP)
         await asyncio.sleep(0.05)
         self.save_disk(name)
         self.signal(name, signal.SIGCONT)
-
-    async def flip_revision(self, name, key, revision, prefix="hedgerow/"):
-        """Flip the lowest bit of a key's revision in a running member's file, until it gives the flipped one."""
-        number = encode(revision)[1:]
-        # A record has the key, the revision of its creation, and then this one.
-        before = re.escape((prefix + key).encode()) + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18"
-        record = re.compile(before + b"(?=" + re.escape(number) + b")")
-        alone = self.alone(name, prefix)
-
-        async def flipped():
-            with (self.folder / name / "etcd/member/snap/db").open("r+b") as file:
-                for found in record.finditer(file.read()):
-                    os.pwrite(file.fileno(), bytes([number[0] ^ 1]), found.end())
-            return (await alone.get(key))[0].revision == revision ^ 1
-
-        await eventually(flipped)
 
     def wipe(self, names):
         for name in names:
             shutil.rmtree(self.folder / name, ignore_errors=True)
 
     def spoil(self, name, disk):
-        """`log` and `pages` overwrite the start of those files, and `database` leaves nothing else of it."""
-        member, junk = self.folder / name / "etcd/member", b"\xff" * 65536
+        """`log` and `pages` overwrite the start of the batches and of the checkpoint. `cut` halves the batches."""
+        folder = self.folder / name / "journal"
         if disk == "empty":
             self.wipe(name)
         elif disk == "old":
             self.restore_disk(name)
         elif disk == "unreadable":
-            shutil.rmtree(member, ignore_errors=True)
-        elif disk == "database":
-            (member / "snap/db").write_bytes(junk)
+            shutil.rmtree(folder, ignore_errors=True)
+        elif disk == "cut":
+            for path in folder.glob("batches-*"):
+                os.truncate(path, path.stat().st_size // 2)
         else:
-            for path in member.glob({"log": "wal/*.wal", "pages": "snap/db"}[disk]):
+            for path in folder.glob({"log": "batches-*", "pages": "checkpoint-*"}[disk]):
                 with path.open("r+b") as file:
-                    file.write(junk)
+                    file.write(b"\xff" * 65536)
 
     async def write(self, count=1, refs=None):
         goal = len(self.acknowledged) + count
@@ -201,7 +223,7 @@ class Rig(contextlib.AsyncExitStack):
         async def attempt():
             while len(self.acknowledged) < goal:
                 self._written += 1
-                key, value = f"k/{self._written:08}", b"value-%08d" % self._written
+                key, value = f"k/new-{self._written:08}", b"value-%08d" % self._written
                 try:
                     assert await (refs or self.refs).commit({key: 0}, {key: value})
                 except Unavailable:
@@ -211,12 +233,47 @@ class Rig(contextlib.AsyncExitStack):
 
         await eventually(attempt)
 
+    def on_disk(self, name):
+        """The values and revisions in a member's own files, or None if they cannot be read just now."""
+        with tempfile.TemporaryDirectory() as scratch:
+            subprocess.run(["cp", "-a", self.folder / name / "journal", scratch], capture_output=True)
+            files = Files(Path(scratch, "journal"))
+            saved = files.load()
+            files.close()
+        table = Table(saved.rows)
+        for batch in saved.chain.between(saved.chain.base, saved.chain.tail):
+            table.apply(batch)
+        return None if files.damage else table.rows
+
     async def check(self, names=None):
-        """Each of the members, asked alone, has every acknowledged write."""
+        """Every acknowledged write is served, and reaches the disk of each of the members."""
         expected = dict(self.acknowledged)
+
+        async def served():
+            with contextlib.suppress(Unavailable):
+                return [{key: entry.value for key, entry in await scan_prefix(self.refs, "k/")}]
+
+        [found] = await eventually(served)
+        assert {key: found.get(key) for key in expected} == expected
         for name in names or self.names:
-            found = {key: entry.value for key, entry in await scan_prefix(self.alone(name), "k/")}
-            assert {key: found.get(key) for key in expected} == expected, name
+
+            async def stored(name=name):
+                rows = await asyncio.to_thread(self.on_disk, name) or {}
+                return all(rows.get(key, [None])[0] == value for key, value in expected.items())
+
+            await eventually(stored)
+
+
+async def outrun_the_batches(rig):
+    """Write more than a leader keeps in memory, and than goes between two checkpoints."""
+    for _ in range(OUTRUN_MIB // 4):
+
+        async def attempt():
+            with contextlib.suppress(Unavailable):
+                return await rig.refs.commit({}, {"ballast": bytes(4 << 20)})
+
+        await eventually(attempt)
+        await rig.write()
 
 
 def with_rig(names):
@@ -229,7 +286,7 @@ def with_rig(names):
                     await test(rig, **parameters)
 
             asyncio.run(main())
-            shutil.rmtree(tmp_path)  # etcd's logs are large; a failed test keeps them
+            shutil.rmtree(tmp_path)  # a failed test keeps them
 
         rig, *others = inspect.signature(test).parameters.values()
         run.__signature__ = inspect.Signature([rig.replace(name="tmp_path"), *others])

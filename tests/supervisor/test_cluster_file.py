@@ -9,7 +9,7 @@ from cryptography import x509
 
 from hedgerow.cli import main
 from hedgerow.cluster import config, ports, secrets
-from hedgerow.cluster.supervisor.folder import Folder
+from hedgerow.cluster.folder import Folder
 from hedgerow.errors import InvalidInput
 
 
@@ -50,9 +50,11 @@ def test_a_node_overrides_the_file():
     assert (cluster.nodes[1].address("front"), cluster.nodes[1].data) == ("h1:9000", "/etc/hedgerow/d")
 
 
-def test_an_existing_etcd_replaces_the_members():
-    cluster = parse("", "", "", top='[etcd]\nendpoints = ["https://e:2379"]\nca = "e.pem"')
-    assert (cluster.members(), cluster.etcd.ca, cluster.etcd.key) == ([], "/etc/hedgerow/e.pem", None)
+@pytest.mark.parametrize("node", ["", "refs = false", "refs = true"])
+def test_an_existing_etcd_replaces_the_nodes_own(node):
+    cluster = parse(node, node, node, top='[etcd]\nendpoints = ["https://e:2379"]\nca = "e.pem"')
+    assert cluster.members() == cluster.nodes
+    assert (cluster.etcd_members(), cluster.etcd.ca, cluster.etcd.key) == ([], "/etc/hedgerow/e.pem", None)
 
 
 @pytest.mark.parametrize(
@@ -105,13 +107,21 @@ def test_a_new_host_is_certified_by_the_same_authority(tmp_path):
 
 
 def test_a_folder_is_refused_by_another_cluster_or_zone(tmp_path):
-    cluster = parse("", "", "", top=f'data = "{tmp_path}/data"')
-    ours, theirs = (secrets.create(tmp_path / name, []) for name in ("ours", "theirs"))
-    Folder(cluster, cluster.nodes[0], ours).mark_joined()
-    assert Folder(cluster, cluster.nodes[0], ours).has_joined()
-    for node, keys in [(cluster.nodes[1], ours), (cluster.nodes[0], theirs)]:
+    ours, theirs = (
+        parse(
+            "",
+            "",
+            "",
+            top=f'data = "{tmp_path}/data"\nsecrets = "{secrets.create(tmp_path / name, []).folder}"',
+        )
+        for name in ("ours", "theirs")
+    )
+    Folder(ours, ours.nodes[0]).mark_joined()
+    Folder(ours, ours.nodes[0]).take()
+    assert Folder(ours, ours.nodes[0]).has_joined()
+    for cluster, position in [(ours, 1), (theirs, 0)]:
         with pytest.raises(InvalidInput, match="another cluster's, or the node's zone"):
-            Folder(cluster, node, keys)
+            Folder(cluster, cluster.nodes[position]).take()
 
 
 def test_reserved_ports_are_not_handed_out_again(tmp_path):

@@ -53,10 +53,10 @@ def test_nodes_restart_whatever_their_folders_hold(folder):
     assert branches(cluster, node) == ["main"]
 
     groups = [node["pid"] for node in described(folder)["nodes"]]
-    assert [len(group_members(group)) for group in groups] == [7] * 3
+    assert [len(group_members(group)) for group in groups] == [8] * 3
     run("down", folder)
     assert not any(map(group_members, groups))
-    assert "waiting for node2, node3" in run("start", folder, "node1")
+    assert "zone2, zone3" in run("start", folder, "node1")
     assert local.up(folder, 3)["url"] == cluster["url"]
     assert [branches(cluster, node) for node in cluster["nodes"]] == [["main"]] * 3
     assert cluster["token"] not in (folder / "node1.log").read_text()

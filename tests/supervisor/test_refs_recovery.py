@@ -4,16 +4,22 @@ import asyncio
 import os
 import resource
 import signal
+from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
-from refs_rig import eventually, group_members, with_rig
+from refs_rig import eventually, group_members, outrun_the_batches, with_rig
 
 from hedgerow.cluster import ports
-from hedgerow.cluster.supervisor import operator
-from hedgerow.cluster.supervisor.protocol import Order
-from hedgerow.cluster.supervisor.wal import read_log
+from hedgerow.cluster.node import operator
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.etcd_channel import messages
+
+NO_QUORUM = "no quorum"
+NOT_INTACT = "an intact journal"
+
+
+def gives_up_soon():
+    return patch("hedgerow.cluster.journal.client._RECOVERY_SECONDS", 3)
 
 
 def flip(path, marker=b"value-"):
@@ -24,23 +30,6 @@ def flip(path, marker=b"value-"):
         while at >= 0:
             os.pwrite(file.fileno(), bytes([content[at] ^ 1]), at)
             at = content.find(marker, at + 1)
-
-
-async def flushed(rig, name):
-    """etcd commits its database every 100 ms or so."""
-
-    async def on_disk():
-        return max(rig.acknowledged.values()) in (rig.folder / name / "etcd/member/snap/db").read_bytes()
-
-    await eventually(on_disk)
-
-
-async def remove_member(rig, name):
-    """Leave the cluster as a node that dies in the middle of a rejoin does."""
-    member_id = (await rig.member(name)).header.member_id
-    rig.kill(name)
-    await rig.write()
-    await rig.refs.gateway.call(messages.MemberRemoveRequest(ID=member_id), repeatable=False)
 
 
 @with_rig("abc")
@@ -54,10 +43,10 @@ async def test_the_rollback_that_loses_writes_on_stock_etcd(rig):
     rig.kill("b")
     rig.restore_disk("b")
     rig.start("bc")
-    await rig.waits("b", "a: with no quorum")
+    await rig.waits("b", NO_QUORUM)
     with pytest.raises(Unavailable):
-        await rig.connect("b").get("k/00000001")
-    await eventually(lambda: asyncio.sleep(0, any("waiting for a" in line for line in rig.messages("c"))))
+        await rig.connect("b").get(min(rig.acknowledged))
+    await rig.logs("c", NO_QUORUM)
     rig.signal("a", signal.SIGCONT)
     await rig.serve()
     await rig.check()
@@ -79,7 +68,7 @@ async def test_a_whole_restart_in_which_one_disk_has_the_last_writes(rig, disk):
 
 
 @with_rig("abcde")
-async def test_a_cold_start_with_members_that_missed_changes_of_membership(rig):
+async def test_a_cold_start_with_members_that_missed_several_epochs(rig):
     await rig.serve()
     rig.kill("c")
     for name in "abde":
@@ -105,7 +94,6 @@ async def test_two_nodes_rejoin_at_once_and_one_rejoins_while_another_is_dead(ri
     await rig.serve("c")
     await rig.write(20)
     await rig.check("abce")
-    assert not any("cold start" in line for line in rig.messages("a"))
 
 
 @with_rig("a")
@@ -130,7 +118,7 @@ async def test_a_majority_of_empty_disks_waits_even_with_a_permit_to_found(rig):
     rig.wipe("ab")
     rig.secrets.founding_permit_path.touch()
     rig.start("abc")
-    await rig.waits("c", "only c can show one")
+    await rig.waits("c", NOT_INTACT)
     rig.kill("b")
     rig.restore_disk("b")
     await rig.serve()
@@ -145,51 +133,67 @@ async def test_a_new_cluster_waits_for_all_of_its_members(rig):
     assert not rig.secrets.founding_permit_path.exists()
 
 
-@pytest.mark.parametrize("damage", ["values", "log", "pages"])
+@pytest.mark.parametrize("damage", ["values", "log", "pages", "cut", "unreadable"])
 @with_rig("abc")
-async def test_a_cold_start_with_a_damaged_folder(rig, damage):
+async def test_a_cold_start_with_a_damaged_folder_and_one_that_is_behind(rig, damage):
     await rig.serve()
+    rig.kill("c")
     await rig.write(50)
-    await flushed(rig, "a")
-    rig.kill("abc")
-    member = rig.folder / "a/etcd/member"
+    rig.kill("ab")
     if damage == "values":
-        flip(member / "snap/db")
-    elif damage == "log":
-        flip(next(member.glob("wal/*.wal")))
+        flip(max((rig.folder / "a/journal").glob("batches-*")))
     else:
-        rig.spoil("a", "database")
+        rig.spoil("a", damage)
     await rig.serve()
     await rig.check()
 
 
+@pytest.mark.parametrize("role", ["leader", "follower"])
 @with_rig("abc")
-async def test_damage_to_a_running_member_is_never_served_and_is_repaired(rig):
+async def test_damage_to_a_running_member_is_never_served_or_passed_on_and_is_repaired(rig, role):
     await rig.serve()
+    leader = await rig.leader()
+    damaged = leader if role == "leader" else rig.names.replace(leader, "")[0]
+    newcomer = rig.names.replace(leader, "")[1]
     await rig.write(50)
-    await flushed(rig, "a")
-    before = (await rig.member("a")).header.member_id
-    flip(rig.folder / "a/etcd/member/snap/db")
-    with pytest.raises(Unavailable, match="damaged"):
-        await rig.alone("a").get("k/00000001")
-    assert [await rig.etcds.proves_damaged(rig.cluster.node(name), "etcd") for name in "ab"] == [True, False]
-
-    async def replaced():
-        return (await rig.member("a")).header.member_id != before
-
-    await eventually(replaced)
-    await rig.serve()
     await rig.check()
-
-
-@with_rig("abc")
-async def test_etcd_is_replaced_when_it_crashes_and_dies_with_its_supervisor(rig):
+    rig.kill(newcomer)
+    rig.wipe(newcomer)
+    flip(max((rig.folder / damaged / "journal").glob("batches-*")))
+    assert rig.on_disk(damaged) is None
     await rig.serve()
     await rig.write(5)
-    before = (await rig.member("b")).header.member_id
-    os.kill(rig.etcd_pid("b"), signal.SIGKILL)
-    await eventually(lambda: asyncio.sleep(0, rig.messages("b").count("the etcd member is voting") == 2))
-    assert (await rig.member("b")).header.member_id != before
+    await rig.check(rig.names.replace(damaged, ""))
+    rig.kill(damaged)
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("a")
+async def test_a_lone_node_refuses_damage_until_it_is_salvaged(rig):
+    await rig.serve()
+    await rig.write(5)
+    kept = dict(rig.acknowledged)
+    await rig.write(5)
+    rig.kill("a")
+    flip(max((rig.folder / "a/journal").glob("batches-*")), b"value-00000006")
+    rig.start("a")
+    await rig.waits("a", NOT_INTACT)
+    await operator.recover(rig.cluster, [], salvage=True)
+    rig.acknowledged = kept
+    await rig.write(5)
+    await rig.check()
+
+
+@pytest.mark.parametrize("role", ["etcd", "journal"])
+@with_rig("abc")
+async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_supervisor(rig, role):
+    await rig.serve()
+    await rig.write(5)
+    os.kill(before := rig.pid("b", role), signal.SIGKILL)
+    await eventually(lambda: asyncio.sleep(0, rig.pid("b", role) not in (None, before)))
+    await rig.serve()
+    await rig.write(5)
     await rig.check()
     supervisor = rig.processes.pop("b")
     supervisor.kill()
@@ -198,40 +202,23 @@ async def test_etcd_is_replaced_when_it_crashes_and_dies_with_its_supervisor(rig
 
 
 @with_rig("abc")
-async def test_a_full_disk_waits_without_giving_up_its_vote(rig):
+async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
     await rig.serve()
-    rig.kill("c")
+    await rig.write(5)
+    full = await rig.leader()
     limit = resource.RLIMIT_FSIZE
-    rig.start("c", preexec_fn=lambda: resource.setrlimit(limit, (1 << 20, resource.RLIM_INFINITY)))
-    await rig.waits("c", "a disk with room")
-    await rig.write(5)
-    resource.prlimit(rig.processes["c"].pid, limit, (resource.RLIM_INFINITY,) * 2)
-    await rig.serve()
-    await rig.check()
 
+    def allow(size):
+        for pid in group_members(rig.processes[full].pid):
+            with suppress(ProcessLookupError):
+                resource.prlimit(pid, limit, (size, resource.RLIM_INFINITY))
 
-@with_rig("abcde")
-async def test_the_floor_holds_until_a_dead_machine_is_replaced(rig):
-    await rig.serve()
-    await remove_member(rig, "e")
-    rig.kill("d")
-    rig.start("d")
-    await rig.waits("d", "zone5 to finish rejoining")
-    await rig.write(5)
-    await rig.serve()
-    await rig.check()
-
-
-@with_rig("abcde")
-async def test_a_supervisor_paused_before_its_removal_cannot_break_the_floor(rig):
-    await rig.serve()
-    paused = (await rig.member("e")).header.member_id
-    rig.kill("de")
-    await rig.write()
-    turn = b'{"zone": "zone5", "doomed": [%d]}' % paused
-    await rig.etcds.to(rig.cluster.node("a")).commit({}, {"turn": turn})
-    rig.start("d")
-    await rig.waits("d", "zone5 to finish rejoining")
+    await rig.refs.commit({}, {"ballast": os.urandom(2 << 20)})
+    allow(1 << 20)
+    await rig.write(20)
+    assert not (await rig.status(full)).is_voter
+    await rig.check(rig.names.replace(full, ""))
+    await eventually(lambda: asyncio.sleep(0, allow(resource.RLIM_INFINITY) or rig.on_disk(full)))
     await rig.serve()
     await rig.check()
 
@@ -243,6 +230,7 @@ async def test_a_dead_machine_is_replaced_by_one_with_another_name_and_address(r
     rig.kill("c")
     rig.edit(f"port = {rig.cluster.node('c').ports['front']}", f"port = {ports.reserve(rig.folder, 1)[0]}")
     rig.edit('"c"', '"z"')
+    rig.refs = rig.connect("z")
     await rig.serve("z")
     for name in "ab":
         rig.kill(name)
@@ -259,7 +247,7 @@ async def test_an_operator_can_start_without_an_absent_member(rig):
     rig.kill("abc")
     rig.start("bc")
     for name in "bc":
-        await rig.waits(name, "a: with no quorum")
+        await rig.waits(name, NO_QUORUM)
     with pytest.raises(InvalidInput, match="at least 2"):
         await operator.recover(rig.cluster, ["a", "b"])
     await operator.recover(rig.cluster, ["a"])
@@ -276,13 +264,14 @@ async def test_an_operator_can_salvage_the_last_copy_with_its_uncommitted_tail(r
     last = await rig.leader()
     others = rig.names.replace(last, "")
     await rig.write(5)
-    rig.kill(others)
+    rig.signal(others, signal.SIGSTOP)
     with pytest.raises(Unavailable):
-        await rig.alone(last).commit({}, {"k/tail": b"in the log, but not known to be committed"})
+        await rig.refs.commit({}, {"k/tail": b"in the log, but not known to be committed"})
+    rig.kill(others)
     rig.wipe(others)
     rig.start(others)
-    await rig.waits("a", f"only {last} can show one")
-    with pytest.raises(Unavailable, match="waiting for 2 nodes"):
+    await rig.waits(last, NOT_INTACT)
+    with gives_up_soon(), pytest.raises(Unavailable, match=NOT_INTACT):
         await operator.recover(rig.cluster, [])
     await operator.recover(rig.cluster, [], salvage=True)
     await rig.serve()
@@ -294,40 +283,27 @@ async def test_an_operator_can_salvage_the_last_copy_with_its_uncommitted_tail(r
 
 
 @with_rig("abc")
-async def test_an_order_from_an_earlier_attempt_is_refused(rig):
+async def test_a_member_that_is_far_behind_restores_the_quorum(rig):
     await rig.serve()
-    rig.kill("ab")
-    node = rig.cluster.node("c")
-    earlier, later = await rig.supervisors.hold(node), await rig.supervisors.hold(node)
-    with pytest.raises(Unavailable, match="earlier attempt"):
-        await rig.supervisors.order(node, Order(earlier.nonce, "try"))
-    await rig.supervisors.order(node, Order(later.nonce, "confirm"))
-    assert (await rig.status("c")).refs == "stopped"
+    leader = await rig.leader()
+    sleeper, other = rig.names.replace(leader, "")
+    rig.signal(sleeper, signal.SIGSTOP)
+    await outrun_the_batches(rig)
+    rig.kill(other)
+    rig.signal(sleeper, signal.SIGCONT)
+    await rig.write(5)
+    await rig.check(leader + sleeper)
 
 
-@with_rig("abc")
-async def test_the_log_reads_as_etcd_reports_it_across_snapshots_and_a_torn_tail(rig):
+@with_rig("abcde")
+async def test_a_cold_start_in_which_two_need_a_checkpoint_and_two_have_lost_their_disks(rig):
     await rig.serve()
-    rig.kill("c")
-    await asyncio.gather(*(rig.write(10_500) for _ in range(32)))
+    rig.kill("cd")
+    await outrun_the_batches(rig)
+    rig.kill("abe")
+    rig.wipe("ab")
     await rig.serve()
     await rig.check()
-    members = {name: await rig.member(name) for name in rig.names}
-    await rig.refs.commit({}, {"last": b"torn" * 1000})
-    rig.kill("abc")
-    leader = next(name for name, each in members.items() if each.leader == each.header.member_id)
-    for name, member in members.items():
-        log = read_log(rig.folder / name / "etcd")
-        assert log.member_id == member.header.member_id
-        assert log.voters == {each.header.member_id for each in members.values()}
-        assert log.position[0] == member.header.raft_term
-        assert log.position[1] - members[leader].raft_index in (0, 1, 2)
-    folder = rig.folder / leader / "etcd"
-    before = read_log(folder).position
-    with max(folder.glob("member/wal/*.wal")).open("r+b") as file:
-        file.seek(file.read().index(b"torn") + 100)
-        file.write(bytes(8192))
-    assert read_log(folder).position < before
 
 
 @with_rig("abcde")

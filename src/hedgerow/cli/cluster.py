@@ -8,9 +8,9 @@ from pathlib import Path
 import click
 
 from hedgerow.cluster import config, local, setup
+from hedgerow.cluster.node import operator
+from hedgerow.cluster.node.supervisor import run_node
 from hedgerow.cluster.secrets import Secrets
-from hedgerow.cluster.supervisor import operator
-from hedgerow.cluster.supervisor.main import run_node
 from hedgerow.hosts import DEFAULT_PORT
 
 folder_argument = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
@@ -89,7 +89,7 @@ def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None
         from hedgerow.cluster.belonging import note_salvage  # `hedgerow node` does without NumPy and Arrow.
 
         asyncio.run(note_salvage(described))
-    click.echo("The refs are serving again. The other members will rejoin by themselves.")
+    click.echo("The refs are serving again. The other members will catch up by themselves.")
 
 
 @click.command()

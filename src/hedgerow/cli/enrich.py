@@ -22,7 +22,7 @@ from hedgerow import EnrichmentFailed, EnrichmentReport, HedgerowError, InvalidI
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.cli.where import parse_where
-from hedgerow.cluster.supervisor.children import dying_with_parent
+from hedgerow.cluster.node.children import dying_with_parent
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
 """How many workers may die, with no sample committed in between, before the command gives up."""

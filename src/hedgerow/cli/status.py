@@ -78,6 +78,10 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
         ],
     )
     for node in nodes:
+        if node["refs_leading"]:
+            held = f"{node['refs_keys']:,} keys at revision {node['refs_revision']:,}"
+            click.echo(f"{node['name']} leads the refs: {held}.")
+    for node in nodes:
         if node["waiting_for"]:
             click.echo(safe(f"{node['name']} is waiting for {node['waiting_for']}"))
     if cluster.get("kept"):
@@ -92,9 +96,9 @@ def _state(node: dict[str, Any]) -> str:
     faults = {
         "disk full": node["full"],
         "repairing": node["whole"] is False,
-        "indexing": node.get("indexing"),
+        "indexing": node["indexing"],
         "refs stopped": node["refs_serving"] is False,
-        "refs suspect": node.get("refs_suspect"),
+        "etcd stopped": node["etcd_serving"] is False,
     }
     return ", ".join(fault for fault, present in faults.items() if present) or "up" if node["up"] else "DOWN"
 

@@ -100,6 +100,10 @@ class Remote:
         else:
             connection.close()
         if status != HTTPStatus.OK:
+            if "is not a request" in decoded[0].message:
+                raise InvalidInput(
+                    f"{address[0]}:{address[1]} runs an earlier release of hedgerow than this client: upgrade the nodes"
+                )
             raise decoded[0].exception()
         return decoded
 

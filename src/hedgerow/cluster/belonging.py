@@ -11,7 +11,7 @@ from typing import NoReturn, TypeVar
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.refs import connect_refs
+from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
@@ -55,6 +55,8 @@ class Belonging:
     """One process's check that the node's disk is not another store's, and that the refs stay the same refs."""
 
     def __init__(self, me: Node, refs: Refs) -> None:
+        self.is_foreign = False
+        """Whether the disk has been found to be another store's."""
         self._me = me
         self._refs = refs
         self._seen: identity.Identity | None = None
@@ -68,8 +70,9 @@ class Belonging:
                 f"{self._disk.path} on {self._me.name} holds the objects of store {min(stores)}, "
                 f"but the refs are those of store {found.store.id}"
             )
+            self.is_foreign = True
             raise WrongStore(self._refusal)
-        self._refusal = None
+        self._refusal, self.is_foreign = None, False
 
     def guard(self, handlers: Mapping[str, Handler], but: Collection[str] = ()) -> dict[str, Handler]:
         """These handlers, which refuse until the disk has passed."""
@@ -117,7 +120,8 @@ async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn
 async def note_salvage(cluster: Cluster) -> None:
     """Start a new history, and wait for every process to notice. No mark need show the last second's writes."""
     me = cluster.nodes[0]
-    peers, refs = Peers(cluster, me), connect_refs(cluster, me)
+    peers = Peers(cluster, me)
+    refs = JournalRefs(cluster, peers)
 
     async def stamp() -> None:
         if found := await identity.read(refs):

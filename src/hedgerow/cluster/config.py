@@ -11,8 +11,11 @@ import msgspec
 from hedgerow.errors import InvalidInput
 from hedgerow.hosts import DEFAULT_PORT, is_loopback
 
-Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "etcd", "etcd_peer", "journal"]
-"""What listens on each of a node's ports. They are consecutive, in this order."""
+Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal", "etcd_peer", "etcd"]
+"""What listens on each of a node's ports. They are consecutive, in this order.
+
+A stray node of 0.3.0 looks for etcd at the sixth. It must not find an empty one there, and take it for a new store.
+"""
 
 ROLES: tuple[Role, ...] = get_args(Role)
 MAX_INDEX_NODES = 32
@@ -32,7 +35,7 @@ class Node(msgspec.Struct, frozen=True):
     storage: bool = True
     """Whether it holds objects."""
     refs: bool = True
-    """Whether it runs its zone's etcd member."""
+    """Whether it is its zone's member: it keeps the journal, and runs etcd if the cluster has its own."""
     retire: bool = False
     """Whether it hands its objects to the other machines of its zone, so that it can be removed."""
     index: bool = False
@@ -100,8 +103,13 @@ class Cluster(msgspec.Struct, frozen=True):
         return zones
 
     def members(self) -> list[Node]:
-        """The nodes that run etcd: one in each zone, or none with an existing etcd."""
+        """The nodes that keep the journal: one in each zone."""
         return [node for node in self.nodes if node.refs]
+
+    def etcd_members(self) -> list[Node]:
+        """The nodes that run etcd. A lone member needs nobody to name it leader."""
+        members = self.members()
+        return [] if self.etcd or len(members) == 1 else members
 
     def survives(self) -> str:
         """One sentence on the failures that lose nothing and stop nothing."""
@@ -238,16 +246,14 @@ def _zones(file: _File) -> list[str]:
 
 
 def _members(file: _File, zones: list[str]) -> set[int]:
-    """The positions of the nodes that run etcd: in each zone the one marked, or else the first."""
-    if file.etcd:
-        if any(entry.refs for entry in file.nodes):
-            raise InvalidInput("no node can have refs = true when [etcd] names an existing cluster")
-        return set()
+    """The positions of the nodes that keep the journal: in each zone the one marked, or else the first."""
     members = set()
     for zone in dict.fromkeys(zones):
         entries = {position: entry for position, entry in enumerate(file.nodes) if zones[position] == zone}
         marked = [position for position, entry in entries.items() if entry.refs]
         willing = [position for position, entry in entries.items() if entry.refs is None and entry.storage]
+        if file.etcd:  # There, `refs = false` on every node is a way of saying that none runs etcd.
+            willing += [position for position, entry in entries.items() if entry.storage]
         chosen = marked or willing[:1]
         if len(chosen) != 1:
             raise InvalidInput(f"zone {zone} needs exactly one node with refs = true, and has {len(chosen)}")

@@ -1,91 +1,104 @@
-"""Homes in a cluster: the first healthy node, in an order that every node computes alike."""
+"""Homes in a cluster. The log's and the branches' are in the journal's leader, where a swap needs no further hop."""
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 import msgspec
 
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal.protocol import NOT_LEADING
+from hedgerow.cluster.journal.runner import Runner
+from hedgerow.cluster.journal.service import LeaderRefs
 from hedgerow.engine.batch import Proposal
+from hedgerow.engine.commits import Commits
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.log import Fence, Log
-from hedgerow.errors import Unavailable
 from hedgerow.format.segment import Segment
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.refs import Refs
 
-_LOG = ""
-"""The name by which the log's home is chosen. No ref can have it."""
-_HEDGE_SECONDS = 0.1
+_CACHE_BYTES = 128 << 20
 
 _encode = msgspec.msgpack.encode
 _APPEND = msgspec.msgpack.Decoder(tuple[Segment, Fence])
 _NUMBER = msgspec.msgpack.Decoder(int | None)
 _PROPOSAL = msgspec.msgpack.Decoder(Proposal)
+_RANGE = msgspec.msgpack.Decoder(tuple[int, int])
 _SEGMENTS = msgspec.msgpack.Decoder(list[Segment | None])
 _LANDED = msgspec.msgpack.Decoder(Commit | None)
 
 
 def candidates(cluster: Cluster, name: str) -> list[Node]:
-    """The homes of a ref, in order. Machines without data have the quietest links, so they come first."""
+    """The nodes that may take on a named job, in order. Those without data have the quietest links, and come first."""
     return sorted(Peers.ranked(name, cluster.nodes), key=lambda node: (node.storage or node.index, node.refs))
 
 
 class ClusterHomes:
-    def __init__(self, cluster: Cluster, peers: Peers, local: LocalHomes) -> None:
-        self._cluster = cluster
-        self._peers = peers
+    def __init__(self, refs: JournalRefs, local: LocalHomes) -> None:
+        self._refs = refs
         self._local = local
-        self._log_homes = candidates(cluster, _LOG)
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
-        number: int | None = _NUMBER.decode(
-            await self._peers.first(self._log_homes, "home", "append", _encode((segment, fence)))
-        )
+        number: int | None = _NUMBER.decode(await self._refs.call("append", _encode((segment, fence))))
         return number
 
     async def land(self, proposal: Proposal) -> Commit | None:
         """A branch with one writer needs no home. Its first merge, or lost swap, gives it one."""
         if not (proposal.ref.shared or proposal.source):
             return await self._local.land(proposal)
-        homes = candidates(self._cluster, proposal.name)
-        landed: Commit | None = _LANDED.decode(
-            await self._peers.first(homes, "home", "land", _encode(proposal))
-        )
+        landed: Commit | None = _LANDED.decode(await self._refs.call("land", _encode(proposal)))
         return landed
 
 
-def relay_log(cluster: Cluster, peers: Peers, refs: Refs, objects: Objects, cache_bytes: int) -> Log:
-    """A log that takes its newest entries from the memory of the log's home, which spares the ref store."""
-    homes = candidates(cluster, _LOG)
-
-    async def from_home(first: int) -> list[Segment | None]:
-        home = peers.healthy_first(homes, "home")[0]
-        if entries := _SEGMENTS.decode(await peers.call(home, "home", "recent", b"%d" % first)):
-            return entries
-        raise Unavailable(f"{home.name} did not append segment {first} lately")
-
-    async def upstream(first: int, _: int) -> list[Segment | None]:
-        return await first_answer([partial(from_home, first), partial(log.read, first)], _HEDGE_SECONDS)
-
-    log = Log(refs, objects, cache_bytes, upstream)
-    return log
+async def log_entries(refs: JournalRefs, first: int, upto: int) -> list[Segment | None]:
+    """The `Upstream` of every log but the leader's."""
+    return _SEGMENTS.decode(await refs.call("entries", _encode((first, upto))))
 
 
-def home_handlers(local: LocalHomes) -> Mapping[str, Handler]:
-    async def append(body: bytes) -> bytes:
-        return _encode(await local.append(*_APPEND.decode(body)))
+class _Reign:
+    """The homes for as long as one member leads. Nothing that they remember is used after that."""
 
-    async def land(body: bytes) -> bytes:
-        return _encode(await local.land(_PROPOSAL.decode(body)))
+    def __init__(self, refs: LeaderRefs, objects: Objects) -> None:
+        self.refs = refs
+        self.homes = LocalHomes(refs, Commits(objects, _CACHE_BYTES))
+        self._log = Log(refs, objects, _CACHE_BYTES, self._newest)
 
-    async def recent(body: bytes) -> bytes:
-        return _encode(local.sequencer.recent(int(body)))
+    async def append(self, body: bytes) -> bytes:
+        return _encode(await self.homes.append(*_APPEND.decode(body)))
 
-    async def queues(_: bytes) -> bytes:
-        return _encode(local.queues.lengths())
+    async def land(self, body: bytes) -> bytes:
+        return _encode(await self.homes.land(_PROPOSAL.decode(body)))
 
-    return {"append": append, "land": land, "recent": recent, "queues": queues}
+    async def entries(self, body: bytes) -> bytes:
+        return _encode(await self._log.entries(*_RANGE.decode(body)))
+
+    async def _newest(self, first: int, _: int) -> list[Segment | None]:
+        return self.homes.sequencer.recent(first) or await self._log.read(first)
+
+
+class LeaderHomes:
+    def __init__(self, runner: Runner, objects: Objects) -> None:
+        self._runner = runner
+        self._objects = objects
+        self._reign: _Reign | None = None
+
+    def handlers(self) -> Mapping[str, Handler]:
+        methods = _Reign.append, _Reign.land, _Reign.entries
+        return {method.__name__: partial(self._serve, method) for method in methods}
+
+    def queues(self) -> dict[str, int]:
+        reign = self._current()
+        return reign.homes.queues.lengths() if reign else {}
+
+    async def _serve(self, method: Callable[[_Reign, bytes], Awaitable[bytes]], body: bytes) -> bytes:
+        reign = self._current()
+        return await method(reign, body) if reign else NOT_LEADING
+
+    def _current(self) -> _Reign | None:
+        if not (self._reign and self._reign.refs.is_current):
+            is_serving = self._runner.member.is_serving
+            self._reign = _Reign(LeaderRefs(self._runner), self._objects) if is_serving else None
+        return self._reign

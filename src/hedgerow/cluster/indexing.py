@@ -200,7 +200,7 @@ class ShardServer:
                 await asyncio.sleep(_FOLLOW_SECONDS)
 
     async def _read_claims(self, first: int, upto: int) -> list[Bytes]:
-        """A busy shard pauses between rounds, so that their cost, here and at the relay, stays level."""
+        """A busy shard pauses between rounds, so that their cost, here and at the journal's leader, stays level."""
         await asyncio.sleep(max(0.0, self._next_round - monotonic()))
         began = monotonic()
         claims = await self._log.claims(self._slots, first, upto, self._announced.get)

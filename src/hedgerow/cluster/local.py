@@ -18,9 +18,9 @@ import aiohttp
 
 from hedgerow.cluster import config, ports, setup
 from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.etcd_version import find_etcd
+from hedgerow.cluster.etcd.version import find_etcd
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.secrets import Secrets, write_private
-from hedgerow.cluster.supervisor.protocol import Supervisors
 from hedgerow.errors import InvalidInput, NotFound, Unavailable, WrongStore
 from hedgerow.threads import Pool
 
@@ -39,7 +39,8 @@ def up(folder: Path | str, nodes: int | None = None, cores: int | None = None) -
     A new cluster has `nodes` nodes (3 by default) of `cores` cores each (by default, an equal share).
     """
     folder = Path(folder).resolve()
-    find_etcd()
+    if not (folder / setup.CLUSTER_FILE).exists() and nodes not in (1, 2):
+        find_etcd()
     folder.mkdir(parents=True, exist_ok=True)
     with ports.locked(folder):
         if not (folder / setup.CLUSTER_FILE).exists():
@@ -196,11 +197,13 @@ class _Local:
                 late = [
                     node
                     for node, status in zip(nodes, statuses, strict=True)
-                    if status is None or (node.refs and not (status.refs == "serving" and status.has_leader))
+                    if status is None
+                    or status.wrong_release()
+                    or False in (status.is_voter, status.etcd_serving)
                 ] or [node for node in nodes if not await self._is_healthy(session, node)]
                 if not late:
                     return None
-                waits = [status.waiting_for for status in statuses if status and status.waiting_for]
+                waits = [wait for it in statuses if it and (wait := it.wrong_release() or it.waiting_for)]
                 if not waits or None in statuses:
                     progressing_at = time.monotonic()
                 elif time.monotonic() - progressing_at > patience_s:

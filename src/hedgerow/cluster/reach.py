@@ -13,11 +13,11 @@ _FRESH_SECONDS = 0.25
 
 
 class Reach:
-    """An answer from the refs proves that we reach a majority. Without one, the relays themselves are asked."""
+    """An answer from the refs proves that we reach a majority. Without one, the members themselves are asked."""
 
-    def __init__(self, peers: Peers, relays: list[Node]) -> None:
+    def __init__(self, peers: Peers, members: list[Node]) -> None:
         self._peers = peers
-        self._relays = relays
+        self._members = members
         self._proved_at = self._doubted_at = 0.0
         self._asking: asyncio.Task[None] | None = None
 
@@ -32,8 +32,8 @@ class Reach:
         return is_lost
 
     async def _ask_around(self) -> None:
-        lacking = majority(self._relays)
-        calls = [spawn(self._peers.call(relay, "home", "queues", b"")) for relay in self._relays]
+        lacking = majority(self._members)
+        calls = [spawn(self._peers.call(member, "journal", "alive", b"")) for member in self._members]
         try:
             for call in asyncio.as_completed(calls):
                 with suppress(Unavailable):

@@ -16,7 +16,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from hedgerow.errors import InvalidInput
-from hedgerow.tls import ClientTls, client_tls
+from hedgerow.storage.syncing import sync_folder
+from hedgerow.tls import client_tls
 
 _LIFETIME = datetime.timedelta(days=30 * 365)
 _NOT_BEFORE = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
@@ -55,7 +56,7 @@ class Secrets:
             context.verify_mode = ssl.CERT_REQUIRED
         return context
 
-    def client_context(self) -> ClientTls:
+    def client_context(self) -> ssl.SSLContext:
         """TLS settings that trust only this cluster, and present the node certificate."""
         return client_tls(self.ca_path, self.certificate_path, self.key_path)
 
@@ -122,11 +123,7 @@ def write_private(path: Path, content: bytes) -> None:
             os.replace(file.name, path)
         finally:
             Path(file.name).unlink(missing_ok=True)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
+    sync_folder(path.parent)
 
 
 def _general_name(host: str) -> x509.GeneralName:

@@ -7,12 +7,13 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from hedgerow.cluster import journal
 from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.replicas.messages import NodeStatus, ask
 from hedgerow.cluster.secrets import Secrets
-from hedgerow.cluster.supervisor.protocol import Status, Supervisors
 from hedgerow.errors import Unavailable
 
 T = TypeVar("T")
@@ -31,7 +32,10 @@ class NodeReport(msgspec.Struct):
     waiting_for: str | None = None
     restarts: dict[str, int] | None = None
     refs_serving: bool | None = None
-    refs_suspect: bool | None = None
+    refs_leading: bool | None = None
+    refs_revision: int | None = None
+    refs_keys: int | None = None
+    etcd_serving: bool | None = None
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
@@ -57,12 +61,7 @@ class Survey:
         self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
 
     async def status(self) -> dict[str, Any]:
-        answers = await asyncio.gather(*map(self._ask, self._cluster.nodes))
-        asked = max((status.checks.asked for _, status in answers if status and status.checks), default=0)
-        for report, status in answers:
-            if status and status.checks and status.checks.asked < asked:
-                report.refs_suspect = True  # It has yet to hear that damage was seen.
-        reports = [report for report, _ in answers]
+        reports = await asyncio.gather(*map(self.report, self._cluster.nodes))
         newest = max(report.index_position or 0 for report in reports)
         pairs = zip(self._cluster.nodes, reports, strict=True)
         await asyncio.gather(
@@ -71,33 +70,33 @@ class Survey:
         return {"nodes": reports, "spare_failures": spare_failures(self._cluster, reports)}
 
     async def report(self, node: Node) -> NodeReport:
-        return (await self._ask(node))[0]
-
-    async def _ask(self, node: Node) -> tuple[NodeReport, Status | None]:
-        status, usage, queues, copies, position = await asyncio.gather(
+        status, usage, member, copies, position = await asyncio.gather(
             self._supervisors.status(node),
             _answer(lambda: self._supervisors.usage(node)),
-            _answer(lambda: self._peers.call(node, "home", "queues", b"")),
+            self._member(node),
             self._copies(node),
             self._position(node),
         )
+        if status and status.wrong_release():
+            return NodeReport(node.name, node.zone, waiting_for=status.wrong_release())
         report = NodeReport(node.name, node.zone, up=bool(status or usage), index_position=position)
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
-            report.refs_serving = status.refs == "serving" and status.has_leader if node.refs else None
-            if status.checks:
-                report.refs_suspect = status.checks.passed != status.checks.asked
+            report.refs_serving, report.etcd_serving = status.is_voter, status.etcd_serving
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
             report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes
             report.stored_bytes = usage.index_bytes + (copies.stored_bytes if copies else 0)
+            report.stored_bytes += member.disk_bytes if member else 0
             report.disk_free_bytes, report.disk_total_bytes = usage.disk_free_bytes, usage.disk_total_bytes
         if copies:
             report.objects, report.whole, report.full = copies.objects, copies.whole, copies.full
             report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
-        if queues:
-            report.queues = msgspec.msgpack.decode(queues, type=dict[str, int])
-        return report, status
+        if member:
+            report.refs_serving = member.is_voter and member.leader is not None
+            report.refs_leading, report.queues = member.state == "leading", member.queues
+            report.refs_revision, report.refs_keys = member.revision, member.keys
+        return report
 
     async def _judge_index(self, node: Node, report: NodeReport, newest: int) -> None:
         """Under load every index is a moment behind some other, so it is given that moment."""
@@ -107,6 +106,9 @@ class Survey:
                     await asyncio.sleep(_INDEX_POLL_SECONDS)
                     report.index_position = await self._position(node)
         report.indexing = report.index_position is None or report.index_position < newest
+
+    async def _member(self, node: Node) -> journal.Status | None:
+        return await _answer(lambda: journal.ask_status(self._peers, node)) if node.refs else None
 
     async def _copies(self, node: Node) -> NodeStatus | None:
         return (
@@ -129,9 +131,9 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     without_index = {node.zone for node, it in pairs if node.index and (not it.up or it.indexing)}
     without_refs = {node.zone for node, it in pairs if node.refs and not it.refs_serving}
     minority = len(cluster.zones()) // 2
-    suspect = {node.zone for node, it in pairs if it.refs_suspect}
-    # One damaged member puts all under suspicion, which is no sign that too many have failed.
-    failed_refs = max(len(without_refs), min(len(without_refs | suspect), minority))
+    without_etcd = {node.zone for node, it in pairs if it.etcd_serving is False}
+    # A leader serves on without etcd. Only the next failure would need it.
+    failed_refs = max(len(without_refs), min(len(without_refs | without_etcd), minority))
     return minority - max(len(without_copies), len(without_index), failed_refs)
 
 

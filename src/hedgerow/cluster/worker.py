@@ -17,19 +17,21 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.enriching import RunHome
+from hedgerow.cluster.etcd.arbiter import connect_arbiter
+from hedgerow.cluster.folder import Folder
 from hedgerow.cluster.front.clock import clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
-from hedgerow.cluster.homes import ClusterHomes, candidates, home_handlers, relay_log
+from hedgerow.cluster.homes import ClusterHomes, LeaderHomes, candidates, log_entries
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal.runner import Runner
+from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.logs import log_as_json
-from hedgerow.cluster.refs import connect_refs
-from hedgerow.cluster.relay import RelayedRefs, relay_handlers
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.status import Survey
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.commits import Commits
-from hedgerow.engine.core import Engine, LocalHomes
+from hedgerow.engine.core import Engine
 from hedgerow.engine.identity import open_store, stamp
 from hedgerow.engine.log import Log
 from hedgerow.engine.reading.bundler import Bundler
@@ -44,8 +46,9 @@ _INDEX_NODE_CACHE_SHARE = 1 / 12
 logger = logging.getLogger(__name__)
 
 
-async def run_front(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
-    refs = relayed_refs(cluster, me, peers)
+async def run_front(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+) -> None:
     front = Front(cluster, me, peers, refs.reach, belonging.kept)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
@@ -54,41 +57,52 @@ async def run_front(cluster: Cluster, me: Node, peers: Peers, belonging: Belongi
     front.start(await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse))
 
 
-async def run_blobs(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
+async def run_blobs(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+) -> None:
     await serve(cluster, me, "blobs", belonging.guard(blob_handlers(cluster, me), but=("get", "status")))
     await when_available(belonging.check_disk)
 
 
-async def run_index(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
-    refs = relayed_refs(cluster, me, peers)
+async def run_index(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+) -> None:
     objects = open_objects(cluster, me, peers)
     await when_available(belonging.check_disk)
     identity = await when_available(partial(open_store, refs, objects))
-    server = ShardServer(cluster, me, identity, Log(refs, objects, 0, refs.entries), objects)
+    server = ShardServer(cluster, me, identity, Log(refs, objects, 0, partial(log_entries, refs)), objects)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 
 
-async def run_home(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
-    refs, objects = connect_refs(cluster, me), open_objects(cluster, me, peers)
-    homes = LocalHomes(refs, Commits(objects, _SMALL_CACHE_BYTES))
-    relay = relay_handlers(refs, relay_log(cluster, peers, refs, objects, _SMALL_CACHE_BYTES))
+async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging) -> None:
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
-    landing = belonging.guard(home_handlers(homes), but=("queues",))
-    await serve(
-        cluster, me, "home", {**landing, **relay, **runs.handlers(), **metrics.handlers(), **clock_handlers()}
-    )
+    await serve(cluster, me, "home", {**runs.handlers(), **metrics.handlers(), **clock_handlers()})
     await when_available(belonging.check_disk)
     await runs.sweep()
 
 
-async def run_keeper(cluster: Cluster, me: Node, peers: Peers, belonging: Belonging) -> None:
+async def run_journal(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+) -> None:
+    runner = Runner(cluster, me, peers, connect_arbiter(cluster, me), Folder(cluster, me).mark_joined)
+    runner.is_fit = lambda: not belonging.is_foreign
+    homes = LeaderHomes(runner, open_objects(cluster, me, peers))
+    service = Service(runner, homes.queues)
+    handlers = {**service.handlers(), **belonging.guard(homes.handlers())}
+    await serve(cluster, me, "journal", handlers, service.hints(), service.prompts())
+    await asyncio.gather(runner.run(), when_available(belonging.check_disk))
+
+
+async def run_keeper(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+) -> None:
     # Each follows the whole log and moves much data. Machines that are there for the index's memory have idle cores.
     fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
     async def collect() -> None:
-        engine = await open_engine(cluster, me, peers, relayed_refs(cluster, me, peers), _SMALL_CACHE_BYTES)
+        engine = await open_engine(cluster, me, peers, refs, _SMALL_CACHE_BYTES)
         if engine.role:  # The process starts again when the restore ends.
             return
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
@@ -111,22 +125,26 @@ async def open_engine(
     cluster: Cluster,
     me: Node,
     peers: Peers,
-    refs: RelayedRefs,
+    refs: JournalRefs,
     cache_bytes: int,
     refused: Callable[[str], None] = lambda _: None,
 ) -> Engine:
     objects = open_objects(cluster, me, peers)
-    index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, cluster, peers)
+    index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, refs)
     return await when_available(
-        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, refs.entries), refused
+        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, partial(log_entries, refs)),
+        refused,
     )
 
 
-def relayed_refs(cluster: Cluster, me: Node, peers: Peers) -> RelayedRefs:
-    return RelayedRefs(cluster, me, peers, connect_refs(cluster, me))
-
-
-_ROLES = {"front": run_front, "blobs": run_blobs, "index": run_index, "home": run_home, "keeper": run_keeper}
+_ROLES = {
+    "front": run_front,
+    "blobs": run_blobs,
+    "index": run_index,
+    "home": run_home,
+    "keeper": run_keeper,
+    "journal": run_journal,
+}
 
 
 async def main(cluster_file: str, name: str, role: str) -> None:
@@ -137,8 +155,11 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     gc.freeze()
     gc.set_threshold(20_000)
     peers = Peers(cluster, me)
-    belonging = Belonging(me, relayed_refs(cluster, me, peers))
-    await asyncio.gather(_ROLES[role](cluster, me, peers, belonging), _end_with_history(belonging))
+    refs = JournalRefs(cluster, peers)
+    belonging = Belonging(me, refs)
+    # What the journal's process remembers lasts for one reign, and no history changes within one.
+    watching = [] if role == "journal" else [_end_with_history(belonging)]
+    await asyncio.gather(_ROLES[role](cluster, me, peers, refs, belonging), *watching)
 
 
 async def _end_with_history(belonging: Belonging) -> None:

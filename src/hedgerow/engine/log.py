@@ -170,7 +170,7 @@ class Log:
         start: list[Segment | None] = [] if index else [None]
 
         async def extend() -> tuple[bool, int]:
-            # Readers that start cold want the whole log, which would swamp a relay.
+            # Readers that start cold want the whole log, which would swamp the upstream.
             block = self._blocks.get(index) or (await self._moved(index) if self._upstream else []) or start
             if len(block) <= number % BLOCK:
                 first = index * BLOCK + len(block)

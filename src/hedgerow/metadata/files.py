@@ -25,8 +25,8 @@ from hedgerow.metadata.frames import frame, unframe
 from hedgerow.metadata.member import Saved, store_id
 from hedgerow.metadata.messages import Standing, Write
 from hedgerow.metadata.table import Rows
-from hedgerow.storage.folder import sync_folder
 from hedgerow.storage.refs import Entry
+from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
 _PAGE_ROWS = 1000

@@ -15,7 +15,7 @@ class Contents(NamedTuple):
     """Those before the first frame that does not check."""
     end: int
     is_damaged: bool
-    """Whether a good frame follows a bad one. Each is synced before the next is written, so no crash leaves that."""
+    """Whether another frame follows a bad one. Each is synced before the next is written, so no crash leaves that."""
 
 
 def frame(payload: bytes, offset: int) -> bytes:
@@ -31,7 +31,15 @@ def unframe(data: bytes) -> Contents:
     later = data.find(_MAGIC, end + 1)
     while later >= 0 and _payload_at(data, later) is None:
         later = data.find(_MAGIC, later + 1)
-    return Contents(payloads, end, later >= 0)
+    return Contents(payloads, end, later >= 0 or _is_followed(data, end))
+
+
+def _is_followed(data: bytes, offset: int) -> bool:
+    """Whether a frame begins where this one says that it ends, be that one good or bad."""
+    if offset + _HEAD.size > len(data):
+        return False
+    magic, length, _ = _HEAD.unpack_from(data, offset)
+    return bool(magic == _MAGIC and data.startswith(_MAGIC, offset + _HEAD.size + length))
 
 
 def _payload_at(data: bytes, offset: int) -> memoryview | None:

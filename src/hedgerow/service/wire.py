@@ -9,8 +9,9 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.errors import InvalidInput
+from hedgerow.hosts import PROTOCOL
 
-PATH = "/v1/"
+PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 _LENGTH_BYTES = 4

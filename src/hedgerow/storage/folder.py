@@ -20,6 +20,7 @@ import pyarrow as pa
 from hedgerow.errors import Unavailable
 from hedgerow.storage.mounts import refresh
 from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, Span, epoch_of, matches
+from hedgerow.storage.syncing import sync_folder
 from hedgerow.threads import Pool
 
 RESERVE_BYTES = 1 << 30
@@ -41,14 +42,6 @@ T = TypeVar("T")
 def _threads(pid: int, purpose: str) -> Pool:
     """A forked child needs threads of its own, and reads must not queue behind fsyncs."""
     return Pool(16, f"objects-{purpose}")
-
-
-def sync_folder(path: str | Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _make_folder(path: Path) -> None:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import cast
 
+from hedgerow.hosts import PROTOCOL
 from hedgerow.storage.objects import Bytes
 
 _HEAD = struct.Struct("<IIBB")
@@ -27,7 +28,7 @@ _KEEP_ALIVE = (
 
 class Kind(IntEnum):
     HELLO = 0
-    """The caller's first frame. Its body is the peer secret."""
+    """The caller's first frame. Its body is the `greeting`."""
     CALL = 1
     PING = 2
     ANSWER = 3
@@ -36,6 +37,11 @@ class Kind(IntEnum):
     ALIVE = 6
     TELL = 7
     """A call that wants no answer."""
+
+
+def greeting(secret: str) -> bytes:
+    """Nodes of another release fail it, as strangers do. Their supervisors say why."""
+    return f"{PROTOCOL} {secret}".encode()
 
 
 class Framed(asyncio.Protocol):

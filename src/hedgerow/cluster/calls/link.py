@@ -10,7 +10,7 @@ import ssl
 from itertools import count, islice
 from time import monotonic
 
-from hedgerow.cluster.calls.frames import Framed, Kind
+from hedgerow.cluster.calls.frames import Framed, Kind, greeting
 from hedgerow.cluster.config import Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes
@@ -43,7 +43,7 @@ class Link:
         self.suspect = False
         self._label = f"{role} on {node.name}"
         self._address = node.host, node.ports[role]
-        self._secret = secret.encode()
+        self._secret = greeting(secret)
         self._tls = tls
         self._connection: _Connection | None = None
         self._connecting: asyncio.Task[None] | None = None

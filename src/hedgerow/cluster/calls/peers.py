@@ -39,7 +39,7 @@ class Peers:
         self._me = me
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
-        self._links: dict[tuple[str, Role, bool], Link] = {}
+        self._links: dict[tuple[str, int, bool], Link] = {}
 
     async def call(self, node: Node, role: Role, method: str, body: Bytes) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.
@@ -54,22 +54,25 @@ class Peers:
 
     def give_up(self, node: Node, role: Role, reason: str) -> None:
         """Fail the calls that wait for a process, without waiting for it to miss a ping."""
-        if link := self._links.get((node.name, role, False)):
+        if link := self._links.get((node.host, node.ports[role], False)):
             link.give_up(reason)
 
     def is_suspect(self, node: Node, role: Role) -> bool:
         """Whether the process failed to answer, and has not been heard from since."""
-        usual, bulk = self._links.get((node.name, role, False)), self._links.get((node.name, role, True))
+        usual, bulk = (
+            self._links.get((node.host, node.ports[role], False)),
+            self._links.get((node.host, node.ports[role], True)),
+        )
         return bool((usual and usual.suspect) or (bulk and bulk.suspect))
 
     def is_behind(self, node: Node, role: Role) -> bool:
         """Whether a new call would probably wait behind old ones."""
-        link = self._links.get((node.name, role, False))
+        link = self._links.get((node.host, node.ports[role], False))
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
         def doubts(node: Node) -> tuple[bool, bool]:
-            link = self._links.get((node.name, role, False))
+            link = self._links.get((node.host, node.ports[role], False))
             return self.is_suspect(node, role), link is not None and link.is_recovering
 
         return sorted(nodes, key=doubts)
@@ -93,11 +96,8 @@ class Peers:
         await asyncio.gather(*(link.close() for link in links.values()))
 
     def _link(self, node: Node, role: Role, body: Bytes) -> Link:
-        key = (
-            node.name,
-            role,
-            len(body) > BULK_BYTES and role != "journal",
-        )  # Its batches must keep their order.
+        # The journal's batches must keep their order, so they share one connection whatever their size.
+        key = node.host, node.ports[role], len(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)

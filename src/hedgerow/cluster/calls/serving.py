@@ -9,7 +9,7 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
 
-from hedgerow.cluster.calls.frames import Framed, Kind
+from hedgerow.cluster.calls.frames import Framed, Kind, greeting
 from hedgerow.cluster.config import Cluster, Node, Role
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -39,7 +39,7 @@ class Listener:
         hints: Mapping[str, Hint],
         prompts: Mapping[str, Prompt] = {},
     ) -> None:
-        self.secret = secret.encode()
+        self.secret = greeting(secret)
         self.handlers = {method.encode(): handler for method, handler in handlers.items()}
         self.hints = {method.encode(): hint for method, hint in hints.items()}
         self.prompts = {method.encode(): prompt for method, prompt in prompts.items()}

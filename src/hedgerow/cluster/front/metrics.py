@@ -23,7 +23,7 @@ _BUCKET_SECONDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2
 _REPORT_SECONDS = 1.0
 _GAUGES = {
     "rss_bytes": "Memory of the node's processes, without mapped files.",
-    "stored_bytes": "Objects and index on the node's disk.",
+    "stored_bytes": "Objects, index and journal on the node's disk.",
     "disk_free_bytes": "Free space on the node's disk.",
     "disk_total_bytes": "The size of the node's disk.",
     "objects": "Copies on the node's disk.",
@@ -31,7 +31,11 @@ _GAUGES = {
     "misplaced_copies": "Copies that the node keeps until their owner has them.",
     "whole": "1 once the node's copies have caught up with the other zones.",
     "full": "1 while the node's disk takes no more objects.",
-    "refs_serving": "1 while the node's etcd member serves, under a leader.",
+    "refs_serving": "1 while the node's member of the journal counts in quorums, under a leader.",
+    "refs_leading": "1 while it is that leader.",
+    "refs_revision": "The last revision that it knows to be committed.",
+    "refs_keys": "The keys that it holds in memory.",
+    "etcd_serving": "1 while the node's etcd member answers, so that a new leader can be named.",
     "index_position": "The last segment of the log that the node's index has read.",
 }
 

@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
+import re
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from dataclasses import replace
 from http import HTTPStatus
+from importlib.metadata import version
 from time import monotonic
 from typing import Any
 
@@ -170,6 +172,11 @@ class Front:
     async def _serve(
         self, http: web.BaseRequest, name: str, until_sent: AsyncExitStack
     ) -> list[bytes | memoryview]:
+        if not http.raw_path.startswith(wire.PATH) and re.match(r"/v\d+/", http.raw_path):
+            raise InvalidInput(
+                f"{self._me.name} runs hedgerow {version('hedgerow')}, and does not serve this client's release: "
+                "install the same one"
+            )
         caller = await self._tokens.caller(http.headers.get("Authorization", "").removeprefix("Bearer "))
         if http.raw_path == _STATUS_PATH:
             return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)]

@@ -38,6 +38,7 @@ class Runner:
         self, cluster: Cluster, me: Node, peers: Peers, arbiter: Arbiter, joining: Callable[[], None]
     ) -> None:
         self._zone = me.zone
+        self._greeting = msgpack.encode(me)
         self._nodes = {node.zone: node for node in cluster.members()}
         self._peers = peers
         self._arbiter = arbiter
@@ -72,6 +73,12 @@ class Runner:
         is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
         if sender in self._nodes and is_intact:
             self._receive(sender, message)
+
+    def on_greeting(self, body: bytes) -> None:
+        """A zone's member may have been replaced or moved since this process read the cluster file."""
+        sender = msgpack.decode(body, type=Node)
+        if sender.zone in self._nodes and sender.zone != self._zone:
+            self._nodes[sender.zone] = sender
 
     def allow(self, order: Order) -> None:
         self.member.replica.allow(order)
@@ -186,7 +193,7 @@ class Runner:
     async def _greet(self, node: Node) -> None:
         """Letters get no answers, so they would neither keep a connection ready nor show that it is dead."""
         with suppress(Unavailable):
-            await self._peers.call(node, "journal", "alive", b"")
+            await self._peers.call(node, "journal", "greeting", self._greeting)
 
     def _log_changes(self) -> None:
         replica = self.member.replica

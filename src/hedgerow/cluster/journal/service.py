@@ -39,7 +39,12 @@ class Service:
         return {"letter": self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {"get": self._get, "scan": self._scan, "commit": self._commit, "alive": _alive}
+        refs = {"get": self._get, "scan": self._scan, "commit": self._commit}
+        return {**refs, "alive": _alive, "greeting": self._greeting}
+
+    def _greeting(self, body: bytes, reply: Reply) -> None:
+        self._runner.on_greeting(body)
+        reply(b"")
 
     def _get(self, body: bytes, reply: Reply) -> None:
         keys = _KEYS.decode(body)

@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder import FolderObjects, read_cached, sync_folder
+from hedgerow.storage.folder import FolderObjects, read_cached
 from hedgerow.storage.logs import records
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, epoch_of, matches
+from hedgerow.storage.syncing import sync_folder
 from hedgerow.tasks import Batcher, Waiting
 
 RECORDS_A_WRITE = 256

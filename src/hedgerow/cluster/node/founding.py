@@ -1,0 +1,132 @@
+"""Gives a member's journal its first files, in a cluster that has never had a journal.
+
+They are empty for a new cluster, and hold 0.3.0's refs after an upgrade. Each member makes its own, in one atomic step,
+and none does so before it has seen all the others. A member of a cluster that has served makes none: to the journal, a
+missing folder is a lost disk.
+"""
+
+import asyncio
+import logging
+from time import monotonic
+
+from hedgerow.cluster.config import Cluster, Node, majority
+from hedgerow.cluster.folder import Folder
+from hedgerow.cluster.journal import folder_of
+from hedgerow.cluster.node.migration import Migration
+from hedgerow.cluster.node.protocol import FoundingState, Status, Supervisors, Waiting, Waiver
+from hedgerow.errors import Unavailable
+from hedgerow.metadata import files
+
+_POLL_S = 0.1
+_WAIVER_S = 3.0
+
+logger = logging.getLogger(__name__)
+
+
+class Founding:
+    def __init__(self, cluster: Cluster, me: Node, folder: Folder, supervisors: Supervisors) -> None:
+        self.waiting_for: str | None = None
+        self._cluster = cluster
+        self._members = cluster.members()
+        self._folder = folder
+        self._journal = folder_of(me)
+        self._supervisors = supervisors
+        self._migration = Migration(cluster, me)
+        self._waiver, self._waived_until = Waiver(), 0.0
+        self._is_done = False
+
+    def state(self) -> FoundingState:
+        return FoundingState(
+            self._folder.may_found(),
+            self._folder.is_upgrading(),
+            files.exists(self._journal),
+            self._is_done,
+            self._migration.old_copy,
+        )
+
+    def waive(self, waiver: Waiver) -> None:
+        self._waiver, self._waived_until = waiver, monotonic() + _WAIVER_S
+
+    async def run(self) -> None:
+        """Returns once the journal's process may start."""
+        async with self._migration:
+            while not self._folder.has_joined():
+                try:
+                    if await self._step(self._waiver if monotonic() < self._waived_until else Waiver()):
+                        break
+                    self.waiting_for = None
+                except Waiting as waiting:
+                    self.waiting_for = str(waiting)
+                except Unavailable as error:
+                    self.waiting_for = f"the refs of 0.3.0 to be read: {error}"
+                except OSError as error:
+                    self.waiting_for = f"a disk that takes the journal: {error}"
+                await asyncio.sleep(_POLL_S)
+        self.waiting_for, self._is_done = None, True
+
+    async def _step(self, waiver: Waiver) -> bool:
+        """Returns whether nothing is left to do here."""
+        members = await self._survey(self._members)
+        if _has_served(members):
+            return True
+        nodes = members | await self._survey([node for node in self._cluster.nodes if not node.refs])
+        if _has_served(nodes):
+            return True
+        states = {node: status.founding for node, status in members.items() if status and status.founding}
+        upgrading = sum(state.is_upgrading for state in states.values())
+        # A node of 0.3.0 needs no other node to write to an existing etcd.
+        _require(nodes, waiver, nodes if upgrading and self._cluster.etcd else members)
+        founded = sum(state.has_journal for state in states.values())
+        is_enough = founded >= (1 if waiver.salvage else majority(self._members))
+        if is_enough and all(state.has_journal or state.is_done for state in states.values()):
+            return True
+        if upgrading:
+            return await self._migrate(states, waiver, is_enough)
+        if sum(state.may_found for state in states.values()) == len(self._members):
+            if not files.exists(self._journal):
+                logger.info("founding a new cluster")
+                await asyncio.to_thread(files.found, self._journal)
+            return False
+        if not founded:
+            raise Waiting("a node with a copy of the refs, but none has one; put the original disks back")
+        return True
+
+    async def _migrate(self, states: dict[Node, FoundingState], waiver: Waiver, is_enough: bool) -> bool:
+        self._migration.open_old_copy()
+        if files.exists(self._journal):
+            return False  # The others may still need that copy.
+        try:
+            dump = await self._migration.read(states, waiver.salvage)
+        except (Waiting, Unavailable):
+            if is_enough:
+                return True  # It will copy the others' journal.
+            raise
+        if dump:
+            await asyncio.to_thread(files.found, self._journal, dump.entries, dump.revision)
+            logger.info(
+                "moved %d keys from etcd to the journal, at revision %d", len(dump.entries), dump.revision
+            )
+        return False
+
+    async def _survey(self, nodes: list[Node]) -> dict[Node, Status | None]:
+        return dict(zip(nodes, await self._supervisors.statuses(nodes), strict=True))
+
+
+def _has_served(statuses: dict[Node, Status | None]) -> bool:
+    return any(status and status.joined and not status.wrong_release() for status in statuses.values())
+
+
+def _require(statuses: dict[Node, Status | None], waiver: Waiver, needed: dict[Node, Status | None]) -> None:
+    """Raise `Waiting` unless no node runs another release, and the `needed` ones are all present."""
+    for status in statuses.values():
+        if status and (problem := status.wrong_release()):
+            raise Waiting(problem)
+    if absent := [
+        node.name for node, status in needed.items() if not status and node.name not in waiver.without
+    ]:
+        raise Waiting(
+            f"{', '.join(absent)}: with no quorum, the refs start only when every member is present"
+        )
+    for node, status in needed.items():
+        if status and node.refs and not status.founding:
+            raise Waiting(f"{node.name} to be started with the same cluster file as the others")

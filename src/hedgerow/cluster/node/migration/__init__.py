@@ -1,0 +1,59 @@
+"""Reads the refs out of the etcd in which 0.3.0 kept them. It is the only code that knows etcd's files.
+
+- `old_copy`: each member opens a copy of its old folder in an etcd of its own, with the whole log applied.
+- `choice`: each member then reads the copy that has every acknowledged write, and checks it against the others.
+- `existing`: the same for a cluster with `[etcd]`.
+
+The old folders are not changed, and go only once the journal serves. So after a crash it all starts again.
+"""
+
+import asyncio
+import shutil
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+from hedgerow.cluster.config import Cluster, Node, majority
+from hedgerow.cluster.node.migration import choice, existing
+from hedgerow.cluster.node.migration.dump import Dump
+from hedgerow.cluster.node.migration.old_copy import COPY_FOLDER, OLD_FOLDER, OpenCopy
+from hedgerow.cluster.node.protocol import FoundingState, OldCopy, Waiting
+from hedgerow.cluster.secrets import Secrets
+
+
+class Migration(AbstractAsyncContextManager["Migration"]):
+    def __init__(self, cluster: Cluster, me: Node) -> None:
+        self._cluster = cluster
+        self._secrets = Secrets(cluster.secrets)
+        self._copy = OpenCopy(me, self._secrets)
+        self._serving: asyncio.Task[None] | None = None
+
+    @property
+    def old_copy(self) -> OldCopy | None:
+        return self._copy.report
+
+    def open_old_copy(self) -> None:
+        if not self._cluster.etcd and not self._serving:
+            self._serving = asyncio.create_task(self._copy.serve())
+
+    async def read(self, members: dict[Node, FoundingState], salvage: bool) -> Dump | None:
+        """None while some member is still opening its copy. Raises `Waiting` if writes could be lost."""
+        quorum = majority(self._cluster.members())
+        if self._cluster.etcd:
+            # With fewer, these may be disks from before an upgrade that has long been made.
+            if sum(state.is_upgrading for state in members.values()) < quorum and not salvage:
+                raise Waiting(f"{quorum} nodes with their folders from 0.3.0; put the original disks back")
+            return await existing.read(self._cluster.etcd, self._secrets.cluster_id)
+        copies = {node: state.old_copy for node, state in members.items() if state.old_copy}
+        if any(not state.old_copy and not state.is_done for state in members.values()):
+            return None
+        return await choice.read_best(copies, quorum, salvage, self._secrets.client_context())
+
+    async def __aexit__(self, *_: object) -> None:
+        if self._serving:
+            self._serving.cancel()
+            await asyncio.wait([self._serving])
+
+
+def discard_old_etcd(me: Node) -> None:
+    for name in (COPY_FOLDER, OLD_FOLDER):
+        shutil.rmtree(Path(me.data, name), ignore_errors=True)

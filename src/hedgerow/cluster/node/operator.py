@@ -1,0 +1,65 @@
+"""What an operator can do when the nodes will not go on by themselves."""
+
+import asyncio
+from collections.abc import Collection
+from time import monotonic
+
+from hedgerow.cluster import journal
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.config import Cluster, Node, majority
+from hedgerow.cluster.node.protocol import Supervisors, Waiver
+from hedgerow.cluster.secrets import Secrets
+from hedgerow.errors import InvalidInput, Unavailable
+
+_POLL_S = 0.2
+_PATIENCE_S = 10.0
+
+
+async def recover(cluster: Cluster, without: Collection[str], salvage: bool = False) -> None:
+    """Start the refs without the nodes `without`, which must be stopped, and hold a minority of the members.
+
+    With `salvage`, if too few folders are left for that, start from the best one alone.
+    """
+    waiver = Waiver(frozenset(cluster.node(name).name for name in without), salvage)
+    members = cluster.members()
+    present = [node for node in members if node.name not in waiver.without]
+    if len(present) < majority(members):
+        raise InvalidInput(
+            f"at least {majority(members)} of the {len(members)} members of the refs must be present"
+        )
+    async with Supervisors(Secrets(cluster.secrets).client_context()) as supervisors:
+        statuses = await supervisors.statuses(members)
+        if any(status and status.is_voter for status in statuses):
+            raise InvalidInput("the refs have a quorum, and need no recovery")
+        for node, status in zip(members, statuses, strict=True):
+            if status and node not in present:
+                raise InvalidInput(f"{node.name} is running, and cannot be left out")
+            if not status and node in present:
+                raise Unavailable(f"{node.name} does not answer: start it, or leave it out too")
+        peers = Peers(cluster, present[0])
+        try:
+            await _await_journals(supervisors, peers, present, waiver)
+            await journal.recover(cluster, peers, waiver.without, salvage)
+        finally:
+            await peers.close()
+
+
+async def _await_journals(
+    supervisors: Supervisors, peers: Peers, members: list[Node], waiver: Waiver
+) -> None:
+    """See each member through its founding, as in an upgrade, and wait until its journal's process answers."""
+    deadline = monotonic() + _PATIENCE_S
+    while True:
+        try:
+            await asyncio.gather(*(journal.ask_status(peers, node) for node in members))
+            return
+        except Unavailable as error:
+            failure = error
+        await asyncio.gather(*(supervisors.waive(node, waiver) for node in members))
+        statuses = [status for status in await supervisors.statuses(members) if status]
+        waits = [it.waiting_for for it in statuses if it.founding and not it.founding.is_done]
+        if waits and not any(waits):
+            deadline = monotonic() + _PATIENCE_S
+        elif monotonic() > deadline:
+            raise Unavailable(f"the refs are waiting for {next(filter(None, waits))}") if waits else failure
+        await asyncio.sleep(_POLL_S)

@@ -1,0 +1,146 @@
+"""What supervisors say to each other: JSON over HTTPS, open only to holders of a node certificate."""
+
+import asyncio
+import ssl
+from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from hedgerow.cluster.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.hosts import PROTOCOL
+
+T = TypeVar("T")
+
+_PROMPT_S = 1.0
+_USAGE_S = 2.0
+
+
+class Waiting(Exception):
+    """Going on would not be safe. The message says what is being waited for."""
+
+
+class Generation(msgspec.Struct, frozen=True, order=True):
+    """One etcd cluster. A greater one replaces it."""
+
+    number: int
+    members: tuple[tuple[str, str], ...]
+    """The zone and peer URL of each, as its founder's cluster file has them."""
+
+
+class EtcdState(msgspec.Struct):
+    """The body of `POST /etcd`, and the answer to it: each side learns the other's."""
+
+    generation: Generation
+    is_serving: bool
+
+
+class OldCopy(msgspec.Struct):
+    """What a member's folder of 0.3.0's etcd holds."""
+
+    position: tuple[int, int] | None = None
+    """The term and index of its log's last entry, unless the log is missing or damaged."""
+    committed: int = 0
+    """The index of the last entry that it knows to be committed."""
+    revision: int | None = None
+    """Set while an etcd serves its keys, with the whole log applied."""
+    is_original: bool = True
+    """False if its database had just come from another member, so that their being equal proves nothing."""
+    flaw: str | None = None
+
+
+class FoundingState(msgspec.Struct):
+    may_found: bool
+    is_upgrading: bool
+    has_journal: bool
+    is_done: bool
+    old_copy: OldCopy | None
+
+
+class Waiver(msgspec.Struct, frozen=True):
+    """The body of `POST /waiver`: what an operator lets the founding do without, for a few seconds."""
+
+    without: frozenset[str] = frozenset()
+    salvage: bool = False
+
+
+class Status(msgspec.Struct):
+    """The answer to `GET /status`. Every release reads the fields up to `protocol`."""
+
+    name: str
+    pid: int
+    joined: bool
+    """Whether the node's folder has ever been part of the running cluster."""
+    restarts: dict[str, int]
+    """How often the workers of each role have been started again."""
+    protocol: int = 1
+    waiting_for: str | None = None
+    founding: FoundingState | None = None
+    is_voter: bool | None = None
+    """Whether its member of the journal counts in quorums, under a leader. None if it has no member."""
+    etcd_serving: bool | None = None
+    """None if it runs no etcd."""
+
+    def wrong_release(self) -> str | None:
+        """What the cluster waits for, if this node cannot work with ours."""
+        if self.protocol == PROTOCOL:
+            return None
+        age = "an earlier" if self.protocol < PROTOCOL else "a later"
+        return f"every node to run the same release of hedgerow: {self.name} runs {age} one"
+
+
+class Usage(msgspec.Struct):
+    """The answer to `GET /usage`."""
+
+    cpu_by_role: dict[str, float]
+    rss_bytes: int
+    written_bytes: int
+    index_bytes: int
+    disk_free_bytes: int
+    disk_total_bytes: int
+
+
+class Supervisors(AbstractAsyncContextManager["Supervisors"]):
+    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0))
+
+    async def status(self, node: Node) -> Status | None:
+        """None if the node does not answer promptly."""
+        try:
+            return await self._call(node, "status", None, Status, _PROMPT_S)
+        except Unavailable:
+            return None
+
+    async def statuses(self, nodes: Sequence[Node]) -> list[Status | None]:
+        return await asyncio.gather(*map(self.status, nodes))
+
+    async def usage(self, node: Node) -> Usage:
+        return await self._call(node, "usage", None, Usage, _USAGE_S)
+
+    async def exchange(self, node: Node, mine: EtcdState) -> EtcdState | None:
+        """None if the node does not answer promptly."""
+        try:
+            return await self._call(node, "etcd", mine, EtcdState, _PROMPT_S)
+        except Unavailable:
+            return None
+
+    async def waive(self, node: Node, waiver: Waiver) -> None:
+        await self._call(node, "waiver", waiver, type(None), _USAGE_S)
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._session.close()
+
+    async def _call(self, node: Node, path: str, body: object, reply: type[T], timeout_s: float) -> T:
+        url = f"https://{node.address('supervisor')}/{path}"
+        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
+        try:
+            async with asyncio.timeout(timeout_s), self._session.request(method, url, data=data) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"the supervisor of {node.name} does not answer: {error!r}") from None
+        if response.status != 200:
+            raise Unavailable(f"the supervisor of {node.name} refused: {content.decode(errors='replace')}")
+        return msgspec.json.decode(content, type=reply)

@@ -1,0 +1,170 @@
+"""`hedgerow node`: starts a node's processes, and answers on its supervisor port."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import sys
+from collections import Counter
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from hedgerow.cluster import journal
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.config import Cluster, Node, load
+from hedgerow.cluster.etcd.version import find_etcd
+from hedgerow.cluster.folder import Folder
+from hedgerow.cluster.logs import log_as_json
+from hedgerow.cluster.node import migration
+from hedgerow.cluster.node.children import keep_running
+from hedgerow.cluster.node.etcd_member import EtcdMember
+from hedgerow.cluster.node.founding import Founding
+from hedgerow.cluster.node.protocol import EtcdState, Status, Supervisors, Waiver
+from hedgerow.cluster.node.usage import measure
+from hedgerow.cluster.secrets import Secrets
+from hedgerow.errors import Unavailable
+from hedgerow.hosts import PROTOCOL
+
+_JOURNAL_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+def worker_roles(me: Node) -> list[str]:
+    """All but the journal, which starts once its founding is done."""
+    blobs = max(1, me.cores // 4) if me.storage else 0
+    return ["front"] * me.cores + ["blobs"] * blobs + ["index"] * me.index + ["home", "keeper"]
+
+
+def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str]] = worker_roles) -> None:
+    """Run until SIGTERM or SIGINT, as the leader of a process group that holds all the node's processes."""
+    cluster = load(cluster_file)
+    me = cluster.node(name)
+    if me in cluster.etcd_members():
+        find_etcd()
+    if os.getpgrp() != os.getpid():
+        os.setpgid(0, 0)
+    log_as_json(name, "supervisor")
+    worker = [sys.executable, "-m", "hedgerow.cluster.worker", str(cluster_file.absolute()), name]
+
+    async def run() -> None:
+        secrets = Secrets(cluster.secrets)
+        secrets.certify([me.host])
+        async with Supervisors(secrets.client_context()) as supervisors:
+            await _Supervisor(cluster, me, supervisors, worker).run(roles(me))
+
+    asyncio.run(run())
+    log.info("stopped")
+
+
+class _Supervisor:
+    def __init__(self, cluster: Cluster, me: Node, supervisors: Supervisors, worker: list[str]) -> None:
+        self._cluster = cluster
+        self._me = me
+        self._supervisors = supervisors
+        self._worker = worker
+        self._peers = Peers(cluster, me)
+        self._folder = Folder(cluster, me)
+        self._restarts: Counter[str] = Counter()
+        self._founding = Founding(cluster, me, self._folder, supervisors) if me.refs else None
+        self._etcd = EtcdMember(cluster, me, supervisors) if me in cluster.etcd_members() else None
+
+    async def run(self, roles: Sequence[str]) -> None:
+        stopping = asyncio.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, stopping.set)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._peers.close)
+            # Taking the port comes first: it fails if this node is already running, in whatever release.
+            stack.push_async_callback((await self._listen()).cleanup)
+            self._folder.take()
+            log.info("started in %s. %s", self._me.zone, self._cluster.survives())
+            jobs = [self._log_waits(), self._run_member(), self._join(), *map(self._keep_running, roles)]
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(job) for job in jobs]
+                await stopping.wait()
+                for task in tasks:
+                    task.cancel()
+
+    async def _keep_running(self, role: str) -> None:
+        await keep_running(role, [*self._worker, role], self._restarts)
+
+    async def _run_member(self) -> None:
+        if self._founding:
+            await self._founding.run()
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._keep_running("journal"))
+                if self._etcd:
+                    group.create_task(self._etcd.run())
+
+    async def _join(self) -> None:
+        """A member's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
+        while not self._folder.has_joined():
+            await asyncio.sleep(0.5)
+            statuses = [] if self._me.refs else await self._supervisors.statuses(self._cluster.members())
+            if any(status and status.joined and not status.wrong_release() for status in statuses):
+                with contextlib.suppress(OSError):
+                    self._folder.mark_joined()
+        await asyncio.to_thread(migration.discard_old_etcd, self._me)
+
+    async def _listen(self) -> web.ServerRunner:
+        runner = web.ServerRunner(web.Server(self._answer, access_log=None), shutdown_timeout=0.1)
+        await runner.setup()
+        context = Secrets(self._cluster.secrets).server_context(mutual=True)
+        await web.TCPSite(
+            runner, self._me.listen_host(), self._me.ports["supervisor"], ssl_context=context
+        ).start()
+        return runner
+
+    async def _answer(self, request: web.BaseRequest) -> web.Response:
+        reply: object = None
+        try:
+            match request.method, request.path:
+                case "GET", "/status":
+                    reply = await self._status()
+                case "GET", "/usage":
+                    reply = await asyncio.to_thread(measure, Path(self._me.data))
+                case "POST", "/etcd" if self._etcd:
+                    reply = self._etcd.exchange(msgspec.json.decode(await request.read(), type=EtcdState))
+                case "POST", "/waiver" if self._founding:
+                    self._founding.waive(msgspec.json.decode(await request.read(), type=Waiver))
+                case _:
+                    advice = "do all nodes have the same cluster file, and the same release of hedgerow?"
+                    return web.Response(status=404, text=f"{self._me.name} has no {request.path}: {advice}")
+        except (OSError, msgspec.DecodeError) as error:
+            return web.Response(status=409, text=str(error))
+        return web.Response(body=msgspec.json.encode(reply), content_type="application/json")
+
+    async def _status(self) -> Status:
+        status = Status(self._me.name, os.getpid(), self._folder.has_joined(), dict(self._restarts), PROTOCOL)
+        status.waiting_for = self._waiting_for()
+        if self._founding:
+            status.founding, status.is_voter = self._founding.state(), False
+            with contextlib.suppress(Unavailable, TimeoutError):
+                if status.founding.is_done:
+                    said = await asyncio.wait_for(journal.ask_status(self._peers, self._me), _JOURNAL_S)
+                    status.is_voter = said.is_voter and said.leader is not None
+                    status.waiting_for = status.waiting_for or said.waiting_for
+        if self._etcd:
+            status.etcd_serving = self._etcd.is_serving
+        return status
+
+    def _waiting_for(self) -> str | None:
+        return next(
+            (part.waiting_for for part in (self._founding, self._etcd) if part and part.waiting_for), None
+        )
+
+    async def _log_waits(self) -> None:
+        """Say what the node waits for once that has lasted a second, and again every minute."""
+        previous, seconds = None, 0
+        while True:
+            await asyncio.sleep(1)
+            waiting_for = self._waiting_for()
+            seconds = seconds + 1 if waiting_for == previous else 0
+            if waiting_for and seconds % 60 == 1:
+                log.warning("waiting for %s", waiting_for)
+            previous = waiting_for

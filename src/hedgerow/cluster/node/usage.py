@@ -1,0 +1,43 @@
+"""What a node's processes use, as the operating system counts it."""
+
+import os
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from hedgerow.cluster.node.protocol import Usage
+
+
+def measure(data: Path) -> Usage:
+    """Call this in the supervisor, whose own counts take in those of its children once they exit."""
+    me = psutil.Process()
+    own = me.cpu_times()
+    cpu_by_role = defaultdict(float, supervisor=own.user + own.system)
+    cpu_by_role["exited"] = own.children_user + own.children_system
+    rss_bytes, written_bytes = _private_bytes(me), me.io_counters().write_bytes
+    for child in me.children(recursive=True):
+        with suppress(psutil.Error):
+            command, times = child.cmdline(), child.cpu_times()
+            role = command[-1] if "hedgerow.cluster.worker" in command else child.name()
+            cpu_by_role[role] += times.user + times.system + times.children_user + times.children_system
+            rss_bytes += _private_bytes(child)
+            written_bytes += child.io_counters().write_bytes
+    disk = psutil.disk_usage(str(data))
+    return Usage(dict(cpu_by_role), rss_bytes, written_bytes, _size(data / "index"), disk.free, disk.total)
+
+
+def _private_bytes(process: psutil.Process) -> int:
+    """Resident memory without mapped files, which processes share and the kernel can take back."""
+    memory = process.memory_info()
+    return memory.rss - memory.shared
+
+
+def _size(folder: Path) -> int:
+    total = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(FileNotFoundError):
+                total += os.stat(os.path.join(parent, name)).st_size
+    return total
