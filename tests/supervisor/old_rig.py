@@ -9,6 +9,7 @@ from pathlib import Path
 from refs_rig import eventually
 
 from hedgerow.cluster.node.migration.dump import PREFIX, sealed
+from hedgerow.cluster.node.migration.wal import read_log
 from hedgerow.storage.refs import Entry
 
 
@@ -51,6 +52,16 @@ def diverge(rig, name, key, instead):
     content = path.read_bytes()
     assert sealed(full, value) in content and len(instead) == len(value)
     path.write_bytes(content.replace(sealed(full, value), sealed(full, instead)))
+
+
+def skip_entries(rig, name):
+    """Give a member its earlier database, which wrongly says that it has applied the whole log."""
+    folder = rig.folder / name / "etcd"
+    content = (rig.folder / f"{name}.old/etcd/member/snap/db").read_bytes()
+    applied = b"consistent_index" + read_log(folder).position[1].to_bytes(8)
+    content, count = re.subn(rb"(?s)consistent_index.{8}", lambda _: applied, content)
+    assert count
+    (folder / "member/snap/db").write_bytes(content)
 
 
 async def check_migrated(rig, expected, names=None):

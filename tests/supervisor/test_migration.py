@@ -5,7 +5,7 @@ import json
 
 import pytest
 from aiohttp import web
-from old_rig import check_migrated, diverge, spoil, unpack
+from old_rig import check_migrated, diverge, skip_entries, spoil, unpack
 from refs_rig import eventually, with_rig
 
 import hedgerow
@@ -99,6 +99,13 @@ async def test_a_voter_loses_its_disk_while_another_node_was_rejoining(rig):
 async def test_a_member_that_went_its_own_way_is_outvoted(rig):
     expected = unpack(rig, "level")
     diverge(rig, "a", "k/00000007", b"value-diverged")
+    await check_migrated(rig, expected)
+
+
+@with_rig("abcde")
+async def test_a_database_that_has_lost_its_place_in_the_best_log_is_outvoted(rig):
+    expected = unpack(rig, "five")
+    skip_entries(rig, "a")
     await check_migrated(rig, expected)
 
 

@@ -8,8 +8,10 @@ not damaged alike, so one that differs from two that agree counts as damaged.
 """
 
 import ssl
-from collections import defaultdict
+from itertools import combinations
+from typing import NamedTuple
 
+import msgspec
 import xxhash
 
 from hedgerow.cluster.config import Node
@@ -22,18 +24,23 @@ from hedgerow.errors import Unavailable
 _COMPACTED = "required revision has been compacted"
 
 
+class _Digest(NamedTuple):
+    last_transactions: list[bytes]
+    keys: bytes
+
+
 async def read_best(copies: dict[Node, OldCopy], quorum: int, salvage: bool, tls: ssl.SSLContext) -> Dump:
     """With `salvage`, it takes the best that there is where it would otherwise raise `Waiting`."""
     served = {node: copy.revision for node, copy in copies.items() if copy.revision}
     ranked = sorted(served, key=lambda node: copies[node].position or (0, 0), reverse=True)
     sound = [node for node in ranked if not copies[node].flaw]
     async with Client(tls, dump.TIMEOUT_S) as client:
-        outvoted, disputed = await _compare(client, {node: copies[node] for node in sound})
+        outvoted, rivals = await _Comparer(client, {node: copies[node] for node in sound}).judge()
         best = next((node for node in sound if node not in outvoted), None)
         if salvage:
             best = best or next(iter(ranked), None)
-        elif best in disputed:
-            names = " and ".join(sorted(node.name for node in disputed))
+        elif best and rivals:
+            names = " and ".join(sorted(node.name for node in (best, *rivals)))
             raise Waiting(f"a way to tell which copy of 0.3.0's refs is damaged: those on {names} differ")
         if best is None or not (salvage or _has_every_write(copies[best], list(copies.values()), quorum)):
             flaws = [
@@ -55,49 +62,64 @@ def _has_every_write(best: OldCopy, copies: list[OldCopy], quorum: int) -> bool:
     return intact - len(ahead) >= quorum and all(copy.committed <= best.position[1] for copy in ahead)
 
 
-async def _compare(client: Client, copies: dict[Node, OldCopy]) -> tuple[set[Node], set[Node]]:
-    """Those that two others contradict, and those that contradict each other with no third to settle it.
+class _Comparer:
+    def __init__(self, client: Client, copies: dict[Node, OldCopy]) -> None:
+        """`copies` has the best log first."""
+        self._client = client
+        self._copies = copies
+        self._digests: dict[tuple[Node, int], _Digest | None] = {}
 
-    `copies` has the best first. Each is compared at its last revision with all those that reached it.
-    """
-    outvoted: set[Node] = set()
-    disputes: list[set[Node]] = []
-    for revision in sorted({copy.revision or 0 for copy in copies.values()}, reverse=True):
-        reached = [node for node, copy in copies.items() if (copy.revision or 0) >= revision]
-        for groups in await _group(client, reached, revision) if len(reached) > 1 else ():
-            agreed = [group for group in groups if sum(copies[node].is_original for node in group) > 1]
-            if len(agreed) == 1:
-                outvoted |= set[Node]().union(*groups) - agreed[0]
-                if next((node for node in copies if node not in outvoted), None) in agreed[0]:
-                    return outvoted, _unsettled(disputes, outvoted)
-            elif len(groups) > 1:
-                disputes.append(set[Node]().union(*groups))
-    return outvoted, _unsettled(disputes, outvoted)
+    async def judge(self) -> tuple[set[Node], set[Node]]:
+        """Those that two others contradict, and those others that contradict the best of the rest."""
+        agreed: list[set[Node]] = []
+        rivals: dict[Node, set[Node]] = {node: set() for node in self._copies}
+        for ahead, behind in combinations(self._copies, 2):
+            are_alike = await self._are_alike(ahead, behind)
+            first, second = self._copies[ahead], self._copies[behind]
+            if are_alike and first.is_original and second.is_original:
+                if ahead == next(iter(self._copies)) and first.position == second.position:
+                    return set(), set()
+                agreed.append({ahead, behind})
+            elif are_alike is False:
+                rivals[ahead].add(behind)
+                rivals[behind].add(ahead)
+        outvoted = {node for node in rivals if any(pair <= rivals[node] for pair in agreed)}
+        best = next((node for node in rivals if node not in outvoted), None)
+        return outvoted, rivals[best] - outvoted if best else set()
 
+    async def _are_alike(self, ahead: Node, behind: Node) -> bool | None:
+        """Whether they hold the same at the last revision that both have. None if they cannot be compared."""
+        first, second = self._copies[ahead], self._copies[behind]
+        assert first.position and first.revision and second.position and second.revision
+        # Otherwise the second may be a deposed leader, whose last entries nobody else has.
+        is_prefix = second.position[0] == first.position[0] or second.committed >= second.position[1]
+        # An entry makes one revision at most. A database that has lost its place in the log skips or repeats some.
+        if is_prefix and not 0 <= first.revision - second.revision <= first.position[1] - second.position[1]:
+            return False
+        revision = min(first.revision, second.revision)
+        if not (ours := await self._digest(ahead, revision)) or not (
+            theirs := await self._digest(behind, revision)
+        ):
+            return None
+        return ours == theirs if is_prefix or ours.last_transactions == theirs.last_transactions else None
 
-def _unsettled(disputes: list[set[Node]], outvoted: set[Node]) -> set[Node]:
-    return set[Node]().union(*(nodes - outvoted for nodes in disputes if len(nodes - outvoted) > 1))
-
-
-async def _group(client: Client, nodes: list[Node], revision: int) -> list[list[set[Node]]]:
-    """For each history, the groups that have equal keys. A deposed leader's last entries are a history of their own."""
-    histories: dict[tuple[bytes, ...], dict[bytes, set[Node]]] = defaultdict(lambda: defaultdict(set))
-    for node in nodes:
-        try:
-            verdicts = [await client.range(_url(node), key=key, revision=revision) for key in dump.VERDICTS]
-            digest = xxhash.xxh3_128()
-            async for pair in dump.pairs(client, _url(node), revision):
-                digest.update(
-                    b"%d %d %d %b%b"
-                    % (pair.mod_revision, len(pair.key), len(pair.value), pair.key, pair.value)
-                )
-        except Unavailable as error:
-            if _COMPACTED not in str(error):
-                raise
-        else:
-            nonces = tuple(pair.value[:-1] for found in verdicts for pair in found.kvs)
-            histories[nonces][digest.digest()].add(node)
-    return [list(groups.values()) for groups in histories.values()]
+    async def _digest(self, node: Node, revision: int) -> _Digest | None:
+        """None if that revision has been compacted."""
+        if (node, revision) not in self._digests:
+            try:
+                verdicts = [
+                    await self._client.range(_url(node), key=key, revision=revision) for key in dump.VERDICTS
+                ]
+                keys = xxhash.xxh3_128()
+                async for pair in dump.pairs(self._client, _url(node), revision):
+                    keys.update(msgspec.msgpack.encode(pair))
+                nonces = [pair.value[:-1] for found in verdicts for pair in found.kvs]
+                self._digests[node, revision] = _Digest(nonces, keys.digest())
+            except Unavailable as error:
+                if _COMPACTED not in str(error):
+                    raise
+                self._digests[node, revision] = None
+        return self._digests[node, revision]
 
 
 def _url(node: Node) -> str:
