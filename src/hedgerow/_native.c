@@ -1,4 +1,4 @@
-/* Hashing ids with SipHash-2-4, with 128 bits of output. It releases the interpreter lock. */
+/* The bulk work on claims: hashing ids, and the packed and stored forms that docs/format.md gives. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
@@ -6,32 +6,79 @@
 
 typedef uint64_t u64;
 typedef uint32_t u32;
+typedef uint8_t u8;
+
+#define LANES 8
+#define SLOTS 32
+#define CLAIM_BYTES 18
+#define MANY_BITS 64
+#define UNLOCKED_IDS (1 << 16) /* Handing over the interpreter lock costs more than hashing fewer. */
+
+#if defined(__x86_64__) && defined(__GLIBC__)
+#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define FOR_EACH_PROCESSOR
+#endif
+
+typedef u64 Lanes __attribute__((vector_size(8 * LANES)));
 
 #define ROTATE(x, n) (((x) << (n)) | ((x) >> (64 - (n))))
+#define ROUND do { \
+    a += b; b = ROTATE(b, 13) ^ a; a = ROTATE(a, 32); c += d; d = ROTATE(d, 16) ^ c; \
+    a += d; d = ROTATE(d, 21) ^ a; c += b; b = ROTATE(b, 17) ^ c; c = ROTATE(c, 32); } while (0)
+#define ABSORB(word) do { d ^= word; ROUND; ROUND; a ^= word; } while (0)
+#define EACH_LANE(f) ((Lanes){f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)})
 
-static inline void sip_rounds(u64 v[4], int rounds) {
-    while (rounds--) {
-        v[0] += v[1]; v[1] = ROTATE(v[1], 13) ^ v[0]; v[0] = ROTATE(v[0], 32);
-        v[2] += v[3]; v[3] = ROTATE(v[3], 16) ^ v[2];
-        v[0] += v[3]; v[3] = ROTATE(v[3], 21) ^ v[0];
-        v[2] += v[1]; v[1] = ROTATE(v[1], 17) ^ v[2]; v[2] = ROTATE(v[2], 32);
-    }
-}
-
-static inline void sip_absorb(u64 v[4], u64 word) {
-    v[3] ^= word; sip_rounds(v, 2); v[0] ^= word;
-}
-
-static void siphash(const u64 key[2], const char *text, size_t length, u64 *first, u64 *second) {
-    u64 v[4] = {key[0] ^ 0x736f6d6570736575, key[1] ^ 0x646f72616e646f6d ^ 0xee,
-                key[0] ^ 0x6c7967656e657261, key[1] ^ 0x7465646279746573};
+static inline u64 u64_at(const u8 *at) {
     u64 word;
-    size_t at = 0;
-    for (; at + 8 <= length; at += 8) { memcpy(&word, text + at, 8); sip_absorb(v, word); }
-    for (word = (u64)length << 56; at < length; at++) word |= (u64)(unsigned char)text[at] << (at % 8 * 8);
-    sip_absorb(v, word);
-    v[2] ^= 0xee; sip_rounds(v, 4); *first = v[0] ^ v[1] ^ v[2] ^ v[3];
-    v[1] ^= 0xdd; sip_rounds(v, 4); *second = v[0] ^ v[1] ^ v[2] ^ v[3];
+    memcpy(&word, at, 8);
+    return word;
+}
+
+/* The word of a message that starts at this byte. The last is padded, and ends with the length. */
+static inline u64 word_of(const u8 *text, u32 length, u32 at) {
+    if (at + 8 <= length) return u64_at(text + at);
+    u64 word = (u64)length << 56;
+    if (at >= length) return word;
+    if (length >= 8) return word | u64_at(text + length - 8) >> (64 - 8 * (length - at));
+    for (; at < length; at++) word |= (u64)text[at] << (8 * at);
+    return word;
+}
+
+/* SipHash-2-4 with 128 bits of output, of eight texts at a time. */
+FOR_EACH_PROCESSOR static void siphash(const u64 key[2], const u8 *text, const u32 *offsets, size_t count, u64 *out) {
+    for (size_t first = 0; first < count; first += LANES) {
+        size_t used = Py_MIN(LANES, count - first);
+        const u8 *texts[LANES];
+        u32 lengths[LANES], shortest = UINT32_MAX, longest = 0, at = 0;
+        for (size_t lane = 0; lane < LANES; lane++) {
+            size_t i = first + Py_MIN(lane, used - 1);
+            texts[lane] = text + offsets[i], lengths[lane] = offsets[i + 1] - offsets[i];
+            shortest = Py_MIN(shortest, lengths[lane]), longest = Py_MAX(longest, lengths[lane]);
+        }
+        Lanes zero = {0}, a = zero + (key[0] ^ 0x736f6d6570736575), b = zero + (key[1] ^ 0x646f72616e646f6d ^ 0xee);
+        Lanes c = zero + (key[0] ^ 0x6c7967656e657261), d = zero + (key[1] ^ 0x7465646279746573);
+#define WHOLE(lane) u64_at(texts[lane] + at)
+#define PADDED(lane) word_of(texts[lane], lengths[lane], at)
+#define IS_OVER(lane) -(u64)(at > lengths[lane])
+        for (; at + 8 <= shortest; at += 8) {
+            Lanes word = EACH_LANE(WHOLE);
+            ABSORB(word);
+        }
+        for (; at <= longest; at += 8) {
+            Lanes word = EACH_LANE(PADDED), a0 = a, b0 = b, c0 = c, d0 = d;
+            ABSORB(word);
+            if (at <= shortest) continue;
+            Lanes over = EACH_LANE(IS_OVER);
+            a ^= (a ^ a0) & over, b ^= (b ^ b0) & over, c ^= (c ^ c0) & over, d ^= (d ^ d0) & over;
+        }
+        c ^= 0xee; ROUND; ROUND; ROUND; ROUND;
+        Lanes keys = a ^ b ^ c ^ d;
+        b ^= 0xdd; ROUND; ROUND; ROUND; ROUND;
+        Lanes details = a ^ b ^ c ^ d;
+        if (used == LANES) memcpy(out + first, &keys, 8 * LANES), memcpy(out + count + first, &details, 8 * LANES);
+        else memcpy(out + first, &keys, 8 * used), memcpy(out + count + first, &details, 8 * used);
+    }
 }
 
 static PyObject *hash_strings(PyObject *self, PyObject *args) {
@@ -39,23 +86,95 @@ static PyObject *hash_strings(PyObject *self, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*y*y*", &secret, &offsets, &text)) return NULL;
     const u32 *at = offsets.buf;
     Py_ssize_t count = offsets.len / 4 - 1;
-    int valid = secret.len == 16 && count >= 0;
-    for (Py_ssize_t i = 0; valid && i < count; i++) valid = at[i] <= at[i + 1] && at[i + 1] <= text.len;
+    int valid = secret.len == 16 && count >= 0 && at[count] <= Py_MIN(text.len, INT32_MAX);
+    for (Py_ssize_t i = 0; i < count; i++) valid &= at[i] <= at[i + 1];
     PyObject *result = valid ? PyBytes_FromStringAndSize(NULL, count * 16)
                              : PyErr_Format(PyExc_ValueError, "bad secret or offsets");
     if (result) {
-        u64 key[2], *out = (u64 *)PyBytes_AS_STRING(result);
+        u64 key[2];
         memcpy(key, secret.buf, 16);
-        Py_BEGIN_ALLOW_THREADS
-        for (Py_ssize_t i = 0; i < count; i++)
-            siphash(key, (char *)text.buf + at[i], at[i + 1] - at[i], out + i, out + count + i);
-        Py_END_ALLOW_THREADS
+        PyThreadState *unlocked = count > UNLOCKED_IDS ? PyEval_SaveThread() : NULL;
+        siphash(key, text.buf, at, count, (u64 *)PyBytes_AS_STRING(result));
+        if (unlocked) PyEval_RestoreThread(unlocked);
     }
     PyBuffer_Release(&secret); PyBuffer_Release(&offsets); PyBuffer_Release(&text);
     return result;
 }
 
-static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS}, {NULL}};
+/* The claims in the order of their slots, and where each slot ends, as u32. */
+static PyObject *pack_claims(PyObject *self, PyObject *args) {
+    Py_buffer keys, details;
+    int exact;
+    if (!PyArg_ParseTuple(args, "y*y*p", &keys, &details, &exact)) return NULL;
+    Py_ssize_t count = keys.len / 8;
+    u32 places[SLOTS + 1] = {0};
+    PyObject *packed = keys.len == details.len && count <= 1 << 16
+                           ? PyBytes_FromStringAndSize(NULL, count * CLAIM_BYTES)
+                           : PyErr_Format(PyExc_ValueError, "these are not the claims of a segment");
+    if (packed) {
+        const u8 *key = keys.buf, *detail = details.buf;
+        for (Py_ssize_t i = 0; i < count; i++) places[key[8 * i] % SLOTS + 1] += CLAIM_BYTES;
+        for (int slot = 0; slot < SLOTS; slot++) places[slot + 1] += places[slot];
+        uint16_t position = 0;
+        for (Py_ssize_t i = 0; i < count; i++, key += 8, detail += 8) {
+            char *to = PyBytes_AS_STRING(packed) + places[*key % SLOTS];
+            places[*key % SLOTS] += CLAIM_BYTES;
+            memcpy(to, key, 8), memcpy(to + 8, detail, 8), memcpy(to + 16, &position, 2);
+            u64 bits = exact ? 1 : u64_at(detail);
+            position += bits & (bits - 1) ? __builtin_popcountll(bits) : 1;
+        }
+    }
+    PyBuffer_Release(&keys); PyBuffer_Release(&details);
+    return packed ? Py_BuildValue("Ny#", packed, places, (Py_ssize_t)(4 * SLOTS)) : NULL;
+}
+
+static PyObject *encode_words(PyObject *self, PyObject *args) {
+    Py_buffer words, details;
+    if (!PyArg_ParseTuple(args, "y*y*", &words, &details)) return NULL;
+    Py_ssize_t count = Py_MIN(words.len, details.len) / 8;
+    u8 *first = PyMem_Malloc(19 * count + 1), *to = first;
+    u64 last = 0;
+    for (Py_ssize_t i = 0; first && i < count; i++) {
+        u64 word = u64_at((u8 *)words.buf + 8 * i), bits = u64_at((u8 *)details.buf + 8 * i), step = word - last;
+        for (last = word; step >= 128; step >>= 7) *to++ = step | 128;
+        *to++ = step;
+        if (bits && !(bits & (bits - 1))) *to++ = __builtin_ctzll(bits);
+        else *to++ = MANY_BITS, memcpy(to, &bits, 8), to += 8;
+    }
+    PyObject *result = first ? PyBytes_FromStringAndSize((char *)first, to - first) : PyErr_NoMemory();
+    PyMem_Free(first);
+    PyBuffer_Release(&words); PyBuffer_Release(&details);
+    return result;
+}
+
+/* The words and their details, each as u64. */
+static PyObject *decode_words(PyObject *self, PyObject *args) {
+    Py_buffer stored;
+    if (!PyArg_ParseTuple(args, "y*", &stored)) return NULL;
+    const u8 *at = stored.buf, *end = at + stored.len;
+    Py_ssize_t count = 0, most = stored.len / 2;
+    u64 *words = PyMem_New(u64, 2 * most + 1), word = 0;
+    int valid = 1;
+    while (words && valid && at < end) {
+        for (int shift = 0, more = 1; more && (valid = end - at >= 2 && shift < 64); shift += 7)
+            word += (u64)(*at & 127) << shift, more = *at++ & 128;
+        if (!(valid = valid && (*at < MANY_BITS || (*at == MANY_BITS && end - at > 8)))) break;
+        words[count] = word, words[most + count++] = *at < MANY_BITS ? (u64)1 << *at : u64_at(at + 1);
+        at += *at < MANY_BITS ? 1 : 9;
+    }
+    PyObject *result = !words ? PyErr_NoMemory()
+                     : valid ? Py_BuildValue("y#y#", words, 8 * count, words + most, 8 * count)
+                             : PyErr_Format(PyExc_ValueError, "a segment's words are malformed");
+    PyMem_Free(words);
+    PyBuffer_Release(&stored);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS},
+                                {"pack_claims", pack_claims, METH_VARARGS},
+                                {"encode_words", encode_words, METH_VARARGS},
+                                {"decode_words", decode_words, METH_VARARGS},
+                                {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }

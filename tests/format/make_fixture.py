@@ -32,7 +32,9 @@ async def abandon_writes(folder: Path) -> None:
     """Use up a leaf's worth of segment numbers as crashed writers would, so that a small store has a long log."""
     engine = await open_folder(folder)
     fence, ids = await epochs.current(engine.refs), pa.array(["abandoned"])
-    entry, data = segment.encode(fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids))
+    entry, data, _ = segment.encode(
+        fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids)
+    )
     await engine.objects.put(entry.object, data)
     await asyncio.gather(*(engine.homes.append(entry, fence) for _ in range(1 << tree.LEAF_BITS)))
 

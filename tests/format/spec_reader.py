@@ -39,27 +39,38 @@ class Folder:
 
     def segment(self, number):
         """Its producer, its columns, and its claims in the order of their positions."""
-        name, size, producer, _, claims_at, slots, header_at, length, header_sum, *_ = self.log[number]
+        name, size, producer, _, claims_at, slots, header_at, length, header_sum, *rest = self.log[number]
         data = self.object(name)
         assert data.startswith(b"hedgerow segment")
         assert (len(data), checksum(data[header_at:])) == (header_at + length, header_sum)
-        header, columns, claims = decode(data[header_at:]), {}, []
+        header, columns = decode(data[header_at:]), {}
         assert list(header) == ["version", "op_id", "columns"] and header["version"] == self.version
-        for column, (type, starts, offsets, sums) in header["columns"].items():
+        for column, (type, starts, offsets, sums, *_) in header["columns"].items():
             pages = [data[start:stop] for start, stop in pairwise(offsets)]
             assert list(map(checksum, pages)) == sums
-            batches = [pa.ipc.read_record_batch(page, schema(type)) for page in pages]
-            assert [0, *accumulate(map(len, batches))] == starts and starts[-1] == size
-            columns[column] = [value for batch in batches for value in batch.column("").to_pylist()]
-        start = claims_at
+            arrays = [read_page(page, schema(type)) for page in pages]
+            assert [0, *accumulate(map(len, arrays))] == starts and starts[-1] == size
+            columns[column] = [value for array in arrays for value in array.to_pylist()]
+        stored = data[claims_at:header_at]
+        if self.version == 1 or producer == "/rows":
+            claims = sorted((position, *halves) for *halves, position in struct.iter_unpack("<QQH", stored))
+        elif producer in (None, "/archive"):
+            assert not stored
+            claims = id_claims(
+                *((self.secret[::-1], columns["key"]) if producer else (self.secret, columns["id"]))
+            )
+        else:
+            assert checksum(stored) == rest[4]
+            claims = list(word_claims(producer, stored))
+        total = 0
         for slot, (end, low_sum) in enumerate(struct.iter_unpack("<II", slots)):
-            stored, start = data[start : claims_at + end], claims_at + end
-            assert checksum(stored) & 0xFFFFFFFF == low_sum
-            for key, detail, position in struct.iter_unpack("<QQH", stored):
-                assert key & 31 == slot
-                claims.append((position, key, detail))
-        assert (slot, start) == (31, header_at)
-        return producer, columns, sorted(claims)
+            packed = b"".join(
+                struct.pack("<QQH", *halves, at) for at, *halves in claims if halves[0] & 31 == slot
+            )
+            total += len(packed)
+            assert (total, checksum(packed) & 0xFFFFFFFF) == (end, low_sum)
+        assert slot == 31
+        return producer, columns, claims
 
     def values(self, number):
         """Each row address of a segment of values, with its columns."""
@@ -154,7 +165,7 @@ class Folder:
             for address, values in held(number, self.values(number).items()):
                 for key in keys if address in rows else ():
                     rows[address][f"{producer}/{key}"] = values[key]
-                    if rest[7:] == [True]:
+                    if rest[7:8] == [True]:
                         del rows[address][f"{producer}/{key}"]
         for key in (column for column in types if "/" in column):
             assert counts.get(key, 0) == sum(key in row for row in rows.values())
@@ -181,6 +192,60 @@ class Folder:
                     planes = np.frombuffer(pa.decompress(frame, 16 * len(values), "zstd"), np.uint8)
                     steps, numbers = 256 ** np.arange(8) @ planes.reshape(2, 8, -1)
                     yield from zip((low + steps.cumsum()).tolist(), numbers.tolist(), values, strict=True)
+
+
+def read_page(page, schema):
+    if page.startswith(b"\xff" * 4):
+        return pa.ipc.read_record_batch(page, schema).column("")
+    type, found = schema.types[0], light_values(page)
+    storage = getattr(type, "storage_type", type)
+    if storage in (pa.string(), pa.binary()):
+        array = pa.array(found, storage)
+    else:
+        array = pa.Array.from_buffers(storage, len(found), [None, pa.py_buffer(b"".join(found))])
+    return array if storage is type else type.wrap_array(array)
+
+
+def light_values(page):
+    (form, count, n), body = struct.unpack_from("<3I", page), page[12:]
+    if form in (1, 2):
+        assert len(body) == count * n
+        found = [body[i * n : i * n + n] for i in range(count)]
+        return found if form == 1 else [value.hex().encode() for value in found]
+    if form == 3:
+        return [body[4 * count + 4 :][a:b] for a, b in pairwise(struct.unpack_from(f"<{count + 1}I", body))]
+    if form == 4:
+        bits = next(bits for bits in (1, 2, 4, 8) if 2**bits >= n)
+        entries = light_values(body[-(-count * bits // 8) :])
+        assert len(entries) == n
+        return [entries[body[i * bits // 8] >> i * bits % 8 & 2**bits - 1] for i in range(count)]
+    assert form == 5
+    blocks = struct.unpack_from(f"<{-(-count // 32)}I", body, 3 * count)
+    middles, found = body[3 * count + 4 * len(blocks) :], []
+    for i in range(count):
+        if i % 32 == 0:
+            at, last = blocks[i // 32], b""
+        size, head, tail = body[i : 3 * count : count]
+        last = last[:head] + middles[at : at + size - head - tail] + last[len(last) - tail :]
+        at += size - head - tail
+        found.append(last)
+    return found
+
+
+def word_claims(producer, stored):
+    left, word, position = list(reversed(stored)), 0, 0
+    while left:
+        for shift in range(0, 64, 7):
+            word += ((byte := left.pop()) & 127) << shift
+            if byte < 128:
+                break
+        bit = left.pop()
+        detail = 1 << bit if bit < 64 else sum(left.pop() << shift for shift in range(0, 64, 8))
+        key = word + checksum(producer.encode()) & U64
+        for _ in range(2):
+            key = (key ^ key >> 32) * 0x9E3779B97F4A7C15 & U64
+        yield position, key ^ key >> 32, detail
+        position += detail.bit_count()
 
 
 def cuts(mask):

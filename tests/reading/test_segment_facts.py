@@ -55,8 +55,10 @@ def test_moved_blocks_come_from_their_objects_and_the_rest_from_the_relay(tmp_pa
     async def work():
         engine, asked = await open_folder(tmp_path), []
         fence, ids = await epochs.current(engine.refs), pa.array(["a"])
-        entry, _ = segment.encode(fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids))
-        entries = [replace(entry, claims_offset=number) for number in range(1, last + 1)]
+        entry, *_ = segment.encode(
+            fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids)
+        )
+        entries = [replace(entry, plain_bytes=number) for number in range(1, last + 1)]
         await asyncio.gather(*(engine.homes.append(each, fence) for each in entries))
         await logparts.move_out(engine, last)
         await logparts.erase(engine, dead)

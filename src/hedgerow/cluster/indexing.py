@@ -231,7 +231,7 @@ class ShardServer:
         segment = _SEGMENT.decode(body[_REQUEST.size :])
         span, data = segment.claims_span(slots), self._announced.get(segment.object)
         if data is None or not matches(segment.object, span, data):
-            data = await self._objects.get(segment.object, span)
+            data = await self._log.packed_claims(segment, slots)
             self._announced.put(segment.object, data, len(data) + _OVERHEAD_BYTES)
         stored = np.frombuffer(data, CLAIM)
         found = await self._search(Claims(stored["key"], stored["detail"], exact), upto)

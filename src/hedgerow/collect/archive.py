@@ -88,7 +88,7 @@ class Archiver:
         fence = await epochs.current(engine.refs)
         await identity.require_in_service(engine.refs, engine.store)  # A restore changes the secret.
         args = fence.epoch, "", records.ARCHIVE_PRODUCER, tuple(columns), columns, claims
-        stored, data = await offload(self._waiting_bytes, segment.encode, *args)
+        stored, data, _ = await offload(self._waiting_bytes, segment.encode, *args)
         await engine.objects.put(stored.object, data)
         if (number := await engine.homes.append(stored, fence)) is None:
             raise keys.Overtaken

@@ -7,11 +7,13 @@ from typing import TypeAlias
 
 import msgspec
 
+from hedgerow.engine import claims
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.records import LogPart, decode, encode, log_key
-from hedgerow.format.segment import Segment
-from hedgerow.storage.objects import Bytes, Objects, Span, matches
+from hedgerow.format.claims import Claims
+from hedgerow.format.records import LogPart, Store, decode, encode, log_key
+from hedgerow.format.segment import CLAIM, Segment
+from hedgerow.storage.objects import Bytes, Objects, matches
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import Batcher, Cache, Waiting, map_limited
 
@@ -50,6 +52,7 @@ class Log:
         self._extensions: Cache[bool] = Cache(0)
         """It keeps nothing, and only makes one read serve all who wait for a block."""
         self._own: Cache[Segment] = Cache(_OWN_ENTRIES)
+        self._store: Store | None = None
 
     def remember(self, number: int, segment: Segment) -> None:
         """Keep an entry that this process has appended, since the merge that follows will ask for it."""
@@ -118,12 +121,12 @@ class Log:
     async def claims(
         self, slots: range, first: int, upto: int, at_hand: Callable[[str], Bytes | None] = lambda _: None
     ) -> list[Bytes]:
-        """The stored claims, in these slots, of the next segments from `first`. The log is known to reach `upto`.
+        """The packed claims, in these slots, of the next segments from `first`. The log is known to reach `upto`.
 
         `at_hand` may have those of an object, which are then checked and not fetched.
         """
         found: list[Bytes] = []
-        lacking: dict[int, tuple[str, Span]] = {}
+        lacking: dict[int, Segment] = {}
         room = _FOLLOW_BYTES
         for entry in await self.follow(first, upto):
             found.append(b"")
@@ -131,19 +134,34 @@ class Log:
                 if (data := at_hand(entry.object)) and matches(entry.object, span, data):
                     found[-1] = data
                 else:
-                    lacking[len(found) - 1] = entry.object, span
-                if (room := room - span.length) < 0:
+                    lacking[len(found) - 1] = entry
+                is_derived = len(found) - 1 in lacking and not entry.stores_claims
+                if (room := room - (entry.claim_count * CLAIM.itemsize if is_derived else span.length)) < 0:
                     break
 
         async def fetch(at: int) -> None:
             try:
-                found[at] = await self._objects.get(*lacking[at])
+                found[at] = await self.packed_claims(lacking[at], slots)
             except Unavailable:
                 if (await self.read(first + at, 1))[0]:  # Otherwise it was collected after we read its entry.
                     raise
 
         await map_limited(fetch, lacking, BLOCK // 2)
         return found
+
+    async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
+        return await claims.read_packed(self._objects, await self._secrets(), segment, slots)
+
+    async def all_claims(self, segment: Segment) -> Claims:
+        """In the order of their positions."""
+        return await claims.read(self._objects, await self._secrets(), segment)
+
+    async def _secrets(self) -> Store:
+        if self._store is None:
+            (entry,) = await self._refs.get(records.STORE)
+            assert entry
+            self._store = decode(entry.value, type=Store)
+        return self._store
 
     async def collected(self, first: int, last: int) -> bytes:
         """A byte for each of the first of these segments, which is set if it has been collected.

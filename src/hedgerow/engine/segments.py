@@ -15,8 +15,8 @@ from hedgerow.engine.memo import Memo
 from hedgerow.engine.pages import Fetch, Pages, Visit
 from hedgerow.engine.rowset import Runs
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, SLOTS, Claims, Mask, run_starts
-from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_claims, decode_type, encode_type
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
+from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.objects import Objects
 from hedgerow.tasks import Cache, map_eagerly, offload
 
@@ -83,9 +83,7 @@ class Segments:
         return segment.keys or (await self.header(segment)).columns.keys()
 
     async def claims(self, segment: Segment) -> Claims:
-        return decode_claims(
-            segment, await self._objects.get(segment.object, segment.claims_span(range(SLOTS)))
-        )
+        return await self._log.all_claims(segment)
 
     async def take(self, addresses: I64, types: Types) -> dict[str, pa.Array]:
         """These columns at each address, as these types. Address 0, and a column that a segment lacks, give null."""
@@ -185,7 +183,7 @@ class Segments:
 
 
 def _width(segment: Segment) -> int:
-    return segment.claims_offset // segment.size
+    return segment.data_bytes // segment.size
 
 
 def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
@@ -199,7 +197,7 @@ def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
     most_bytes = min(max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES), _MOST_SPARE_BYTES)
     used = list(map(_used_bytes, visits))
     spares = [
-        min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.claims_offset - size_bytes)
+        min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - size_bytes)
         for visit, size_bytes in zip(visits, used, strict=True)
     ]
     if sum(spares) <= min(4 * sum(used), _MOST_SPARE_BYTES):
@@ -216,7 +214,7 @@ def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
 
 
 def _used_bytes(visit: Visit) -> int:
-    return visit.segment.claims_offset * visit.taken // visit.segment.size
+    return visit.segment.data_bytes * visit.taken // visit.segment.size
 
 
 async def _arrays(

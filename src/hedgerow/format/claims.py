@@ -90,8 +90,25 @@ def word_keys(producer: str, words: I64) -> U64:
 def claimed_addresses(producer: str, claims: Claims) -> I64:
     """The inverse of `claim_addresses`."""
     which, bits = set_bits(claims.details)
-    words = (_scramble(claims.keys, _UNMIX) - _seed(producer)).view(np.int64)
-    return words[which] << 6 | bits
+    return _words(producer, claims)[which] << 6 | bits
+
+
+def pack_claims(claims: Claims) -> tuple[memoryview, list[int]]:
+    """A segment's claims in 18 bytes each, in the order of their slots. Then the bounds of the slots."""
+    halves = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
+    packed, ends = _native.pack_claims(*halves, claims.exact)
+    return memoryview(packed), [0, *memoryview(ends).cast("I")]
+
+
+def encode_words(producer: str, claims: Claims) -> bytes:
+    return _native.encode_words(_words(producer, claims), np.ascontiguousarray(claims.details))
+
+
+def decode_words(producer: str, stored: bytes | bytearray | memoryview) -> Claims:
+    words, details = _native.decode_words(stored)
+    return Claims(
+        word_keys(producer, np.frombuffer(words, np.int64)), np.frombuffer(details, np.uint64), False
+    )
 
 
 def set_bits(masks: U64) -> tuple[I64, I64]:
@@ -123,6 +140,10 @@ def grouped(labels: I64) -> list[tuple[int, I64]]:
     order = np.argsort(labels, kind="stable")
     starts = run_starts(labels[order]).tolist()
     return [(int(labels[order[start]]), order[start:stop]) for start, stop in pairwise([*starts, len(order)])]
+
+
+def _words(producer: str, claims: Claims) -> I64:
+    return (_scramble(claims.keys, _UNMIX) - _seed(producer)).view(np.int64)
 
 
 def _seed(producer: str) -> np.uint64:

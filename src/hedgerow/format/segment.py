@@ -1,10 +1,11 @@
 """Segments: the rows, or the values of one producer, that a write stores in one object."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import struct
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from functools import lru_cache, reduce
-from itertools import pairwise
-from typing import Any
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
 from hedgerow.format import VERSION, check_version
-from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims
+from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
 from hedgerow.storage.objects import Bytes, Span, object_name
 
 MAX_ROWS = 1 << POSITION_BITS
@@ -23,7 +24,8 @@ PAGE_BYTES = 64 << 10
 _HASH_BYTES = 16
 
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
-_SLOT = np.dtype([("end", "<u4"), ("checksum", "<u4")])
+_SLOTS = struct.Struct(f"<{2 * SLOTS}I")
+"""For each slot, where its packed claims end, and the low half of their checksum."""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,7 +39,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     keys: tuple[str, ...]
     """For rows, their columns, which format 1 left out."""
     claims_offset: int
-    """The claims follow the pages, so this is also the size of the data."""
+    """Where the pages end."""
     slots: bytes
     header_offset: int
     header_length: int
@@ -48,6 +50,23 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Equal for segments that also have the same columns. Format 1 has none."""
     is_removal: bool = False
     """Whether its revisions say that their keys are absent."""
+    plain_bytes: int = 0
+    """Format 1 has 0. See `data_bytes`."""
+    words_checksum: int = 0
+
+    @property
+    def data_bytes(self) -> int:
+        """About what its columns take in memory, which may be far more than their pages do."""
+        return self.plain_bytes or self.claims_offset
+
+    @property
+    def stores_claims(self) -> bool:
+        """Whether its object has the packed claims, as in format 1. Its words would take fewer bytes."""
+        return self.header_offset - self.claims_offset == self.claim_count * CLAIM.itemsize
+
+    @property
+    def claim_count(self) -> int:
+        return int.from_bytes(self.slots[-8:-4], "little") // CLAIM.itemsize
 
     @property
     def claims_ids(self) -> bool:
@@ -62,15 +81,20 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def header_span(self) -> Span:
         return Span(self.header_offset, self.header_length, lambda data: _sum(data) == self.header_checksum)
 
+    def words_span(self) -> Span:
+        length = self.header_offset - self.claims_offset
+        return Span(self.claims_offset, length, lambda data: _sum(data) == self.words_checksum)
+
     def claims_span(self, slots: range) -> Span:
-        table = np.frombuffer(self.slots, _SLOT)
-        bounds = [0, *table["end"].tolist()][slots.start : slots.stop + 1]
-        sums: list[int] = table["checksum"][slots.start : slots.stop].tolist()
+        """Where these slots lie in its packed claims. That is not a place in its object."""
+        table = _SLOTS.unpack(self.slots)
+        bounds = [0, *table[::2]][slots.start : slots.stop + 1]
+        sums = list(table[1::2][slots.start : slots.stop])
 
         def verify(data: Bytes) -> bool:
             return [_sum(part) & 0xFFFFFFFF for part in _split(data, bounds)] == sums
 
-        return Span(self.claims_offset + bounds[0], bounds[-1] - bounds[0], verify)
+        return Span(bounds[0], bounds[-1] - bounds[0], verify)
 
 
 class Column(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -80,6 +104,12 @@ class Column(msgspec.Struct, frozen=True, array_like=True, gc=False):
     starts: list[int]
     offsets: list[int]
     checksums: list[int]
+    plain_bytes: int = 0
+
+    @property
+    def data_bytes(self) -> int:
+        """As for a segment."""
+        return self.plain_bytes or self.offsets[-1] - self.offsets[0]
 
 
 def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
@@ -136,6 +166,12 @@ def cut(table: pa.Table) -> list[slice]:
     ]
 
 
+class Encoded(NamedTuple):
+    segment: Segment
+    data: bytes
+    packed_claims: Bytes
+
+
 def encode(
     epoch: int,
     op_id: str,
@@ -144,55 +180,63 @@ def encode(
     columns: Mapping[str, pa.Array],
     claims: Claims,
     is_removal: bool = False,
-) -> tuple[Segment, bytes]:
+) -> Encoded:
+    """Exact claims must be those of the `claimed_column`, if there is one."""
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [b"hedgerow segment" + os.urandom(16)]
     offset = len(parts[0])
     described = {}
     for name, array in columns.items():
-        starts = _page_starts(array)
-        batch = pa.record_batch([array], [""])
-        pages = [memoryview(batch.slice(start, stop - start).serialize()) for start, stop in pairwise(starts)]
-        offsets = np.cumsum([offset, *map(len, pages)]).tolist()
-        described[name] = Column(encode_type(array.type), starts, offsets, list(map(_sum, pages)))
-        parts += pages
+        starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
+        offsets, sums = [offset + end for end in ends], list(map(_sum, _split(pages, ends)))
+        described[name] = Column(encode_type(array.type), starts, offsets, sums, max(array.nbytes, ends[-1]))
+        parts.append(pages)
         offset = offsets[-1]
-    packed, slots = _encode_claims(claims)
+    packed, bounds = pack_claims(claims)
+    words = b"" if claims.exact else encode_words(producer or "", claims)
+    stored = packed if claims.exact and not claimed_column(columns) else words
     header = msgspec.msgpack.encode(Header(VERSION, op_id, described))
-    data = b"".join([*parts, packed, header])
-    size = len(next(iter(columns.values())))
+    data = b"".join([*parts, stored, header])
+    sums = [_sum(part) & 0xFFFFFFFF for part in _split(packed, bounds)]
     claims_hash = xxh3_128_digest(packed)
     layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
-    content_hash = blake3(layout + xxh3_128_digest(memoryview(data)[len(parts[0]) : offset])).digest(
-        _HASH_BYTES
+    content = blake3(layout + xxh3_128_digest(memoryview(data)[len(parts[0]) : offset]))
+    segment = Segment(
+        object=object_name(epoch, data),
+        size=len(next(iter(columns.values()))),
+        producer=producer,
+        keys=keys,
+        claims_offset=offset,
+        slots=_SLOTS.pack(*(number for pair in zip(bounds[1:], sums, strict=True) for number in pair)),
+        header_offset=offset + len(stored),
+        header_length=len(header),
+        header_checksum=_sum(header),
+        claims_hash=claims_hash,
+        content_hash=content.digest(_HASH_BYTES),
+        is_removal=is_removal,
+        plain_bytes=sum(column.plain_bytes for column in described.values()),
+        words_checksum=_sum(words) if words else 0,
     )
-    header_span = offset + len(packed), len(header), _sum(header)
-    entry = object_name(epoch, data), size, producer, keys, offset, slots, *header_span
-    return Segment(*entry, claims_hash, content_hash, is_removal), data
+    return Encoded(segment, data, packed)
 
 
-def decode_claims(segment: Segment, data: Bytes) -> Claims:
-    """All of a segment's claims, in the order of their positions."""
-    stored = np.frombuffer(data, CLAIM)
+def claimed_column(names: Container[str]) -> str | None:
+    """The column whose hashes are the exact claims of rows, or of archived keys. Revisions of rows have none."""
+    return next((name for name in ("id", "key") if name in names), None)
+
+
+def unpack_claims(segment: Segment, packed: Bytes) -> Claims:
+    stored = np.frombuffer(packed, CLAIM)
     order = np.argsort(stored["position"], kind="stable")
     return Claims(stored["key"][order], stored["detail"][order], exact=segment.claims_ids)
 
 
-def _encode_claims(claims: Claims) -> tuple[memoryview, bytes]:
-    slots = claims.slots()
-    order = np.argsort(slots, kind="stable")
-    stored = np.empty(len(order), CLAIM)
-    stored["key"], stored["detail"] = claims.keys[order], claims.details[order]
-    stored["position"] = claims.positions()[order]
-    packed = stored.view(np.uint8).data
-    table = np.empty(SLOTS, _SLOT)
-    table["end"] = np.cumsum(np.bincount(slots, minlength=SLOTS)) * CLAIM.itemsize
-    table["checksum"] = [_sum(part) & 0xFFFFFFFF for part in _split(packed, [0, *table["end"].tolist()])]
-    return packed, table.tobytes()
-
-
-def _page_starts(array: pa.Array) -> list[int]:
-    return [0, len(array)] if array.nbytes <= PAGE_BYTES else part_bounds(values.row_bytes(array), PAGE_BYTES)
+def _batches(array: pa.Array) -> values.Paged:
+    starts = (
+        [0, len(array)] if array.nbytes <= PAGE_BYTES else part_bounds(values.row_bytes(array), PAGE_BYTES)
+    )
+    pages = [values.as_page(array.slice(start, stop - start)) for start, stop in pairwise(starts)]
+    return values.Paged(starts, [0, *accumulate(map(len, pages))], b"".join(pages))
 
 
 def part_bounds(row_bytes: I64, target_bytes: int) -> list[int]:

@@ -27,4 +27,4 @@ class Index(ABC):
         return numbers
 
     def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027
-        """Say that this segment is about to be logged. Nothing depends on it."""
+        """Say that a segment with these packed claims is about to be logged. Nothing depends on it."""

@@ -9,6 +9,7 @@ from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padd
 from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, value_names
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
+from hedgerow.values.light import Paged, light_pages
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
 from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
@@ -16,6 +17,7 @@ from hedgerow.values.text import as_text
 __all__ = [
     "Hasher",
     "Page",
+    "Paged",
     "as_page",
     "as_text",
     "assemble",
@@ -26,6 +28,7 @@ __all__ = [
     "expanded_bytes",
     "fixed_bytes",
     "is_flat",
+    "light_pages",
     "logical_type",
     "padding_bytes",
     "restore",

@@ -1,22 +1,20 @@
-/* Copies runs of values out of serialized Arrow batches into one array. Through Arrow, each batch is decoded,
+/* Copies runs of values out of light pages and Arrow batches into one array. Through Arrow, a batch is decoded,
  * sliced, joined and then tidied, which costs several Python calls for a page and several passes over the bytes.
- * values/assembly.py is the only caller. Nothing in a batch is trusted to be within its bounds.
+ * values/assembly.py is the only caller. Nothing in a page is trusted to be within its bounds.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <stdint.h>
-#include <string.h>
 
-typedef int64_t i64;
-typedef uint8_t u8;
+#include "light.h"
+
 enum { NOTHING, BITS, FIXED, BYTES, LIST, GROUP }; /* As `Layout` in assembly.py. */
 #define UNLOCKED_BYTES (256 << 10) /* Handing over the interpreter lock costs more than a smaller copy. */
 #define MALFORMED "a page does not hold the values that it should"
 
-typedef struct { const u8 *at; i64 size; } Bytes;
 typedef struct { i64 page, start, length; } Piece; /* Page -1 stands for nulls. */
 typedef struct {
     Py_buffer view;
+    Light light; /* Its form is 0 for a batch. */
     Bytes nodes, buffers, body;
     i64 length;                /* These describe the level of the type that is being copied. */
     Bytes valid, first, second; /* `valid.at` is NULL if no value is null. */
@@ -53,6 +51,7 @@ static Bytes pairs(Bytes in, i64 at) { return part(in, at + 4, number(in, at, 4)
 
 static int parse(Page *page) {
     Bytes all = {page->view.buf, page->view.len}, head = part(all, 8, number(all, 4, 4));
+    if (number(all, 0, 4) != UINT32_MAX) return light_parse(&page->light, all, 1);
     i64 batch = follow(head, number(head, 0, 4), 2);
     page->nodes = pairs(head, follow(head, batch, 1));
     page->buffers = pairs(head, follow(head, batch, 2));
@@ -68,6 +67,12 @@ static Bytes buffer(Page *page, i64 index) {
 static int descend(Job *job, int layout, i64 width) {
     for (Page *page = job->pages; page < job->pages + job->count; page++) {
         if (!page->view.obj) continue;
+        if (page->light.form) {
+            int is_even = page->light.form == EVEN && page->light.width == width;
+            if (job->node || !(layout == BYTES || (layout == FIXED && is_even))) return 0;
+            page->length = page->light.count;
+            continue;
+        }
         i64 length = page->length = number(page->nodes, 16 * job->node, 8);
         page->valid = (Bytes){NULL, 0};
         if (length < 0 || length > INT32_MAX) return 0;
@@ -128,8 +133,8 @@ static u8 *add_buffer(Job *job, PyObject *buffers, i64 size) {
     return bytes;
 }
 
-static void fill(Job *job, int layout, i64 width, const Piece *pieces, const Piece *inner, i64 count,
-                 i64 length, int gaps, u8 *valid, u8 *first, u8 *second) {
+static int fill(Job *job, int layout, i64 width, const Piece *pieces, const Piece *inner, i64 count,
+                i64 length, int gaps, u8 *valid, u8 *first, u8 *second) {
     if (valid) memset(valid, 0, (length + 7) / 8);
     if (layout == BITS) memset(first, 0, (length + 7) / 8);
     if (layout == FIXED && gaps) memset(first, 0, length * width);
@@ -144,6 +149,13 @@ static void fill(Job *job, int layout, i64 width, const Piece *pieces, const Pie
         Page *page = &job->pages[piece.page];
         const u8 *from = page->first.at;
         if (valid) copy_bits(valid, at, page->valid.at, piece.start, piece.length);
+        if (page->light.form) {
+            u8 *to = offsets ? second + end : first + at * width;
+            if (!light_copy(&page->light, piece.start, piece.length, to, offsets ? offsets + at + 1 : NULL, end))
+                return 0;
+            if (offsets) end += inner[i].length;
+            continue;
+        }
         if (layout == BITS) copy_bits(first, at, from, piece.start, piece.length);
         if (layout == FIXED) copy(first + at * width, from + piece.start * width, piece.length * width);
         if (!offsets) continue;
@@ -152,6 +164,7 @@ static void fill(Job *job, int layout, i64 width, const Piece *pieces, const Pie
         if (layout == BYTES) copy(second + end, page->second.at + inner[i].start, inner[i].length);
         end += inner[i].length;
     }
+    return 1;
 }
 
 /* One level of a type, and those below it, as (length, buffers, children). */
@@ -179,6 +192,9 @@ static PyObject *level(Job *job, PyObject *shape, const Piece *pieces, i64 count
         if (!inner) continue;
         if (layout == GROUP) {
             items = (Piece){piece.page, piece.start * width, piece.length * width};
+        } else if (page && page->light.form) {
+            items = (Piece){piece.page, 0, light_size(&page->light, piece.start, piece.length)};
+            if (items.length < 0) goto malformed;
         } else if (page) {
             i64 start = offset_at(page->first.at, piece.start);
             i64 stop = offset_at(page->first.at, piece.start + piece.length);
@@ -201,8 +217,9 @@ static PyObject *level(Job *job, PyObject *shape, const Piece *pieces, i64 count
     if (layout != NOTHING && layout != GROUP && !(first = add_buffer(job, buffers, size))) goto done;
     if (layout == BYTES && !(second = add_buffer(job, buffers, inner_length))) goto done;
     PyThreadState *unlocked = size + inner_length > UNLOCKED_BYTES ? PyEval_SaveThread() : NULL;
-    fill(job, layout, width, pieces, inner, count, length, gaps, valid, first, second);
+    int is_filled = fill(job, layout, width, pieces, inner, count, length, gaps, valid, first, second);
     if (unlocked) PyEval_RestoreThread(unlocked);
+    if (!is_filled) goto malformed;
     for (Py_ssize_t i = 0; inner && i < PyTuple_GET_SIZE(members); i++) {
         PyObject *child = level(job, PyTuple_GET_ITEM(members, i), inner, count);
         int failed = !child || PyList_Append(children, child);

@@ -1,4 +1,4 @@
-"""Making one canonical array from runs of the values in serialized batches, with one copy of each byte."""
+"""Making one canonical array from runs of the values in pages, with one copy of each byte."""
 
 from enum import IntEnum
 from functools import lru_cache
@@ -15,7 +15,7 @@ from hedgerow.values.layout import TOO_LARGE, canonical, stride
 from hedgerow.values.logical import storage_type
 
 Page: TypeAlias = tuple[int, int, Any]
-"""The address of its first value, that after its last, and a serialized batch of one column, or None for nulls."""
+"""The address of its first value, that after its last, and a light page, a batch of one column, or None for nulls."""
 _I64: TypeAlias = NDArray[np.int64]
 
 
@@ -40,7 +40,7 @@ def assemble(type: pa.DataType, pages: list[Page], runs: tuple[_I64, _I64, _I64]
     firsts, stored, lengths = (np.ascontiguousarray(each, np.int64) for each in runs)
     try:
         level, met_nulls = _assembly.assemble(
-            _shape(type), pages, firsts, stored, lengths, length, pa.allocate_buffer
+            shape(type), pages, firsts, stored, lengths, length, pa.allocate_buffer
         )
     except OverflowError:
         raise InvalidInput(TOO_LARGE) from None
@@ -60,9 +60,9 @@ def _array(t: pa.DataType, length: int, buffers: list[Any], levels: list[Any]) -
 
 
 @lru_cache(4096)
-def _shape(t: pa.DataType) -> tuple[Layout, int, tuple[Any, ...]]:
+def shape(t: pa.DataType) -> tuple[Layout, int, tuple[Any, ...]]:
     t = storage_type(t)
-    members = tuple(_shape(t.field(at).type) for at in range(t.num_fields))
+    members = tuple(shape(t.field(at).type) for at in range(t.num_fields))
     if types.is_list(t) or types.is_map(t):
         return Layout.LIST, 0, members
     if types.is_string(t) or types.is_binary(t):

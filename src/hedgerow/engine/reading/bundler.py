@@ -19,7 +19,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
-from hedgerow.format.segment import CLAIM, Segment, decode_type
+from hedgerow.format.segment import Segment, decode_type
 from hedgerow.storage.objects import Absent, Damaged
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited, spawn
@@ -43,11 +43,10 @@ logger = logging.getLogger(__name__)
 
 def is_scattered(segment: Segment) -> bool:
     """Whether it holds small values, which are very few or lie far apart."""
-    words = (segment.header_offset - segment.claims_offset) // CLAIM.itemsize
     return (
         not (segment.claims_ids or segment.is_removal)
-        and (segment.size <= _TINY_VALUES or words * 4 > segment.size)
-        and segment.claims_offset <= segment.size * MAX_VALUE_BYTES + 4096
+        and (segment.size <= _TINY_VALUES or segment.claim_count * 4 > segment.size)
+        and segment.data_bytes <= segment.size * MAX_VALUE_BYTES + 4096
     )
 
 
@@ -192,7 +191,7 @@ class Bundler:
     async def _bundle(self, producer: str, numbers: list[int]) -> tuple[int, list[Bundle]]:
         """Bundle the first of these segments. Returns how far it got."""
         found = await self._engine.log.get(numbers)
-        sizes = np.cumsum([found[n].claims_offset + 16 * found[n].size if n in found else 0 for n in numbers])
+        sizes = np.cumsum([found[n].data_bytes + 16 * found[n].size if n in found else 0 for n in numbers])
         numbers = numbers[: int(sizes.searchsorted(2 * _PART_BYTES)) + 1]
         families: dict[bytes, list[Entries]] = {}
         for entries in await map_limited(lambda n: self._entries(n, found.get(n)), numbers, 32):

@@ -109,8 +109,7 @@ async def varying_bytes(engine: Engine, numbers: I64, types: Types, closely: boo
 
         async def measure(number: int) -> int:
             columns = (await engine.segments.header(segments[number])).columns
-            spans = [columns[name].offsets for name in names if name in columns]
-            return sum(offsets[-1] - offsets[0] for offsets in spans) // segments[number].size
+            return sum(columns[name].data_bytes for name in names if name in columns) // segments[number].size
 
         widths[wide] = np.array(await map_eagerly(measure, opened.tolist(), 32))[
             opened.searchsorted(numbers[wide])

@@ -1,0 +1,3 @@
+def encode(
+    offsets: object, data: object, width: int, count: int, page_bytes: int, /
+) -> tuple[bytes, bytes]: ...

@@ -1,0 +1,113 @@
+"""Light pages give back what was written, also by the specification, and damage is never a crash."""
+
+import contextlib
+import hashlib
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from spec_reader import id_claims, read_page, word_claims
+
+from hedgerow import values
+from hedgerow.format import claims
+
+EVEN, HEX, UNEVEN, CODED, EDITS = range(1, 6)
+COUNT = 700
+
+
+def digest(n):
+    return hashlib.md5(str(n).encode()).hexdigest()
+
+
+def column(make, type=None):
+    return pa.array([make(n) for n in range(COUNT)], type)
+
+
+COLUMNS = {
+    "hex": (HEX, column(digest)),
+    "upper-case hex": (EVEN, column(lambda n: digest(n).upper())),
+    "odd hex": (EVEN, column(lambda n: digest(n)[1:])),
+    "hex but for a digit in each page": (EVEN, column(lambda n: digest(n)[1:] + "0/:`g"[n % 5])),
+    "ordered hex": (EDITS, column(lambda n: f"{n:032x}")),
+    "paths": (EDITS, column(lambda n: f"speech/{n // 50}/é/{n // 50}_{n % 50}.flac")),
+    "growing": (EDITS, column(lambda n: "a" * (n % 256) if n % 3 else "a" * (n % 250) + str(n))),
+    "long paths": (UNEVEN, column(lambda n: "folder/" * 40 + str(n * n * n % 1009))),
+    "text": (UNEVEN, column(lambda n: digest(n)[: n % 33])),
+    "empty": (EVEN, column(lambda n: "")),
+    "bytes": (EVEN, column(lambda n: bytes.fromhex(digest(n)))),
+    "floats": (EVEN, column(lambda n: n / 7)),
+    "zeros of both signs": (CODED, column(lambda n: [0.0, -0.0][n % 2])),
+    "constant": (CODED, column(lambda n: 16000, pa.int32())),
+    "small numbers": (CODED, column(lambda n: n % 3, pa.int8())),
+    "languages": (CODED, column(lambda n: ["en", "de", "fr", "zh", "sw"][n % 5])),
+    "speakers": (CODED, column(lambda n: digest(n % 17)[: n % 17])),
+    "many speakers": (CODED, column(lambda n: digest(n * 256 // COUNT))),
+    "decimals": (CODED, column(lambda n: n % 7, pa.decimal128(20, 2))),
+    "uuids": (EVEN, column(lambda n: bytes.fromhex(digest(n)), pa.binary(16)).cast(pa.uuid())),
+}
+
+
+def paged(array, page_bytes):
+    starts, offsets, data = values.light_pages(array, page_bytes)
+    return [
+        (starts[i], starts[i + 1], bytes(data[offsets[i] : offsets[i + 1]])) for i in range(len(starts) - 1)
+    ]
+
+
+def read(type, pages, starts, lengths):
+    return values.assemble(type, pages, (np.cumsum(lengths) - lengths, starts, lengths), int(np.sum(lengths)))
+
+
+@pytest.mark.parametrize("name", COLUMNS)
+@pytest.mark.parametrize("page_bytes", [1, 300, 5000, 1 << 20])
+def test_any_runs_read_as_they_were_written(name, page_bytes):
+    form, whole = COLUMNS[name]
+    array, rng = whole[3:], np.random.default_rng(0)
+    pages = paged(array, page_bytes)
+    if page_bytes == 1 << 20:
+        assert [page[0] for _, _, page in pages] == [form]
+    specified = pa.concat_arrays([read_page(page, pa.schema([("", array.type)])) for _, _, page in pages])
+    assert values.equal(specified, array).all()
+    starts = np.append(rng.integers(0, len(array), 50), 0)
+    lengths = np.append(np.minimum(rng.geometric(0.05, 50), len(array) - starts[:50]), len(array))
+    expected = pa.concat_arrays([array.slice(*run) for run in zip(starts, lengths, strict=True)])
+    assert values.as_page(read(array.type, pages, starts, lengths)) == values.as_page(
+        values.canonical(expected)
+    )
+
+
+@pytest.mark.parametrize("array", [[1, None], [True], [[1]], [None], pa.array([b""], pa.binary(0))])
+def test_other_columns_have_none(array):
+    assert values.light_pages(pa.array(array), 1000) is None
+
+
+@pytest.mark.parametrize("name", COLUMNS)
+def test_a_malformed_page_is_refused_or_read_within_its_bounds(name):
+    array, rng = COLUMNS[name][1], random.Random(0)
+    ((_, _, page),) = paged(array, 1 << 20)
+    for _ in range(300):
+        damaged = bytearray(page[: rng.choice([len(page), rng.randrange(len(page))])])
+        for at in rng.sample(range(len(damaged)), min(len(damaged), 2)):
+            damaged[at % rng.choice([12, len(damaged)])] = rng.choice([0, 1, 4, 255, rng.randrange(256)])
+        with contextlib.suppress(ValueError):
+            assert len(read(array.type, [(0, COUNT, bytes(damaged))], [5], [COUNT - 5])) == COUNT - 5
+
+
+def test_ids_of_every_length_hash_as_specified():
+    rng, secret = random.Random(0), bytes(range(16))
+    for ids in ["é" * n for n in range(41)], [digest(n)[: rng.randrange(33)] * (n % 12) for n in range(203)]:
+        found = claims.claim_ids(secret, pa.array(["before", *ids])[1:])
+        assert list(zip(range(len(ids)), *(half.tolist() for half in found[:2]), strict=True)) == id_claims(
+            secret, ids
+        )
+
+
+def test_words_read_as_they_were_written():
+    addresses = np.array([0, 64, 65, 127, 128 * 64, *range(10**6, 10**6 + 200), 2**52 - 1])
+    made = claims.claim_addresses("p", addresses)
+    stored = claims.encode_words("p", made)
+    assert claims.claimed_addresses("p", claims.decode_words("p", stored)).tolist() == addresses.tolist()
+    assert list(word_claims("p", stored)) == list(zip(made.positions(), *made[:2], strict=True))
+    with pytest.raises(ValueError, match="malformed"):
+        claims.decode_words("p", stored[:-1])
