@@ -40,7 +40,10 @@ def main(writers: int, seconds: float) -> None:
             while (began := time.monotonic()) < start + seconds:
                 before, freed, now = sum(cycles), store.gc(), time.monotonic()
                 rate, used = (sum(cycles) - before) / (now - began), disk_bytes(Path(folder, "node1/objects"))
-                print(f"{now - start:6.0f} {now - began:6.1f} {freed.objects:8} {rate:9.0f} {used >> 20:6}", flush=True)
+                print(
+                    f"{now - start:6.0f} {now - began:6.1f} {freed.objects:8} {rate:9.0f} {used >> 20:6}",
+                    flush=True,
+                )
             stop.set()
             [each.result() for each in load]
         finally:

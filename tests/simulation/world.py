@@ -16,7 +16,7 @@ from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.access import OWNER
-from hedgerow.collect import archive, keys, ledger, logparts, parking
+from hedgerow.collect import archive, keys, ledger, logparts, parking, survivors
 from hedgerow.engine import batch, log, tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.writing import merged
@@ -39,6 +39,7 @@ SMALL_SIZES = [
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),
     (ledger, "_INLINE_BYTES", 150),
+    (survivors, "_INLINE_EPOCHS", 3),
     (batch, "SHARED_TAIL", 6),
     (batch, "PRIVATE_TAIL", 10),
 ]

@@ -10,7 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import encode
-from hedgerow.tasks import map_limited, offload
+from hedgerow.tasks import offload
 
 LEAST_KEYS = 1000
 LEAST_BYTES = 1 << 20
@@ -77,8 +77,7 @@ class Archiver:
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
         leaving = [key for key, at in self._resident if at <= upto]
         lanes = min(max(len(leaving) // _KEYS_A_LANE, _LEAST_LANES), _MOST_LANES)
-        shared = iter(leaving)
-        await map_limited(lambda _: keys.delete_paced(self._engine.refs, shared), range(lanes))
+        await keys.write_in_lanes(self._engine.refs, ((key, None) for key in leaving), lanes=lanes)
 
     async def _store(self) -> None:
         engine = self._engine

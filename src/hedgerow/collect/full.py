@@ -10,7 +10,7 @@ from contextlib import suppress
 from datetime import datetime
 from functools import partial
 
-from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark
+from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, survivors
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.patience import patient
 from hedgerow.collect.sweep import Swept, read_op, sweep
@@ -21,13 +21,15 @@ from hedgerow.format import records
 from hedgerow.format.records import decode, encode
 from hedgerow.outcomes import Collected
 from hedgerow.storage.objects import epoch_of
-from hedgerow.storage.refs import Entry, prefix_end
+from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, prefix_end
+from hedgerow.tasks import map_limited
 
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
 UNDECIDED = b"undecided"
 """The value of `keys.FULL` while every doubt may be withdrawn. Once some are final, the others' parents may be gone."""
+_PACKS_A_READ = MAX_TRANSACTION_KEYS - 1
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02
@@ -109,9 +111,10 @@ class _Collection:
         await self._doubt(start.epoch)
         await self._mark_again(start.epoch)
         packs = await self._decide()
+        await survivors.record(self._engine, self._mark.packs, start.epoch)
         segments = await self._delete(start.epoch)
         async for page in keys.pages(self._refs, records.UNHELD):
-            await keys.delete_paced(self._refs, (key for key, e in page if e.revision < start.revision))
+            await keys.write_in_lanes(self._refs, ((k, None) for k, e in page if e.revision < start.revision))
         seconds = asyncio.get_running_loop().time() - began
         report = Collected(self._freed, packs, segments, seconds, time.time(), start.epoch)
         ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
@@ -132,11 +135,16 @@ class _Collection:
 
     async def _doubt(self, before: int) -> None:
         """Ledgers list the packs, since a listing of the objects would leave out those on absent nodes."""
-        async for published in ledger.read(self._engine, range(1, before)):
+        searched = await survivors.epochs_to_search(self._engine, self._mark.packs, before)
+        async for published in ledger.read(self._engine, searched):
             unmarked = sorted(published.packs() - self._mark.packs.of(published.epoch))
-            gone = await self._engine.read_settled([records.GONE + name for name in unmarked])
-            doubts = (name for name, note in zip(unmarked, gone, strict=True) if note is None)
-            await keys.write_paced(self._refs, ((records.DOUBT + name, b"") for name in doubts), self._guard)
+            batches = (unmarked[at : at + _PACKS_A_READ] for at in range(0, len(unmarked), _PACKS_A_READ))
+            await map_limited(self._doubt_unless_gone, batches, keys.LANES)
+
+    async def _doubt_unless_gone(self, packs: list[str]) -> None:
+        gone = await self._engine.read_settled([records.GONE + name for name in packs])
+        doubts = (name for name, note in zip(packs, gone, strict=True) if note is None)
+        await keys.write_paced(self._refs, ((records.DOUBT + name, b"") for name in doubts), self._guard)
 
     async def _mark_again(self, since: int) -> None:
         """Mark from every pack that is too new for doubt, and from every head that a ref has had since the doubts.
@@ -163,16 +171,16 @@ class _Collection:
         await self._enter(b"")
         count, epoch, marked = 0, 0, set[str]()
         async for page in keys.pages(self._refs, records.DOUBT):
-            changes: list[tuple[str, bytes | None]] = []
+            gone = []
             for key, _ in page:
                 name = key.removeprefix(records.DOUBT)
                 if epoch_of(name) != epoch:
                     epoch, marked = epoch_of(name), self._mark.packs.of(epoch_of(name))
                 if name not in marked:
-                    count += 1
-                    changes.append((records.GONE + name, b""))
-                changes.append((key, None))
-            await keys.write_paced(self._refs, changes, self._guard)
+                    gone.append((records.GONE + name, b""))
+            await keys.write_in_lanes(self._refs, gone, self._guard)
+            await keys.write_in_lanes(self._refs, ((key, None) for key, _ in page), self._guard)
+            count += len(gone)
         # Without this, a rival could have withdrawn our doubts before we read them.
         await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
         return count
@@ -194,12 +202,13 @@ class _Collection:
         swept, _ = await keys.load(self._refs, keys.SWEPT, Swept())
         async for name in mark.upkeep(engine, swept.epoch):
             kept.add(name)
-        for epoch in await engine.objects.epochs():
-            if epoch < before:
-                names = kept.of(epoch) | self._mark.packs.of(epoch)
-                self._freed += await deletion.delete_others(engine, epoch, names)
-            else:
-                self._freed += await self._delete_unopened(epoch)
+
+        async def free(epoch: int) -> int:
+            if epoch >= before:
+                return await self._delete_unopened(epoch)
+            return await deletion.delete_others(engine, epoch, kept.of(epoch) | self._mark.packs.of(epoch))
+
+        self._freed += sum(await map_limited(free, await engine.objects.epochs(), keys.LANES))
         return len(dead)
 
     async def _delete_unopened(self, epoch: int) -> int:

@@ -9,6 +9,7 @@ from hedgerow.engine.directory import Listing
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode
 from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs, prefix_end
+from hedgerow.tasks import map_limited
 
 T = TypeVar("T")
 Page: TypeAlias = list[tuple[str, Entry]]
@@ -26,6 +27,8 @@ FULL_REPORT = "collector/full-report"
 PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 
+LANES = 8
+"""Calls that a full collection has under way at once. With one, each waits behind every writer, and it falls behind."""
 _FIRST_PAGE_KEYS = 32
 _PAGE_KEYS = 4000
 """etcd walks all the rest of a range for each page, and writes wait meanwhile. So pages are large, and ranges short."""
@@ -89,6 +92,17 @@ async def write_paced(
         await swap(refs, guards, batch)
         if len(batch) == MAX_TRANSACTION_KEYS:
             await asyncio.sleep(_REST_SECONDS)
+
+
+async def write_in_lanes(
+    refs: Refs,
+    changes: Iterable[tuple[str, bytes | None]],
+    guards: Mapping[str, int] = {},
+    lanes: int = LANES,
+) -> None:
+    """Apply changes in any order."""
+    shared = iter(changes)
+    await map_limited(lambda _: write_paced(refs, shared, guards), range(lanes))
 
 
 async def delete_paced(refs: Refs, keys: Iterable[str], guards: Mapping[str, int] = {}) -> None:

@@ -1,7 +1,7 @@
 """Ledgers: for each swept epoch, the objects that were published in it. Anything else there is garbage for ever."""
 
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 
 import msgspec
 
@@ -61,7 +61,7 @@ async def prepare(engine: Engine, ledger: Ledger) -> tuple[dict[str, int], dict[
     return guards, changes | {_key(ledger.epoch): encode(name)}
 
 
-async def locate(engine: Engine, swept: range) -> AsyncIterator[Ledger | str]:
+async def locate(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger | str]:
     """The ledgers of swept epochs, or the names of the objects that hold them."""
     for start in range(0, len(swept), _LEDGERS_AT_ONCE):
         names = list(map(_key, swept[start : start + _LEDGERS_AT_ONCE]))
@@ -71,7 +71,7 @@ async def locate(engine: Engine, swept: range) -> AsyncIterator[Ledger | str]:
             yield decode(stored, type=Ledger | str)
 
 
-async def read(engine: Engine, swept: range) -> AsyncIterator[Ledger]:
+async def read(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger]:
     async for located in locate(engine, swept):
         yield decode(await engine.objects.get(located), type=Ledger) if isinstance(located, str) else located
 
