@@ -174,6 +174,7 @@ READS = [
     messages.MissingAmong("x", "p", "k"),
     messages.Status(),
     messages.GetEpoch(),
+    messages.DeleteBranches([]),
     messages.Check("access"),
     changes.ListParts("x", "x", 0),
     changes.Compare("x", "x", []),
@@ -230,6 +231,20 @@ def test_requests_that_change_no_ref(stores, base, asked):
     """With `base` the store is not empty, so no restore begins."""
     let_in = {kind for kind, (_, store) in stores.items() if is_let_in(store, asked)}
     assert let_in == (READERS if asked in READS else STORE_ADMINS)
+
+
+@pytest.mark.parametrize("is_protected", [False, True], ids=["plain", "protected"])
+@pytest.mark.parametrize("case", ["delete", "delete by force"])
+def test_each_of_many_deletes_needs_what_it_needs_alone(root, stores, base, case, is_protected):
+    make, _, on_plain, on_protected = CHANGES[case]
+    for kind in sorted(READERS):
+        request = make(trunk := Trunk(root, base))
+        if is_protected:
+            root.protect(trunk.name)
+        (outcome,) = stores[kind][1].session.call(messages.DeleteBranches([request]))
+        is_allowed = kind in (on_protected if is_protected else on_plain)
+        assert getattr(outcome, "error", None) == (None if is_allowed else "Unauthorized")
+        assert (root.session.call(messages.GetRef(trunk.name)) is None) == is_allowed
 
 
 @pytest.mark.parametrize("is_protected", [False, True], ids=["plain", "protected"])

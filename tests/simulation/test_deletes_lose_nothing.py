@@ -192,6 +192,47 @@ def test_a_holder_that_goes_during_a_delete(prepare, monkeypatch):
     assert losses_at_every_call(prepare)
 
 
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_many_deletes_in_one_request_beside_others(seed):
+    """Among them are branches that hold only each other, and some whose holder goes by force meanwhile."""
+
+    async def story(world):
+        process, other, rng = await world.start(), await world.start(), world.random
+        history, collector = History(world, [other]), Collector(other.engine)
+        witness, names = Witness(world, history), [f"b{number}" for number in range(12)]
+        await history.branch("main")
+        for name in names:
+            await history.branch(name, "main")
+            await history.add(name, {name: 0})
+        for one, two in zip(names[:4:2], names[1:4:2], strict=True):
+            await history.merge(one, two)
+            await history.merge(two, one)
+        for name in names[4:]:
+            await history.merge(name, rng.choice(["main", "main", *names]) if name != names[-1] else "main")
+        for _ in range(3):
+            await collector.round()
+            await collector.park()
+        deletes = [messages.DeleteBranch(name, False, op_id=f"delete {name}") for name in names]
+        history.asked |= {each.op_id: (each, None) for each in deletes}
+
+        async def interfere(name):
+            await asyncio.sleep(rng.uniform(0, 0.1))
+            await (history.delete(name) if rng.random() < 0.5 else history.add(name, {"late": 0}))
+
+        request = messages.DeleteBranches(rng.sample(deletes, len(deletes)))
+        outcomes, *_ = await asyncio.gather(
+            process.request(request), *map(interfere, rng.sample(names[:-1], 3))
+        )
+        assert await other.request(request) == outcomes
+        assert witness.deletes
+        assert not witness.losses
+        assert names[-1] not in witness.heads
+        listed = await other.request(messages.ListRefs("", False))
+        assert {ref.name: ref.head for ref in listed} == witness.heads
+
+    simulate(seed, story, EAGER_PARKING if seed % 2 else ())
+
+
 def test_a_merge_is_not_remembered_for_longer_than_its_guard_holds():
     async def story(world):
         process = await world.start()

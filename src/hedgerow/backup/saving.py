@@ -36,11 +36,11 @@ async def save(
     cut, held = await copier.take_cut(), await read_all(refs)
     base = Cut(held) if held.get(records.ROLE) == records.BACKUP else None
     base_for(cut)
-    await _begin(refs, objects, held, cut)
+    before = await _begin(refs, objects, held, cut)
     cut = await copier.copy(cut, base_for)
     if base and not await contents.logs_agree(cut, base, objects):
         raise _refusal(cut, base)
-    await _publish(refs, objects, cut)
+    await _publish(refs, objects, before, cut)
     if not (earlier := base_for(cut)) or UNTIDY in held or copier.passes > 1 or _has_collected(earlier, cut):
         await _delete_all_but(objects, cut)
     else:
@@ -57,24 +57,26 @@ async def promote(refs: Refs, objects: Objects) -> None:
         await refs.commit({}, {records.ROLE: None, UNTIDY: None})
 
 
-async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> None:
+async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> Values:
+    """Returns what the refs now hold."""
     if held.get(records.ROLE) in (records.BACKUP, records.UNFINISHED):
         await refs.commit({}, {UNTIDY: b""})
-        return
+        return {**held, UNTIDY: b""}
     # Opening a folder founds a store in it. One that was never used may go.
     is_used = any(key.startswith((records.OP, records.REF, records.LOG, records.ROLE)) for key in held)
     is_source = held.get(records.STORE) == cut.values[records.STORE]
     if is_used or is_source or await identity.any_object(objects):
         raise InvalidInput("it holds a store that is not a backup; give the backup a folder of its own")
-    await refs.commit({}, changes_between(held, {records.ROLE: records.UNFINISHED}))
+    await refs.commit({}, changes_between(held, unfinished := {records.ROLE: records.UNFINISHED}))
+    return unfinished
 
 
-async def _publish(refs: Refs, objects: Objects, cut: Cut) -> None:
+async def _publish(refs: Refs, objects: Objects, held: Values, cut: Cut) -> None:
     """The new mark comes first, so that whichever refs a crash leaves have theirs."""
     mark = cut.history.mark.name
     await objects.put_mark(mark)
     wanted = cut.values | {records.ROLE: records.BACKUP, UNTIDY: b""}
-    await refs.commit({}, changes_between(await read_all(refs), wanted))
+    await refs.commit({}, changes_between(held, wanted))
     await objects.delete_marks([name for name in await objects.marks() if name != mark])
 
 

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import gc
 from datetime import UTC, datetime, timedelta
 from fnmatch import fnmatchcase
 
 import click
 
-from hedgerow import NotFound, NotMerged, RefInfo, Store
+from hedgerow import RefInfo, Store
 from hedgerow.cli.novelty import making_branch
 from hedgerow.cli.options import (
     UNIT_SECONDS,
@@ -19,6 +20,7 @@ from hedgerow.cli.options import (
     store_option,
 )
 from hedgerow.cli.output import echo_json, echo_table, safe
+from hedgerow.client.pruning import delete_merged
 
 
 def _age(ref: RefInfo) -> str:
@@ -118,18 +120,17 @@ def prune(store: Store, pattern: str, older_than: timedelta | None, dry_run: boo
 
     One to which nothing has been written may have a worker that is still computing. It goes only with --older-than.
     """
+    gc.set_threshold(50_000)  # With a folder, Python's collector would take half of the time.
+    chosen = [
+        ref
+        for ref in _select(store, pattern, older_than, merged=True)
+        if not (ref.protected or (ref.untouched and older_than is None))
+    ]
     deleted = []
-    for ref in _select(store, pattern, older_than, merged=True):
-        if ref.protected or (ref.untouched and older_than is None):
-            continue
-        try:
-            if not dry_run:
-                store.delete_branch(ref.name, head=ref.head)
-        except (NotMerged, NotFound):
-            continue  # written to, deleted or made again since the listing
-        deleted.append(ref.name)
+    for name in [ref.name for ref in chosen] if dry_run else delete_merged(store.session, chosen):
+        deleted.append(name)
         if not as_json:
-            click.echo(f"{'Would delete' if dry_run else 'Deleted'} {safe(ref.name)}")
+            click.echo(f"{'Would delete' if dry_run else 'Deleted'} {safe(name)}")
     if as_json:
         echo_json({"would_delete" if dry_run else "deleted": deleted})
     elif not deleted:

@@ -14,10 +14,12 @@ from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.folder import OpenFolder
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.request import Request
-from hedgerow.service.messages import AcceptRefs, Collect, Operation
+from hedgerow.service.messages import AcceptRefs, Collect, DeleteBranches, Operation
 from hedgerow.service.registry import serve
 from hedgerow.storage.mounts import may_write
 from hedgerow.threads import Pool
+
+_Write = Operation | DeleteBranches
 
 
 class Embedded:
@@ -32,12 +34,12 @@ class Embedded:
         return asyncio.run_coroutine_threadsafe(self._serve(request, data), event_loop(os.getpid())).result()
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
-        if isinstance(request, Operation | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
+        if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
         async with self._opening:
             folder = await self._ready_for(request)
         # A process that only reads leaves the collecting to others, unless it meets a collection left undone.
-        if isinstance(request, Operation):
+        if isinstance(request, _Write):
             folder.start_collector()
         try:
             return await serve(folder.engine, folder.coordinator, OWNER, request, data)
@@ -49,7 +51,7 @@ class Embedded:
         while True:
             if self._open is None:
                 self._open = await OpenFolder.at(self._path, even_torn=isinstance(request, AcceptRefs))
-            if await self._open.is_current(writes=isinstance(request, Operation | Collect)):
+            if await self._open.is_current(writes=isinstance(request, _Write | Collect)):
                 if not isinstance(request, AcceptRefs):
                     return self._open
                 folder, self._open = self._open, None

@@ -129,7 +129,7 @@ class Engine:
         epoch = decode(current.value, type=Epoch)
         stored = {key: entry.value for key, entry in zip(settled, found[len(keys) :], strict=True) if entry}
         if epoch.archived and (absent := [key for key in settled if key not in stored]):
-            stored |= await self._read_archive(absent, epoch.archived)
+            stored |= await self.read_archive(absent, epoch.archived)
         fence = Fence(epoch.number, current.revision)
         return epoch, fence, found[: len(keys)], [stored.get(key) for key in settled]
 
@@ -139,7 +139,7 @@ class Engine:
             found += (await self.read([], keys[start : start + MAX_TRANSACTION_KEYS - 1]))[2]
         return found
 
-    async def _read_archive(self, keys: list[str], upto: int) -> dict[str, bytes]:
+    async def read_archive(self, keys: list[str], upto: int) -> dict[str, bytes]:
         matches = await self.index.probe(
             claim_ids(self.store.archive_secret, pa.array(keys, pa.string())), upto
         )

@@ -8,6 +8,8 @@ import msgspec
 from hedgerow.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
 from hedgerow.request import Access, IfProtected, Position, Request
 
+MAX_DELETES = 500
+
 Piece: TypeAlias = tuple[int, int, int, int]
 """A segment's number, a start and a stop among its rows, and their size in bytes."""
 Sparse: TypeAlias = tuple[bytes, bytes, bytes]
@@ -56,6 +58,13 @@ class DeleteBranch(Operation, frozen=True):
     @property
     def target(self) -> str:
         return self.name
+
+
+class DeleteBranches(Request[list[Outcome]], frozen=True):
+    """Many deletes at once. It asks for no access, since each is admitted, and decided, as if it came alone."""
+
+    answer = list[Outcome]
+    deletes: Annotated[list[DeleteBranch], msgspec.Meta(max_length=MAX_DELETES)]
 
 
 class Protect(Operation, frozen=True):

@@ -22,7 +22,7 @@ _handlers: dict[type[Request[Any]], tuple[Handler, frozenset[str]]] = {}
 
 
 def handler(function: H) -> H:
-    """Register a function of a `request`, and of those of `engine`, `coordinator`, `permit` and `data` that it names.
+    """Register a function of a `request`, and of any of `engine`, `coordinator`, `caller`, `permit` and `data`.
 
     It returns the answer, a table, or a tuple of the two.
     """
@@ -45,6 +45,7 @@ async def serve(
     offered = {
         "engine": engine,
         "coordinator": coordinator,
+        "caller": caller,
         "permit": permit,
         "request": request,
         "data": data,

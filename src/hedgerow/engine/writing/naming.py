@@ -5,7 +5,7 @@ import os
 from msgspec.structs import replace
 
 from hedgerow import limits
-from hedgerow.engine import directory
+from hedgerow.engine import directory, pooling
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import Attempt, Stale
 from hedgerow.engine.writing import merged
@@ -81,6 +81,7 @@ async def protect(attempt: Attempt, name: str, is_protected: bool) -> Outcome:
 
 async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInfo]:
     """The next `PAGE` refs in the order of their names. Finding which are merged takes a read for each."""
+    engine = pooling.pooled(engine)
 
     async def describe(item: tuple[str, Ref]) -> RefInfo:
         name, ref = item
@@ -92,5 +93,7 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
 
     entries = await directory.Listing(engine).scan(f"{records.REF}{after}\0", prefix_end(records.REF), PAGE)
     return await map_limited(
-        describe, [(k.removeprefix(records.REF), decode(e.value, type=Ref)) for k, e in entries]
+        describe,
+        [(k.removeprefix(records.REF), decode(e.value, type=Ref)) for k, e in entries],
+        pooling.AT_ONCE,
     )

@@ -3,20 +3,20 @@
 import pyarrow as pa
 
 from hedgerow import limits
-from hedgerow.access import Permit
-from hedgerow.engine import directory
+from hedgerow.access import Caller, Permit
+from hedgerow.engine import directory, pooling
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import Intake, take_in
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.operation import Attempt, Intent, Stale, outcomes, perform
 from hedgerow.engine.writing import merges, naming, undo, writes
-from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.outcomes import Commit, Outcome
+from hedgerow.errors import InvalidInput, OpIdReused, Unauthorized, Unavailable
+from hedgerow.outcomes import Commit, Failure, Outcome
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.registry import handler
 from hedgerow.service.weighing import weigh
-from hedgerow.tasks import offload
+from hedgerow.tasks import map_limited, offload
 
 
 def intent_of(
@@ -53,6 +53,19 @@ async def delete_branch(engine: Engine, permit: Permit, request: messages.Delete
         [request.name],
         lambda attempt: naming.delete(attempt, request.name, request.force, request.head),
     )
+
+
+@handler
+async def delete_branches(engine: Engine, caller: Caller, request: messages.DeleteBranches) -> list[Outcome]:
+    shared = pooling.pooled(engine)
+
+    async def delete(one: messages.DeleteBranch) -> Outcome:
+        try:
+            return await delete_branch(shared, caller.admit(one), one)
+        except (InvalidInput, OpIdReused, Unauthorized) as refusal:
+            return Failure.of(refusal)
+
+    return await map_limited(delete, request.deletes, pooling.AT_ONCE)
 
 
 @handler
