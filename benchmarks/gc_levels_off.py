@@ -46,6 +46,10 @@ def main(writers: int, seconds: float) -> None:
                 )
             stop.set()
             [each.result() for each in load]
+            store.gc()
+            print(
+                f"at rest: {disk_bytes(Path(folder, 'node1/objects')) >> 20} MiB after {sum(cycles):,} cycles"
+            )
         finally:
             stop.set()
             local.down(Path(folder))
