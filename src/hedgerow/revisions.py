@@ -5,7 +5,7 @@ A *cell* is an id's row, or one key of a row. A revision of it is some content, 
 - its **names**. A first revision is named by its content, so equal work done twice is one revision. One that
   replaces another gets a new name.
 - its **removals**. Each is named after the content that it took away, and keeps that content out whatever name it
-  arrives under. It does not oppose other content, and stays in force beside it.
+  arrives under. It does not oppose other content, and stays in force beside it until that very content is restored.
 - its **past**: every name and removal that it supersedes.
 
 Joining two revisions forgets nothing: whatever either knew is among the result's names, removals or past. So joining
@@ -111,13 +111,16 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
     mints = refused = np.zeros(count, bool)
 
     if policy in MERGES:
-        # Without content or a removal, a side has nothing left with which to supersede.
-        can_lose = ~equal & ((we_have & they_have) | known.any(removals))
-        we_lose = we_are_struck | (can_lose & known.any(known.among(_OUR_NAMES) & known.among(_THEIR_PAST)))
-        they_lose = they_are_struck | (
-            can_lose & known.any(known.among(_THEIR_NAMES) & known.among(_OUR_PAST))
-        )
-        mints = we_have & they_have & ~equal & (we_lose == they_lose) & ~(we_are_struck | they_are_struck)
+        are_rivals = we_have & they_have & ~equal & ~(we_are_struck | they_are_struck)
+        is_removed = ~equal & known.any(removals)
+
+        def loses(side: int) -> Mask:
+            """Content yields to a rival that supersedes any of its names, but to absence only once it has none left."""
+            names = known.among(side)
+            return np.where(are_rivals, known.any(names & dead), is_removed & ~known.any(names & ~dead))
+
+        we_lose, they_lose = we_are_struck | loses(_OUR_NAMES), they_are_struck | loses(_THEIR_NAMES)
+        mints = are_rivals & (we_lose == they_lose)
         refused = mints & (policy == "merge") & ~np.asarray(lenient)
         keeps_ours = np.where(mints, policy != "source", we_have & ~we_lose)
         takes_theirs = ~keeps_ours & they_have & (mints | ~they_lose)
@@ -127,10 +130,8 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
     else:
         keeps_ours = we_have if policy == "fill" else equal
         takes_theirs = mints = ~keeps_ours & they_have
-        if policy == "undo":
-            removals = (removals & ~of_theirs) | (known.among(_REMOVAL) & ~equal[known.cells])
-        else:
-            removals &= ~takes_theirs[known.cells]
+        removals &= ~(of_theirs & takes_theirs[known.cells])
+        removals |= known.among(_REMOVAL) & ~equal[known.cells]
 
     # A superseded name stays dead. Revived, it would let the revision's own ancestors supersede it.
     sides = keeps_ours * _OUR_NAMES | (takes_theirs | (keeps_ours & equal)) * _THEIR_NAMES

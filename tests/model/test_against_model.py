@@ -249,7 +249,7 @@ class Histories(RuleBasedStateMachine):
         return answer
 
     def check(self, ref, point):
-        snapshot, rows, cells = self.store.snapshot(ref), point.content.rows, point.content.cells
+        snapshot, rows, cells = self.store.snapshot(ref), point.content.rows, point.content.values
         scanned = without_nulls(snapshot.scan().read_all())
         order = [row["id"] for row in scanned]
         assert sorted(scanned, key=lambda row: row["id"]) == point.content.samples()

@@ -118,7 +118,7 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
         snapshot = store.snapshot(commit.id)
         assert without_nulls(snapshot.scan().read_all().sort_by("id")) == content.samples()
         assert snapshot.keys() == Counter(
-            f"{producer}/{key}" for _, producer, key in content.cells if producer
+            f"{producer}/{key}" for _, producer, key in content.values if producer
         )
         contents[commit.id] = content
 

@@ -2,7 +2,7 @@
 
 | its link | its names | it is |
 | none | none | a first revision, named by its value |
-| an address | none | a replacement of the revision there, named after its segment |
+| an address | none | a replacement of the revision there, which has no removals, named after its segment |
 | minus an address | none | the very revision that is stored there, with the value copied |
 | an address, or none | given | any other. Its past is the given one, and all that the linked revision knew |
 """
@@ -34,17 +34,18 @@ class Revisions(NamedTuple):
     """It is 0 for a write's, and where there is no revision."""
     links: I64
     is_first: Mask
+    is_plain: Mask
+    """Whether it is a first revision or a bare replacement, neither of which has any removals."""
 
     @classmethod
     def first(cls, array: pa.Array, present: bool = True) -> "Revisions":
         nothing = np.zeros(len(array), np.int64)
-        return cls(array, np.full(len(array), present), nothing, nothing, np.ones(len(array), bool))
+        return cls(array, np.full(len(array), present), nothing, nothing, *np.ones((2, len(array)), bool))
 
     def take(self, which: I64) -> "Revisions":
         if len(which) == len(self.stored):
             return self
-        array, present, stored, links, is_first = self
-        return Revisions(array.take(which), present[which], stored[which], links[which], is_first[which])
+        return Revisions._make(field.take(which) for field in self)
 
     def origins(self) -> I64:
         """Where each was first stored."""
@@ -75,8 +76,9 @@ def _revisions(
     found, nothing = {}, Revisions.first(pa.nulls(len(stored)))
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
-        is_first = (links == 0) & (~_valid(columns[key + NAMES]) if key + NAMES in columns else True)
-        found[key] = Revisions(columns.get(key, nothing.values), present, stored, links, is_first)
+        is_plain = (links >= 0) & (~_valid(columns[key + NAMES]) if key + NAMES in columns else True)
+        array = columns.get(key, nothing.values)
+        found[key] = Revisions(array, present, stored, links, is_plain & (links == 0), is_plain)
     return found
 
 

@@ -214,6 +214,10 @@ class Draft:
     def release(self, number: int, segment: Segment, positions: I64) -> None:
         self._edits.append(_Edit(number, segment, positions, False, CONTESTED))
 
+    def contest(self, stored: I64) -> None:
+        """Note that the values at these addresses have lost their rows, so that no merge takes them unread."""
+        self._shadows.update(distinct(stored >> POSITION_BITS).tolist())
+
     def see(self, number: int) -> None:
         """Note that all of a segment is joined in, so that later merges can skip it."""
         self._seen.add(number)

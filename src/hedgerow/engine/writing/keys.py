@@ -128,8 +128,8 @@ class _Join:
         left &= ~are_same
         if policy in ("replace", "fill"):
             replaces = left & ~(self.equal if policy == "replace" else ours.present)
-            self._take(replaces, ours.stored)
-            left &= ~replaces & (policy == "replace")
+            self._take(replaces & ours.is_plain, ours.stored)
+            left &= np.where(replaces, ~ours.is_plain, policy == "replace")
         refused = np.zeros(len(left), bool)
         if policy == "attach":
             refused = left & ours.present & ~self.equal

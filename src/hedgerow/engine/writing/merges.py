@@ -238,7 +238,7 @@ class _Planner:
             self._draft, anchors, await self._after.holds(anchors), await self._source.holds(theirs)
         )
         is_plain = (anchors == theirs) & (fates == keys.HELD)
-        if is_plain.all() and not self._is_contested(number):
+        if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         matches = await self._probe(claims)
         standing, ours = [

@@ -21,6 +21,7 @@ async def carry(draft: Draft) -> None:
         np.fromiter(side, np.int64) for side in (draft.moves.carried, draft.moves.carried.values())
     )
     async for producer, names, part, stored in _find(draft, draft.target, (), anchors, with_removals=True):
+        draft.contest(stored)
         async for at, found in value_revisions.read(draft.engine.segments, names, stored):
             made = []
             for key, each in found.items():
@@ -37,9 +38,11 @@ async def count(draft: Draft) -> None:
     if not draft.moves:
         return
     left, came = np.array(draft.moves.left, np.int64), np.array(draft.moves.came, np.int64)
-    async for producer, names, _, stored in _find(draft, draft.target, (), left):
-        draft.counts.removed += len(stored) * len(names)
-        draft.lost.update({f"{producer}/{key}": len(stored) for key in names})
+    async for producer, names, _, stored in _find(draft, draft.target, (), left, with_removals=True):
+        draft.contest(stored)
+        lost = int(np.count_nonzero(await draft.engine.segments.have_values(stored)))
+        draft.counts.removed += lost * len(names)
+        draft.lost.update({f"{producer}/{key}": lost for key in names})
     async for producer, names, _, stored in _find(draft, await draft.so_far(), list(draft.types), came):
         draft.counts.added += len(stored) * len(names)
         for at, types in await layouts.groups(draft.engine.segments, stored, names):

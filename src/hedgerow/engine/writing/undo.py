@@ -173,8 +173,8 @@ class _Revert:
         earlier, anchors = [
             await row_revisions.translate(engine, changed, self._after, v) for v in (self._before, now)
         ]
-        # The keys of a row that the commit brought leave with it.
-        at = np.flatnonzero(await self._before.holds(earlier) & (anchors != 0))
+        # The keys of a row that the commit was the first to bring just leave with it.
+        at = np.flatnonzero((earlier != 0) & (anchors != 0))
         stored, anchors = addresses_of(number, segment)[gained][at], anchors[at]
         fates = moves.fates(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
         before, after, ours = [
