@@ -244,7 +244,7 @@ def test_bad_arguments_are_refused(store, n):
         {"fn": None},
         {"batch_size": 0},
         {"batch_bytes": 0},
-        {"where": "x > 1"},
+        {"where": "x >"},
     ):
         with pytest.raises(InvalidInput):
             store.enrich(**good | wrong)

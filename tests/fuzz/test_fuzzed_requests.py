@@ -12,8 +12,9 @@ import pytest
 import hedgerow
 from hedgerow.client.connection import Connection
 from hedgerow.enrich import protocol
+from hedgerow.filters import parse
 from hedgerow.outcomes import Failure
-from hedgerow.service import changes, messages, wire
+from hedgerow.service import changes, messages, questions, wire
 
 ROUNDS = 400
 NUMBERS = [0, -1, 1, 2, 2**16, 2**31, 2**47, 2**48, 2**62, 2**63 - 1, 2**63, 2**64 - 1, -(2**63)]
@@ -65,6 +66,7 @@ def reads(node):
     job = protocol.Job(node.branch, scope.line, "p", ("k",), b"")
     samples = protocol.Samples.of(np.arange(3) + (pieces[0][0] << 16))
     ids, columns = pa.table({"id": ["a", "c"]}), ["id", "payload", "p/k"]
+    passes = questions.Passes(head, parse("id not in ['a'] and payload > b'A'").encode())
     return [
         (messages.ListPieces(head, 0, 3, columns), None),
         (messages.Read(head, pieces, columns), None),
@@ -74,6 +76,10 @@ def reads(node):
         (messages.CountMissing(head, "p", "k", pieces), None),
         (messages.SampleMissing(head, "p", "k", pieces), None),
         (messages.MissingAmong(head, "p", "k"), ids),
+        (questions.Tally(passes, [0]), None),
+        (questions.GetParts(passes, [0]), None),
+        (questions.Sift(head, 0, b"\xa0", columns), None),
+        (questions.Locate(head), ids),
         (messages.ListCommits([head], 5, True), None),
         (messages.ListWaypoints(head), None),
         (messages.ListRefs("", False), None),

@@ -14,7 +14,7 @@ from hedgerow import Unauthorized
 from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
 from hedgerow.enrich import protocol
-from hedgerow.service import changes, handlers, messages, registry, tokens  # noqa: F401
+from hedgerow.service import changes, handlers, messages, questions, registry, tokens  # noqa: F401
 from hedgerow.service.messages import Operation
 
 KINDS = {
@@ -172,6 +172,10 @@ READS = [
     messages.CountMissing("x", "p", "k", []),
     messages.SampleMissing("x", "p", "k", []),
     messages.MissingAmong("x", "p", "k"),
+    questions.Tally(questions.Passes("x", b""), []),
+    questions.GetParts(questions.Passes("x", b""), []),
+    questions.Sift("x", 0, b"", ["id"]),
+    questions.Locate("x"),
     messages.Status(),
     messages.GetEpoch(),
     messages.DeleteBranches([]),

@@ -93,7 +93,7 @@ def test_take_answers_by_position(loaded):
 @pytest.mark.parametrize(
     ("options", "error", "text"),
     [
-        ({"where": "n > 1"}, InvalidInput, "Arrow expression"),
+        ({"where": 1}, InvalidInput, "Arrow expression"),
         ({"where": pc.field("nope") > 1}, NotFound, "nope"),
         ({"where": pc.field("lang") > 1}, InvalidInput, "greater"),
         ({"where": pc.field("n") + 1}, InvalidInput, "true or false"),

@@ -15,7 +15,6 @@ from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.novelty import making_branch
 from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
 from hedgerow.cli.output import echo_json, safe
-from hedgerow.cli.where import parse_where
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.times import UNITS
@@ -172,10 +171,10 @@ def export(
     **options: Any,
 ) -> None:
     """Write REF, with its audio, into a new or empty FOLDER."""
-    snapshot, filter = store.snapshot(ref), None if where is None else parse_where(where)
+    snapshot = store.snapshot(ref)
     _run(
         lambda **watchers: export_snapshot(
-            snapshot, folder, format, where=filter, shard_bytes=shard_mib << 20, **options, **watchers
+            snapshot, folder, format, where=where, shard_bytes=shard_mib << 20, **options, **watchers
         ),
         lambda report: f"Exported {report.commit} to {folder} as {format}: {report.added:,} rows",
         as_json,

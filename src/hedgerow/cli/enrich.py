@@ -21,7 +21,6 @@ from tqdm import tqdm
 from hedgerow import EnrichmentFailed, EnrichmentReport, HedgerowError, InvalidInput, Store, Unavailable
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
-from hedgerow.cli.where import parse_where
 from hedgerow.cluster.node.children import dying_with_parent
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
@@ -67,14 +66,13 @@ def enrich(
         snapshot = store.snapshot(trunk)
         return min(snapshot.count(f"{producer}/{key}") for key in keys)
 
-    filter = None if where is None else parse_where(where)
     run = partial(
         store.enrich,
         trunk,
         producer,
         keys,
         columns=columns or None,
-        where=filter,
+        where=where,
         batch_size=batch_size,
         batch_bytes=batch_mb << 20,
     )

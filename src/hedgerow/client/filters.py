@@ -1,110 +1,145 @@
-"""Filters. They run in the client, so that no node ever has to trust an expression."""
+"""The rows of a commit that pass a filter."""
 
-import re
-from collections.abc import Iterable, Iterator
-from typing import Any
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import values
-from hedgerow.client.streams import Source
-from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.client import questions
+from hedgerow.client.streams import Source, prefetch
+from hedgerow.errors import InvalidInput
+from hedgerow.filters import bits
 from hedgerow.format.claims import I64, Mask
+from hedgerow.service import messages
+from hedgerow.service.questions import MAX_LOCATED, Locate, Passes
 
-_CHUNK_BYTES = 64
-_CHUNKS_AT_ONCE = 1 << 15
+if TYPE_CHECKING:
+    from hedgerow.filters.filter import Filter
 
-
-class Filter:
-    def __init__(self, where: Any, schema: pa.Schema) -> None:
-        from pyarrow.compute import Expression  # Imported late, since most workers never filter.
-
-        if not isinstance(where, Expression):
-            raise InvalidInput(
-                f'where must be an Arrow expression, such as pc.field("id") == "a": {where!r:.80}'
-            )
-        if "FieldPath(" in str(where):
-            raise InvalidInput(f"where must refer to columns by name: {where!s:.200}")
-        self.where = where
-        try:
-            outcome = self._evaluate(pa.Table.from_batches([], schema))
-        except pa.ArrowException as error:
-            reason = str(error).partition(" in id: ")[0]
-            if missing := re.fullmatch(r"No match for FieldRef\.Name\((.*)\)", reason):
-                raise NotFound(f"where: there is no column {missing[1]!r:.500}") from None
-            raise (NotFound if "No match for" in reason else InvalidInput)(f"where: {reason:.500}") from None
-        if outcome.type != pa.bool_():
-            raise InvalidInput(f"where must be true or false for each row, not {outcome.type}")
-        self.columns = self._used(schema, schema.names) or ["id"]
-
-    def masks(self, source: Source) -> Iterator[Mask]:
-        """For each batch of rows in turn, which of them pass. Null does not."""
-        for batch in source.between(0, source.rows, self.columns):
-            yield self.mask(pa.table(batch))
-
-    def mask(self, rows: pa.Table) -> Mask:
-        try:
-            passed: Mask = self._evaluate(rows).fill_null(False).to_numpy()
-        except pa.ArrowException as error:
-            raise InvalidInput(f"where: {error!s:.500}") from None
-        return passed
-
-    def positions(self, source: Source) -> Iterator[I64]:
-        start = 0
-        for mask in self.masks(source):
-            yield np.flatnonzero(mask) + start
-            start += len(mask)
-
-    def _evaluate(self, table: pa.Table) -> pa.ChunkedArray:
-        from pyarrow import acero
-
-        steps = [
-            acero.Declaration("table_source", acero.TableSourceNodeOptions(values.without_extensions(table))),
-            acero.Declaration("project", acero.ProjectNodeOptions([self.where])),
-        ]
-        return acero.Declaration.from_sequence(steps).to_table(use_threads=False).column(0)
-
-    def _used(self, schema: pa.Schema, suspects: list[str]) -> list[str]:
-        """Arrow does not say which columns an expression uses, so find those without which it fails."""
-        dropped = set(suspects)
-        rest = [field for field in schema if field.name not in dropped]
-        try:
-            self._evaluate(pa.Table.from_batches([], pa.schema([*rest, ("", pa.null())])))
-        except pa.ArrowInvalid:
-            half = len(suspects) // 2
-            return (
-                self._used(schema, suspects[:half]) + self._used(schema, suspects[half:])
-                if half
-                else suspects
-            )
-        return []
+_KEPT_SPANS = 1024
+_SPANS_A_REQUEST = 8
 
 
-class Passed:
-    """The rows that pass a filter, at a bit for each row of the commit."""
+class Stretch(NamedTuple):
+    start: int
+    passes: Mask
 
-    def __init__(self, masks: Iterable[Mask], rows: int) -> None:
-        bits = np.zeros((rows // (8 * _CHUNK_BYTES) + 1) * _CHUNK_BYTES, np.uint8)
-        start = 0
-        for mask in masks:
-            packed = np.packbits(np.concatenate([np.zeros(start % 8, bool), mask]))
-            bits[start // 8 :][: len(packed)] |= packed
-            start += len(mask)
-        self._chunks = bits.reshape(-1, _CHUNK_BYTES)
-        counts = np.bitwise_count(self._chunks.view(np.uint64)).sum(axis=1, dtype=np.int64)
-        self._before = np.concatenate([[0], np.cumsum(counts)])
-        self.count = int(self._before[-1])
+
+Group: TypeAlias = Stretch | I64
+"""Some rows that pass. An array has their ascending positions."""
+
+
+class Listed:
+    """For a filter that names ids. They are looked up, and only their rows are tested."""
+
+    def __init__(self, source: Source, filter: "Filter", ids: pa.Array) -> None:
+        self._source, self._filter, self._ids = source, filter, ids
+        self._found: I64 | None = None
+
+    def count(self) -> int:
+        return len(self._positions())
+
+    def positions(self, indexes: I64) -> I64:
+        return self._positions()[indexes]
+
+    def groups(self, indexes: range | None) -> Iterator[Group]:
+        yield self._positions()[slice(indexes.start, indexes.stop) if indexes is not None else slice(None)]
+
+    def _positions(self) -> I64:
+        if self._found is None:
+            source, filter = self._source, self._filter
+            found = source.session.fetch(Locate(source.commit), pa.table({"id": self._ids}))
+            rows = source.answers(messages.Take(source.commit, filter.columns), found) if len(found) else ()
+            self._found = found[0].to_numpy()[np.concatenate([np.zeros(0, bool), *map(filter.mask, rows)])]
+        return self._found
+
+
+class Spans:
+    """A bit for each row, by spans of rows. The store evaluates and shares them, and this fetches those that it needs.
+
+    An expression that no store would take, such as one with the user's own function, is evaluated here.
+    """
+
+    def __init__(self, source: Source, filter: "Filter", span_rows: int) -> None:
+        self._source, self._filter, self._span = source, filter, span_rows
+        self._spans = range(-(-source.rows // span_rows))
+        self._question = None
+        with suppress(InvalidInput):
+            self._question = Passes(source.commit, filter.encode())
+        self._held: dict[int, bytes] = {}
+        self._totals: I64 | None = None
+
+    def count(self) -> int:
+        return int(self._before()[-1])
 
     def positions(self, indexes: I64) -> I64:
         """Where the rows with these indexes, among those that pass, are in the commit."""
-        found = np.empty(len(indexes), np.int64)
-        for start in range(0, len(indexes), _CHUNKS_AT_ONCE):
-            part = indexes[start : start + _CHUNKS_AT_ONCE]
-            holders = self._before.searchsorted(part, "right") - 1
-            chunks, which = np.unique(holders, return_inverse=True)
-            counts = self._before[chunks + 1] - self._before[chunks]
-            members = np.flatnonzero(np.unpackbits(self._chunks[chunks]).view(bool))
-            picked = members[(np.cumsum(counts) - counts)[which] + part - self._before[holders]]
-            found[start : start + len(part)] = picked + (holders - which) * 8 * _CHUNK_BYTES
+        before, order = self._before(), np.argsort(indexes, kind="stable")
+        wanted, found = indexes[order], np.empty(len(indexes), np.int64)
+        bounds = wanted.searchsorted(before)
+        for number, encoded in self._bits(np.flatnonzero(np.diff(bounds)).tolist()).items():
+            part = slice(bounds[number], bounds[number + 1])
+            own, rows = wanted[part] - before[number], self._rows(number)
+            first, passes = bits.between(encoded, len(rows), own[0], own[-1] + 1)
+            found[order[part]] = np.flatnonzero(passes)[own - own[0]] + rows.start + first
         return found
+
+    def groups(self, indexes: range | None) -> Iterator[Group]:
+        """The rows with these indexes, or else all that pass, as they are found."""
+        if indexes is None:
+            numbers = self._spans if self._totals is None else np.flatnonzero(np.diff(self._totals)).tolist()
+            for number, encoded in self._stream(numbers, 1):
+                yield Stretch(number * self._span, bits.decode(encoded, len(self._rows(number))))
+            return
+        before = self._before()
+        bounds = before.clip(indexes.start, max(indexes.start, indexes.stop))
+        for number, encoded in self._stream(np.flatnonzero(np.diff(bounds)).tolist(), _SPANS_A_REQUEST):
+            rows = self._rows(number)
+            ends = bounds[number : number + 2] - before[number]
+            first, passes = bits.between(encoded, len(rows), *ends.tolist())
+            yield Stretch(rows.start + first, passes)
+
+    def _stream(self, numbers: Sequence[int], step: int) -> Iterator[tuple[int, bytes]]:
+        lots = [list(numbers[at : at + step]) for at in range(0, len(numbers), step)]
+        for found in prefetch(self._bits, lots, 4) if len(lots) > 1 else map(self._bits, lots):
+            yield from found.items()
+
+    def _before(self) -> I64:
+        if self._totals is None:
+            self._totals = (
+                questions.totals(self._source.session, self._question, len(self._spans))
+                if self._question
+                else np.cumsum([0, *(np.count_nonzero(group[1]) for group in self.groups(None))])
+            )
+        return self._totals
+
+    def _bits(self, numbers: list[int]) -> dict[int, bytes]:
+        held = self._held
+        if lacking := [number for number in numbers if number not in held]:
+            if self._question:
+                held.update(questions.fetch(self._source.session, self._question, lacking))
+                if len(held) > _KEPT_SPANS:
+                    self._held = {}
+            else:
+                held.update({number: self._evaluate(self._rows(number)) for number in lacking})
+        return {number: held[number] for number in numbers}
+
+    def _evaluate(self, rows: range) -> bytes:
+        batches = self._source.between(rows.start, rows.stop, self._filter.columns)
+        return bits.encode(np.concatenate([self._filter.mask(pa.table(batch)) for batch in batches]))
+
+    def _rows(self, number: int) -> range:
+        return range(self._source.rows)[number * self._span :][: self._span]
+
+
+Passed: TypeAlias = Listed | Spans
+
+
+def passed(source: Source, filter: "Filter", schema: pa.Schema) -> Passed:
+    """It reads nothing yet."""
+    filter.check(schema)
+    if filter.ids is not None and len(filter.ids) <= MAX_LOCATED:
+        return Listed(source, filter, filter.ids)
+    return Spans(source, filter, filter.span_rows(schema))

@@ -6,6 +6,7 @@ from pathlib import Path
 from time import monotonic
 
 from hedgerow.backup.sealed import SealedObjects, SealedRefs
+from hedgerow.client.folder_board import FolderBoard
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
@@ -36,6 +37,7 @@ class OpenFolder:
         self.engine = engine
         working = working_folder(path)
         self.coordinator = FolderCoordinator(working / "runs")
+        engine.answers.board = FolderBoard(working / "answers")
         self._path = path
         self._signs = list(filter(Path.is_dir, {_index_folder(at, opened) for at in (path, working)}))
         """They go when the folder is deleted, or when another process starts a new history in it."""

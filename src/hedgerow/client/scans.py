@@ -2,35 +2,58 @@
 
 from collections import deque
 from collections.abc import Iterable, Iterator
+from itertools import chain, groupby
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.client import shuffle
-from hedgerow.client.filters import Filter, Passed
+from hedgerow.client.filters import Group, Passed, Stretch
 from hedgerow.client.streams import BATCH_BYTES, BATCH_ROWS, Source, prefetch
+from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
+from hedgerow.service.questions import Sift
 
 _SAMPLE_ROWS = 16
 _SAMPLE_BYTES = 32 << 20
 _JOINED_BYTES = 1 << 30
 _TAKES_AT_ONCE = 4
+_FEW_ROWS = 16
+_SPARSEST_SIFT = 16
 
 
-def filtered(source: Source, columns: list[str], filter: Filter) -> Iterator[pa.RecordBatch]:
-    """All the rows that pass, as they are found."""
-    step = batch_rows(sample_bytes(source, columns), columns)
-    yield from source.at(_split(filter.positions(source), step), columns)
+def filtered(source: Source, schema: pa.Schema, groups: Iterable[Group]) -> Iterator[pa.RecordBatch]:
+    columns, is_narrow = schema.names, are_narrow(schema)
+
+    def sift(group: Group) -> pa.Table | I64:
+        """The rows, or else their positions."""
+        if not isinstance(group, Stretch):
+            return group
+        if is_narrow and np.count_nonzero(group.passes) * _SPARSEST_SIFT > len(group.passes):
+            request = Sift(source.commit, group.start, np.packbits(group.passes).tobytes(), columns)
+            if (table := source.session.exchange(request)[1]) is not None:
+                return table
+        return np.flatnonzero(group.passes) + group.start
+
+    sifted = prefetch(sift, groups) if is_narrow else map(sift, groups)
+    for is_read, found in groupby(sifted, lambda each: isinstance(each, pa.Table)):
+        if is_read:
+            yield from chain.from_iterable(map(pa.Table.to_batches, found))
+        else:
+            yield from source.at((part for each in found for part in _sized(source, columns, each)), columns)
 
 
-def passed_between(
-    source: Source, columns: list[str], passed: Passed, rows: range
-) -> Iterator[pa.RecordBatch]:
-    step = batch_rows(sample_bytes(source, columns), columns)
-    groups = (np.arange(start, min(start + step, rows.stop)) for start in rows[::step])
-    yield from source.at(map(passed.positions, groups), columns)
+def _sized(source: Source, columns: list[str], positions: I64) -> Iterator[I64]:
+    """Divide positions into batches, by the sizes of the first pieces among which they lie."""
+    if len(positions) <= _FEW_ROWS:
+        return _split([positions], _FEW_ROWS)
+    start = int(positions[0])
+    stop = min(int(positions[-1]) + 1, start + BATCH_ROWS)
+    pieces = source.session.call(messages.ListPieces(source.commit, start, stop, columns))
+    widest = max(size_bytes // (last - first) for _, first, last, size_bytes in pieces)
+    return _split([positions], min(max(BATCH_BYTES // max(widest, 1), 1), BATCH_ROWS))
 
 
 def shuffled(

@@ -6,22 +6,19 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from numbers import Integral
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.client import scans
-from hedgerow.client.filters import Filter, Passed
+from hedgerow.client import filters, scans
 from hedgerow.client.session import Session
 from hedgerow.client.shuffle import buffers, default_buffer_rows
 from hedgerow.client.streams import Source
 from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.filters import Where, parse
 from hedgerow.service import messages
-
-if TYPE_CHECKING:
-    from pyarrow.compute import Expression
 
 
 @dataclass(frozen=True)
@@ -46,12 +43,12 @@ class Snapshot:
         """How many rows have a revision of each "producer/key"."""
         return dict(self._description.counts)
 
-    def count(self, column: str | None = None, *, where: Expression | None = None) -> int:
+    def count(self, column: str | None = None, *, where: Where | None = None) -> int:
         """The rows, those that have a revision of "producer/key", or those that pass a filter."""
         if where is not None:
             if column is not None:
                 raise InvalidInput("count takes a column or a filter, not both")
-            return self._passed(where).count
+            return self._passed(where).count()
         if isinstance(column, str) and "/" in column:
             return self._description.counts.get(column, 0)
         self._select(None if column is None else [column])
@@ -62,16 +59,16 @@ class Snapshot:
         columns: Sequence[str] | None = None,
         shard: tuple[int, int] | None = None,
         *,
-        where: Expression | None = None,
+        where: Where | None = None,
         shuffle: int | None = None,
         buffer_rows: int | None = None,
         start: int = 0,
     ) -> pa.RecordBatchReader:
         """Stream the rows. The same arguments always give the same bytes.
 
-        `where` keeps the rows for which an Arrow expression is true. `shuffle` is a seed; it mixes blocks from
-        all over the commit in a buffer of `buffer_rows`, by default about 256 MB. `shard=(i, n)` then gives one
-        of n parts that differ by a row at most, and `start` leaves out that many of its first rows, to resume.
+        `where` keeps the rows for which a filter, as text or an Arrow expression, is true. `shuffle` is a seed; it
+        mixes blocks from all over the commit in a buffer of `buffer_rows`, by default about 256 MB. `shard=(i, n)` then
+        gives one of n parts that differ by a row at most, and `start` leaves out that many of its first rows.
         """
         schema = self._select(columns)
         names, start = schema.names, whole_number("start", start, 0)
@@ -79,21 +76,20 @@ class Snapshot:
         if buffer_rows is not None:
             buffer_rows = whole_number("buffer_rows", buffer_rows, 1)
         index, count = _shard(shard)
-        filter = None if where is None else Filter(where, self.schema)
+        passed = None if where is None else self._passed(where)
 
         def batches() -> Iterator[pa.RecordBatch]:
             source = self._source
-            if filter and count == 1 and seed is None and not start:
-                return scans.filtered(source, names, filter)
-            passed = self._passed(where) if filter else None
-            total = passed.count if passed else source.rows
+            if passed and count == 1 and seed is None and not start:
+                return scans.filtered(source, schema, passed.groups(None))
+            total = passed.count() if passed else source.rows
             rows = range(total * index // count, total * (index + 1) // count)
             if seed is not None:
                 size = buffer_rows or default_buffer_rows(sum(self._sizes.values()))
                 planned = buffers(total, seed, size, rows, start)
                 return scans.shuffled(source, names, passed, planned, scans.batch_rows(self._sizes, names))
             if passed:
-                return scans.passed_between(source, names, passed, rows[start:])
+                return scans.filtered(source, schema, passed.groups(rows[start:]))
             return source.between(rows.start + start, rows.stop, names)
 
         return pa.RecordBatchReader.from_batches(schema, batches())
@@ -104,7 +100,7 @@ class Snapshot:
         return self._source.look_up(request, id_table(ids))
 
     def take(
-        self, positions: Any, columns: Sequence[str] | None = None, *, where: Expression | None = None
+        self, positions: Any, columns: Sequence[str] | None = None, *, where: Where | None = None
     ) -> pa.Table:
         """The rows at these positions of `scan(where=where)`, in the order asked."""
         schema, total = self._select(columns), self.count(where=where)
@@ -161,14 +157,15 @@ class Snapshot:
     def _sizes(self) -> dict[str, int]:
         return scans.sample_bytes(self._source, self.schema.names)
 
-    def _passed(self, where: Expression) -> Passed:
+    def _passed(self, where: Where) -> filters.Passed:
         """The latest filter's rows are remembered, and travel with the snapshot to loader workers."""
-        filter, passed = vars(self).get("_latest_filter", (None, None))
-        if not (filter and isinstance(where, type(filter.where)) and where.equals(filter.where)):
-            filter = Filter(where, self.schema)
-            passed = Passed(filter.masks(self._source), self._source.rows)
-            vars(self)["_latest_filter"] = filter, passed
-        assert isinstance(passed, Passed)
+        latest, passed = vars(self).get("_latest_filter", (None, None))
+        if type(where) is not type(latest) or not (
+            where == latest if isinstance(where, str) else where.equals(latest)
+        ):
+            passed = filters.passed(self._source, parse(where), self.schema)
+            vars(self)["_latest_filter"] = where, passed
+        assert isinstance(passed, filters.Passed)
         return passed
 
     def _select(self, columns: Sequence[str] | None) -> pa.Schema:

@@ -19,6 +19,7 @@ from hedgerow.client.snapshot import Snapshot, id_table
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
+from hedgerow.filters import Where
 from hedgerow.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.report import EnrichmentReport
 from hedgerow.request import Request
@@ -275,7 +276,7 @@ class Store:
         fn: Callable[[pa.Table], Any],
         columns: Sequence[str] | None = None,
         *,
-        where: "pa.compute.Expression | None" = None,
+        where: "Where | None" = None,
         batch_size: int = 1024,
         batch_bytes: int = 64 << 20,
     ) -> EnrichmentReport:

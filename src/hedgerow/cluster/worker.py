@@ -13,6 +13,7 @@ import uvloop
 
 from hedgerow.cluster import config
 from hedgerow.cluster.belonging import Belonging, stamp_forever, when_available
+from hedgerow.cluster.board import ClusterBoard, board_handlers
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.config import Cluster, Node
@@ -31,6 +32,7 @@ from hedgerow.cluster.logs import log_as_json
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
 from hedgerow.cluster.status import Survey
 from hedgerow.collect.routine import Collector
+from hedgerow.engine.answers import MemoryBoard
 from hedgerow.engine.core import Engine
 from hedgerow.engine.identity import open_store, stamp
 from hedgerow.engine.log import Log
@@ -54,7 +56,9 @@ async def run_front(
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
     await when_available(belonging.check_disk, front.refuse)
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
-    front.start(await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse))
+    engine = await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse)
+    engine.answers.board = ClusterBoard(cluster, peers)
+    front.start(engine)
 
 
 async def run_blobs(
@@ -77,7 +81,8 @@ async def run_index(
 
 async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging) -> None:
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
-    await serve(cluster, me, "home", {**runs.handlers(), **metrics.handlers(), **clock_handlers()})
+    board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
+    await serve(cluster, me, "home", {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()})
     await when_available(belonging.check_disk)
     await runs.sweep()
 

@@ -7,13 +7,13 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow import Snapshot
 from hedgerow.corpus.manifests import PLACE_COLUMNS
 from hedgerow.corpus.model import Problem, Report, Tally
 from hedgerow.corpus.writers import WRITERS, Output
 from hedgerow.errors import AlreadyExists, InvalidInput
+from hedgerow.filters import Where
 
 SLICE_ROWS = 1024
 
@@ -24,7 +24,7 @@ def export_snapshot(
     format: str = "parquet",
     *,
     columns: Sequence[str] | None = None,
-    where: pc.Expression | None = None,
+    where: Where | None = None,
     text_column: str | None = None,
     shard_bytes: int = 512 << 20,
     on_problem: Callable[[Problem], object] | None = None,

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.engine.answers import Answers, MemoryBoard
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.commits import Commits
@@ -74,6 +75,7 @@ class Engine:
     tables: Tables
     merged: Cache[Fence]
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
+    answers: Answers
     role: bytes = b""
     """As it was at the opening. A process opens the store again when it changes."""
     now: Callable[[], Awaitable[datetime]] = _own_clock
@@ -108,6 +110,7 @@ class Engine:
             Cache(cache_bytes // 32),
             Tables(objects, cache_bytes // 16),
             Cache(_MERGES_REMEMBERED),
+            Answers(MemoryBoard(0), cache_bytes // 32),
             role=identity.role,
         )
 

@@ -104,7 +104,9 @@ class Runs(NamedTuple):
         """The same stored values, each once, in the order of their addresses and with no gaps between them."""
         if len(self.firsts) == 1:
             return self._replace(firsts=np.zeros(1, np.int64))
-        starts, stops = np.sort(self.stored), np.sort(self.stored + self.lengths)
+        starts, stops = self.stored, self.stored + self.lengths
+        if (starts[1:] < stops[:-1]).any():
+            starts, stops = np.sort(starts), np.sort(stops)
         apart = np.flatnonzero((starts[1:] > stops[:-1]) | ((starts[1:] ^ starts[:-1]) > POSITION_MASK))
         starts = np.concatenate([starts[:1], starts[apart + 1]])
         lengths = np.concatenate([stops[apart], stops[-1:]]) - starts

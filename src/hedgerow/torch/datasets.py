@@ -6,11 +6,11 @@ from itertools import chain, islice
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import torch.utils.data
 
 from hedgerow.client.snapshot import Snapshot, whole_number
 from hedgerow.errors import InvalidInput
+from hedgerow.filters import Where
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns, as_rows
 from hedgerow.torch.passes import Resumable
@@ -33,7 +33,7 @@ class IterableDataset(Resumable):
         snapshot: Snapshot,
         columns: Sequence[str] | None = None,
         *,
-        where: pc.Expression | None = None,
+        where: "Where | None" = None,
         shuffle: int | None = None,
         buffer_rows: int | None = None,
         batch_size: int | None = None,
@@ -155,7 +155,7 @@ class MapDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         snapshot: Snapshot,
         columns: Sequence[str] | None = None,
         *,
-        where: pc.Expression | None = None,
+        where: "Where | None" = None,
         transform: Transform | None = None,
     ) -> None:
         self._rows = snapshot.count(where=where)

@@ -2,15 +2,17 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow import limits
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput
+from hedgerow.filters import Where
+from hedgerow.filters.filter import Filter
 
 
 @dataclass(frozen=True)
@@ -22,11 +24,12 @@ class Order:
     keys: Sequence[str]
     fn: Callable[[pa.Table], Any]
     columns: Sequence[str] | None
-    where: pc.Expression | None
+    where: "Where | None"
     batch_size: int
     batch_bytes: int
 
     def __post_init__(self) -> None:
+        _ = self.filter  # Bad text is refused even if nothing is missing.
         limits.check_plain_name("the producer", self.producer)
         keys = self.keys
         if not isinstance(keys, list | tuple) or not keys:
@@ -45,6 +48,10 @@ class Order:
             raise InvalidInput(
                 f"batch_bytes must be 1 to {limits.MAX_WRITE_BYTES // 2:,}, not {self.batch_bytes!r}"
             )
+
+    @cached_property
+    def filter(self) -> Filter | None:
+        return None if self.where is None else Filter(self.where)
 
     def input_columns(self, snapshot: Snapshot) -> list[str]:
         if self.columns is None:

@@ -16,7 +16,6 @@ from blake3 import blake3
 from hedgerow.client.enriching.compute import Computed, Computer
 from hedgerow.client.enriching.link import Link
 from hedgerow.client.enriching.order import Order
-from hedgerow.client.filters import Filter
 from hedgerow.client.session import Session
 from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
@@ -47,7 +46,7 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
     start = session.call(protocol.GetScope(order.trunk, order.producer, keys))
     if not start.gaps:
         return EnrichmentReport(0, 0)
-    where = b"" if order.where is None else blake3(pickle.dumps(order.where)).digest(16)
+    where = blake3(pickle.dumps(order.filter.expression)).digest(16) if order.filter else b""
     snapshot = Snapshot(session, start.commit)
     job = Job(order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot))
     return _Worker(snapshot, order, job, start).run()
@@ -59,7 +58,9 @@ class _Worker:
         self._order = order
         self._job = job
         self._columns = order.input_columns(snapshot)
-        self._filter = None if order.where is None else Filter(order.where, snapshot.schema)
+        self._filter = order.filter
+        if self._filter:
+            self._filter.check(snapshot.schema)
         self._link = Link(snapshot.session, job, start, order.batch_size)
         self._computer = Computer(order.fn, job.keys)
         self._computed = 0

@@ -1,5 +1,14 @@
 """The handlers of requests. Importing this package registers them all."""
 
-from hedgerow.service.handlers import backups, changes, collection, enrichment, operations, reading, tokens
+from hedgerow.service.handlers import (
+    backups,
+    changes,
+    collection,
+    enrichment,
+    operations,
+    questions,
+    reading,
+    tokens,
+)
 
-__all__ = ["backups", "changes", "collection", "enrichment", "operations", "reading", "tokens"]
+__all__ = ["backups", "changes", "collection", "enrichment", "operations", "questions", "reading", "tokens"]

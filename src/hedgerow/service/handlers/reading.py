@@ -94,13 +94,13 @@ async def read(engine: Engine, request: messages.Read) -> _Rows:
 @handler
 async def get(engine: Engine, request: messages.Get, data: pa.Table) -> pa.Table:
     return await reads.get(
-        engine, await version_at(engine, request.commit), await _column(data, "id"), request.columns
+        engine, await version_at(engine, request.commit), await column_of(data, "id"), request.columns
     )
 
 
 @handler
 async def take(engine: Engine, request: messages.Take, data: pa.Table) -> _Rows:
-    positions = await _column(data, "position")
+    positions = await column_of(data, "position")
     if positions.type != pa.int64() or positions.null_count:
         raise InvalidInput(f"positions must be int64 without nulls, not {positions.type}")
     version = await version_at(engine, request.commit)
@@ -133,7 +133,7 @@ async def missing_in(engine: Engine, request: messages.MissingIn) -> pa.Table:
 async def missing_among(engine: Engine, request: messages.MissingAmong, data: pa.Table) -> pa.Table:
     version = await version_at(engine, request.commit)
     return await reads.missing_among(
-        engine, version, request.producer, request.key, await _column(data, "id")
+        engine, version, request.producer, request.key, await column_of(data, "id")
     )
 
 
@@ -151,7 +151,7 @@ async def _expecting(engine: Engine, commit_ids: list[str]) -> AsyncIterator[Non
         raise
 
 
-async def _column(data: pa.Table, name: str) -> pa.ChunkedArray:
+async def column_of(data: pa.Table, name: str) -> pa.ChunkedArray:
     await weigh(data)
     try:
         data.validate(full=True)

@@ -1,7 +1,8 @@
-"""A filter from the command line: a Python expression, read as an Arrow one and never run."""
+"""A filter as text: a Python expression, read as an Arrow one and never run."""
 
 import ast
 import operator
+import warnings
 from collections.abc import Callable, Sequence
 from functools import reduce
 from typing import Any
@@ -10,6 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
+from hedgerow.filters.steps import MAX_STEPS
+
+MAX_CHARACTERS = 1 << 17
 
 _OPERATORS: dict[type[ast.AST], Callable[[Any, Any], Any]] = {
     ast.And: operator.and_,
@@ -24,8 +28,20 @@ _OPERATORS: dict[type[ast.AST], Callable[[Any, Any], Any]] = {
 
 
 def parse_where(text: str) -> pc.Expression:
+    if len(text) > MAX_CHARACTERS:
+        raise InvalidInput(f"where may have {MAX_CHARACTERS:,} characters, not {len(text):,}")
     try:
-        return _expression(ast.parse(text.strip(), mode="eval").body)
+        with warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(text.strip(), mode="eval").body
+        # Arrow recurses through an expression, and a chain that is flat here is deep there.
+        if (
+            sum(isinstance(node, ast.Name | ast.Call | ast.cmpop) + _joins(node) for node in ast.walk(tree))
+            > MAX_STEPS
+        ):
+            raise InvalidInput("where has too many conditions: list values, as in \"id in ['a', 'b']\"")
+        return _expression(tree)
+    except InvalidInput:
+        raise
     except (
         SyntaxError,
         ValueError,
@@ -36,9 +52,13 @@ def parse_where(text: str) -> pc.Expression:
         pa.ArrowException,
     ):
         raise InvalidInput(
-            f"--where cannot read {text!r:.200}: compare columns with values, as in "
+            f"where cannot read {text!r:.200}: compare columns with values, as in "
             "\"lang in ['en', 'de'] and field('pitch@1/f0') > 80\""
         ) from None
+
+
+def _joins(node: ast.AST) -> int:
+    return len(node.values) - 1 if isinstance(node, ast.BoolOp) else isinstance(node, ast.Not)
 
 
 def _expression(node: ast.expr) -> pc.Expression:

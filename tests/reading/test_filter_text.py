@@ -1,10 +1,10 @@
-"""The filter of `hedgerow enrich --where`."""
+"""A filter as text."""
 
 import pyarrow as pa
 import pytest
 
 from hedgerow import InvalidInput
-from hedgerow.cli.where import parse_where
+from hedgerow.filters.text import parse_where
 
 TABLE = pa.table(
     {
@@ -43,5 +43,5 @@ def test_a_filter_keeps_its_rows(text, kept):
     ["", "n = 1", "print(1)", "n + 1 > 2", "p/k > 1", "lang == None", "n in lang", "n is 1", "n in [1, 'a']"],
 )
 def test_anything_else_is_refused(text):
-    with pytest.raises(InvalidInput, match="--where cannot read"):
+    with pytest.raises(InvalidInput, match="where cannot read"):
         parse_where(text)

@@ -1,0 +1,102 @@
+"""Which rows of a commit pass a filter, a span of rows at a time."""
+
+import asyncio
+from functools import lru_cache
+from itertools import accumulate
+
+import numpy as np
+import pyarrow as pa
+from blake3 import blake3
+
+from hedgerow import values
+from hedgerow.engine import lookup
+from hedgerow.engine.answers import Part
+from hedgerow.engine.core import Engine
+from hedgerow.engine.reading import reads
+from hedgerow.engine.reading.selection import select
+from hedgerow.engine.reading.views import held_positions
+from hedgerow.engine.version import Version
+from hedgerow.filters import bits
+from hedgerow.filters.filter import Filter
+from hedgerow.format import tree
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
+from hedgerow.format.states import MASKED, ROWS
+from hedgerow.tasks import offload
+
+_READ_BYTES = 32 << 20
+_decode = lru_cache(4)(Filter.decode)
+
+
+class Passing:
+    def __init__(
+        self, engine: Engine, commit_id: str, version: Version, where: bytes, filter: Filter
+    ) -> None:
+        self._engine, self._version, self._filter = engine, version, filter
+        self._schema = select(version, filter.columns)
+        self._span = filter.span_rows(self._schema)
+        self.name = blake3(f"passing {commit_id} {self._span} ".encode() + where).hexdigest(20)
+        self.parts = -(-version.manifest.rows // self._span)
+
+    @classmethod
+    async def of(cls, engine: Engine, commit_id: str, version: Version, where: bytes) -> "Passing":
+        return cls(engine, commit_id, version, where, await offload(64 * len(where), _decode, where))
+
+    async def check(self) -> None:
+        await asyncio.to_thread(self._filter.check, self._schema)
+
+    async def mask(self, number: int) -> Mask:
+        part = await self._engine.answers.part(self.name, number, self.work)
+        return bits.decode(part.data, len(self._rows(number)))
+
+    async def work(self, number: int) -> Part:
+        await self.check()
+        engine, version, columns, rows = self._engine, self._version, self._filter.columns, self._rows(number)
+        masks, start = [], rows.start
+        while start < rows.stop:
+            pieces = await reads.pieces(engine, version, start, rows.stop, columns)
+            groups = np.cumsum([piece.size_bytes for piece in pieces]) // _READ_BYTES
+            for group in distinct(groups).tolist():
+                wanted = pieces[slice(*groups.searchsorted((group, group + 1)))]
+                table = await reads.read(engine, version, wanted, columns)
+                masks.append(await asyncio.to_thread(self._filter.mask, table))
+                start += len(table)
+        passed = np.concatenate(masks)
+        return Part(int(np.count_nonzero(passed)), bits.encode(passed))
+
+    def _rows(self, number: int) -> range:
+        return range(self._version.manifest.rows)[number * self._span :][: self._span]
+
+
+async def sift(
+    engine: Engine, version: Version, start: int, kept: Mask, columns: list[str]
+) -> pa.Table | None:
+    """Where many small rows pass, it is quicker to read them all and drop the rest than to pick each."""
+    pieces = await reads.pieces(engine, version, start, start + len(kept), columns)
+    rows = sum(piece.stop - piece.start for piece in pieces)
+    if not pieces or kept[rows:].any() or sum(piece.size_bytes for piece in pieces) > _READ_BYTES:
+        return None
+    table = await reads.read(engine, version, pieces, columns)
+    return await offload(table.nbytes, _kept, table, kept[:rows])
+
+
+def _kept(table: pa.Table, kept: Mask) -> pa.Table:
+    packed = pa.py_buffer(np.packbits(kept, bitorder="little"))
+    found = table.filter(pa.Array.from_buffers(pa.bool_(), len(kept), [None, packed]))
+    return pa.table(list(map(values.canonical, found.columns)), schema=table.schema)
+
+
+async def locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
+    """The ascending positions in the scan order of those of these ids that the version has."""
+    matches = await lookup.probe(engine, version, claim_ids(engine.store.secret, ids))
+    addresses = await lookup.find_rows(version, matches, len(ids))
+    addresses = distinct(addresses[addresses != 0])
+    numbers, positions = addresses >> POSITION_BITS, addresses & POSITION_MASK
+    masked = np.flatnonzero(await version.states(numbers) & MASKED)
+    for number, own in grouped(numbers[masked]):
+        positions[masked[own]] = (await held_positions(version, number)).searchsorted(positions[masked[own]])
+    leaves = await version.leaf_rows()
+    before = dict(zip(leaves, accumulate(leaves.values(), initial=0), strict=False))
+    for index, own in grouped(numbers >> tree.LEAF_BITS):
+        rows = await version.leaf(index) & ROWS
+        positions[own] += (np.cumsum(rows) - rows)[numbers[own] & tree.LEAF_MASK] + before[index]
+    return positions

@@ -1,0 +1,61 @@
+"""Requests for shared answers."""
+
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.answers import MAX_PARTS, Part
+from hedgerow.engine.core import Engine
+from hedgerow.engine.reading.passing import Passing, locate, sift
+from hedgerow.errors import InvalidInput
+from hedgerow.service import questions
+from hedgerow.service.handlers.reading import column_of, version_at
+from hedgerow.service.registry import handler
+from hedgerow.tasks import map_eagerly
+
+_PARTS_AT_ONCE = 8
+
+
+@handler
+async def tally(engine: Engine, request: questions.Tally) -> dict[int, int]:
+    posed = await _pose(engine, request.question)
+    own = zip(request.parts, await _parts(engine, posed, request.parts), strict=True)
+    return await engine.answers.tallies(posed.name, posed.parts) | {
+        number: part.tally for number, part in own
+    }
+
+
+@handler
+async def get_parts(engine: Engine, request: questions.GetParts) -> list[bytes]:
+    return [part.data for part in await _parts(engine, await _pose(engine, request.question), request.parts)]
+
+
+@handler
+async def sift_rows(engine: Engine, request: questions.Sift) -> pa.Table | None:
+    kept = np.unpackbits(np.frombuffer(request.bits, np.uint8)).view(bool)
+    return await sift(engine, await version_at(engine, request.commit), request.start, kept, request.columns)
+
+
+@handler
+async def locate_ids(engine: Engine, request: questions.Locate, data: pa.Table) -> pa.Table:
+    ids = await column_of(data, "id")
+    if ids.type != pa.string() or ids.null_count or len(ids) > questions.MAX_LOCATED:
+        raise InvalidInput(f"a look-up takes up to {questions.MAX_LOCATED:,} ids, as text without nulls")
+    version = await version_at(engine, request.commit)
+    return pa.table({"position": await locate(engine, version, values.canonical(ids))})
+
+
+async def _pose(engine: Engine, question: questions.Question) -> Passing:
+    return await Passing.of(
+        engine, question.commit, await version_at(engine, question.commit), question.where
+    )
+
+
+async def _parts(engine: Engine, posed: Passing, numbers: list[int]) -> list[Part]:
+    if max(numbers, default=-1) >= (most := min(posed.parts, MAX_PARTS)):
+        raise InvalidInput(f"the answer has only {most:,} parts")
+    return await map_eagerly(
+        partial(engine.answers.part, posed.name, work=posed.work), numbers, _PARTS_AT_ONCE
+    )

@@ -1,0 +1,50 @@
+"""Requests for answers that a store works out once, in parts, and shares among its readers."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hedgerow.request import Position, Request
+
+MAX_PARTS_ASKED = 64
+MAX_LOCATED = 1 << 17
+_Parts: TypeAlias = Annotated[list[Position], msgspec.Meta(max_length=MAX_PARTS_ASKED)]
+
+
+class Passes(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """Which rows pass a filter. A part is a span of rows, as in `filters.bits`, and its tally is how many pass."""
+
+    commit: str
+    where: bytes
+
+
+Question: TypeAlias = Passes
+
+
+class Tally(Request[dict[int, int]], frozen=True):
+    """The tallies of these parts, and of all others that are known."""
+
+    answer = dict[int, int]
+    question: Question
+    parts: _Parts
+
+
+class GetParts(Request[list[bytes]], frozen=True):
+    answer = list[bytes]
+    question: Question
+    parts: _Parts
+
+
+class Sift(Request[None], frozen=True):
+    """Those of the rows from `start` whose bits are set, or no table if that is no better than a `Take` of them."""
+
+    commit: str
+    start: Position
+    bits: Annotated[bytes, msgspec.Meta(max_length=1 << 15)]
+    columns: Annotated[list[str], msgspec.Meta(min_length=1)]
+
+
+class Locate(Request[None], frozen=True):
+    """The ascending "position"s of those of the "id"s in the data that the commit has."""
+
+    commit: str
