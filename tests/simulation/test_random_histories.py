@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from history import PATIENT, History, collect
-from world import EAGER_PARKING, MemoryRefs, simulate
+from world import EAGER_PARKING, simulate
 
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
@@ -155,22 +155,14 @@ def test_promises_hold_while_refs_are_parked(seed, caplog):
 
 
 @pytest.mark.parametrize("seed", range(SEEDS // 2))
-def test_promises_hold_while_batches_are_chained(seed, caplog):
-    run(seed, [(queue, "BACKLOG", 1)])
+def test_promises_hold_with_one_proposal_in_each_batch(seed, caplog):
+    run(seed, [(queue, "MAX_BATCH", 1)])
     assert_no_surprises(caplog)
 
 
 @pytest.mark.parametrize("loss", [0, 0.02])
 @pytest.mark.parametrize("seed", range(4))
-def test_a_backlog_of_merges_lands_whole(seed, loss, monkeypatch):
-    chained = []
-
-    def commit(self, guards, changes, commit=MemoryRefs.commit):
-        revision = commit(self, guards, changes)
-        if isinstance(guards.get("ref/main"), bytes):
-            chained.append(revision)
-        return revision
-
+def test_a_backlog_of_merges_lands_whole(seed, loss):
     async def story(world):
         history = History(world, [await world.start(is_home=True) for _ in range(2)])
         await history.branch("main")
@@ -188,9 +180,7 @@ def test_a_backlog_of_merges_lands_whole(seed, loss, monkeypatch):
         world.loss = 0
         await history.verify()
 
-    monkeypatch.setattr(MemoryRefs, "commit", commit)
-    simulate(seed, story, [(queue, "BACKLOG", 2)])
-    assert chained
+    simulate(seed, story, [(queue, "MAX_BATCH", 4)])
 
 
 def assert_no_surprises(caplog):

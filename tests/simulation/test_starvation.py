@@ -10,7 +10,6 @@ from history import History
 from msgspec.structs import replace
 from world import simulate
 
-from hedgerow.engine import queue
 from hedgerow.engine.lease import LAPSE_SECONDS
 from hedgerow.engine.reservation import Reservations
 from hedgerow.errors import Unavailable
@@ -49,10 +48,9 @@ async def story(world):
     assert next(landed) > 10
 
 
-@pytest.mark.parametrize("backlog", [1, queue.BACKLOG])
 @pytest.mark.parametrize("seed", range(3))
-def test_a_large_merge_is_not_starved(seed, backlog):
-    simulate(seed, story, [(queue, "BACKLOG", backlog)])
+def test_a_large_merge_is_not_starved(seed):
+    simulate(seed, story)
 
 
 def test_it_would_be_without_a_reservation(monkeypatch):

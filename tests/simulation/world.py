@@ -25,7 +25,7 @@ from hedgerow.format.claims import SLOTS
 from hedgerow.index.shard import Shard
 from hedgerow.service.registry import serve
 from hedgerow.storage.objects import Absent, Damaged, epoch_of, matches
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, satisfies
+from hedgerow.storage.refs import Entry, satisfies
 
 START = datetime(2020, 1, 1, tzinfo=UTC).timestamp()
 
@@ -90,7 +90,6 @@ class MemoryRefs:
         self.revision = 0
 
     def get(self, *names):
-        assert len(names) <= MAX_TRANSACTION_KEYS
         return [self.entries.get(name) for name in names]
 
     def scan(self, start, end, limit):
@@ -100,7 +99,6 @@ class MemoryRefs:
         ]
 
     def commit(self, guards, changes):
-        assert max(len(guards), len(changes)) <= MAX_TRANSACTION_KEYS
         if not all(satisfies(self.entries.get(name), guard) for name, guard in guards.items()):
             return None
         self.revision += 1
