@@ -1,4 +1,4 @@
-"""Facts about segments are looked up once for all who ask, and old blocks of the log spare the relay."""
+"""Facts about segments are looked up once for all who ask, and old blocks of the log spare the upstream."""
 
 import asyncio
 
@@ -48,7 +48,7 @@ def test_readers_share_a_look_up_but_not_its_failure(first):
     asyncio.run(work())
 
 
-def test_moved_blocks_come_from_their_objects_and_the_rest_from_the_relay(tmp_path):
+def test_moved_blocks_come_from_their_objects_and_the_rest_from_the_upstream(tmp_path):
     last, dead = 2 * BLOCK + 100, [1, BLOCK - 1, BLOCK, 2 * BLOCK + 5]
     live = np.setdiff1d(np.arange(1, last + 1), dead)
 
@@ -63,11 +63,11 @@ def test_moved_blocks_come_from_their_objects_and_the_rest_from_the_relay(tmp_pa
         await logparts.move_out(engine, last)
         await logparts.erase(engine, dead)
 
-        async def relay(first, upto):
+        async def upstream(first, upto):
             asked.append(first)
-            return await engine.log.entries(first, upto)
+            return await engine.log.read(first)
 
-        log = Log(engine.refs, engine.objects, 0, relay)
+        log = Log(engine.refs, engine.objects, 0, upstream)
         widths = Segments(log, engine.objects, 0).widths
         assert (await widths.get(live)).tolist() == live.tolist()
         assert asked == [2 * BLOCK]

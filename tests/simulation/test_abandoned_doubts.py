@@ -62,7 +62,7 @@ def test_any_keeper_takes_over_without_waiting_for_its_turn():
 
 def test_doubts_stay_once_some_are_final(monkeypatch):
     """Otherwise a commit could be pinned whose parent is gone."""
-    monkeypatch.setattr(keys, "MAX_TRANSACTION_KEYS", 2)
+    monkeypatch.setattr(keys, "BULK_KEYS", 2)
 
     async def story(world):
         lab = await Lab.open(world)

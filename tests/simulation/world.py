@@ -33,8 +33,8 @@ START = datetime(2020, 1, 1, tzinfo=UTC).timestamp()
 SMALL_SIZES = [
     (log, "BLOCK", 8),
     (logparts, "BLOCK", 8),
-    (logparts, "MAX_TRANSACTION_KEYS", 5),
-    (keys, "MAX_TRANSACTION_KEYS", 3),
+    (logparts, "BULK_KEYS", 3),
+    (keys, "BULK_KEYS", 3),
     (keys, "_FIRST_PAGE_KEYS", 1),
     (keys, "_PAGE_KEYS", 4),
     (archive, "LEAST_KEYS", 2),

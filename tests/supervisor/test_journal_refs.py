@@ -8,7 +8,7 @@ import pytest
 from refs_rig import with_rig
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, scan_prefix
+from hedgerow.storage.refs import BULK_KEYS, Entry, scan_prefix
 from hedgerow.storage.sqlite import SqliteRefs
 
 
@@ -65,7 +65,7 @@ async def test_large_values_and_transactions(rig):
     assert await rig.refs.commit({}, values)
     assert {key: entry.value for key, entry in await scan_prefix(rig.refs, "big/")} == values
     assert [entry.value for entry in await rig.refs.get(*values)] == list(values.values())
-    keys = [f"many/{number}" for number in range(MAX_TRANSACTION_KEYS)]
+    keys = [f"many/{number}" for number in range(BULK_KEYS)]
     revision = await rig.refs.commit(dict.fromkeys(keys, 0), dict.fromkeys(keys, b"v"))
     assert await rig.refs.get(*keys) == [Entry(b"v", revision)] * len(keys)
 

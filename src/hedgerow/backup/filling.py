@@ -21,7 +21,7 @@ from hedgerow.format.marks import HISTORY
 from hedgerow.format.records import Epoch, Store, decode, encode
 from hedgerow.storage.audit import audit
 from hedgerow.storage.objects import Bytes, passes
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, prefix_end
+from hedgerow.storage.refs import BULK_KEYS, prefix_end
 
 _TRANSACTION_BYTES = 256 << 10
 _OWN_KEYS = {records.STORE, records.EPOCH, records.ROLE, HISTORY, RESTORED}
@@ -37,7 +37,7 @@ def transactions(changes: Mapping[str, bytes | None]) -> Iterator[dict[str, byte
     size_bytes = 0
     for key, value in changes.items():
         size_bytes += len(value or b"")
-        if batch and (len(batch) == MAX_TRANSACTION_KEYS or size_bytes > _TRANSACTION_BYTES):
+        if batch and (len(batch) == BULK_KEYS or size_bytes > _TRANSACTION_BYTES):
             yield batch
             batch, size_bytes = {}, len(value or b"")
         batch[key] = value
@@ -85,7 +85,7 @@ async def put(engine: Engine, nonce: str, name: str, content: Bytes) -> None:
 
 
 async def load(engine: Engine, nonce: str, changes: Mapping[str, bytes | None]) -> None:
-    if len(changes) > MAX_TRANSACTION_KEYS or not all(map(is_loaded, changes)):
+    if len(changes) > BULK_KEYS or not all(map(is_loaded, changes)):
         raise InvalidInput("these are too many keys, or some are not a backup's to restore")
     if not await engine.refs.commit({records.ROLE: _role(nonce)}, changes):
         raise _overtaken()

@@ -26,7 +26,6 @@ _encode = msgspec.msgpack.encode
 _APPEND = msgspec.msgpack.Decoder(tuple[Segment, Fence])
 _NUMBER = msgspec.msgpack.Decoder(int | None)
 _PROPOSAL = msgspec.msgpack.Decoder(Proposal)
-_RANGE = msgspec.msgpack.Decoder(tuple[int, int])
 _SEGMENTS = msgspec.msgpack.Decoder(list[Segment | None])
 _LANDED = msgspec.msgpack.Decoder(Commit | None)
 
@@ -53,9 +52,9 @@ class ClusterHomes:
         return landed
 
 
-async def log_entries(refs: JournalRefs, first: int, upto: int) -> list[Segment | None]:
+async def log_entries(refs: JournalRefs, first: int, _: int) -> list[Segment | None]:
     """The `Upstream` of every log but the leader's."""
-    return _SEGMENTS.decode(await refs.call("entries", _encode((first, upto))))
+    return _SEGMENTS.decode(await refs.call("entries", b"%d" % first))
 
 
 class _Reign:
@@ -64,7 +63,7 @@ class _Reign:
     def __init__(self, refs: LeaderRefs, objects: Objects) -> None:
         self.refs = refs
         self.homes = LocalHomes(refs, Commits(objects, _CACHE_BYTES))
-        self._log = Log(refs, objects, _CACHE_BYTES, self._newest)
+        self._log = Log(refs, objects, 0)
 
     async def append(self, body: bytes) -> bytes:
         return _encode(await self.homes.append(*_APPEND.decode(body)))
@@ -73,10 +72,8 @@ class _Reign:
         return _encode(await self.homes.land(_PROPOSAL.decode(body)))
 
     async def entries(self, body: bytes) -> bytes:
-        return _encode(await self._log.entries(*_RANGE.decode(body)))
-
-    async def _newest(self, first: int, _: int) -> list[Segment | None]:
-        return self.homes.sequencer.recent(first) or await self._log.read(first)
+        first = int(body)
+        return _encode(self.homes.sequencer.recent(first) or await self._log.read(first))
 
 
 class LeaderHomes:

@@ -17,9 +17,7 @@ LEAST_BYTES = 1 << 20
 """Fewer keys and bytes than these wait for a later round, so that a quiet store makes few segments."""
 _SEGMENT_BYTES = 16 << 20
 _MAX_STEPS = 64
-_KEYS_A_LANE = 8000
-_LEAST_LANES, _MOST_LANES = 4, 12
-"""One deletes about 4,000 keys a second. Each slows the other writers, so only a backlog gets many."""
+_LANES = 2
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):
@@ -75,9 +73,8 @@ class Archiver:
         """Delete the keys that no open operation, and no later sweep, can look for in the ref store."""
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
-        leaving = [key for key, at in self._resident if at <= upto]
-        lanes = min(max(len(leaving) // _KEYS_A_LANE, _LEAST_LANES), _MOST_LANES)
-        await keys.write_in_lanes(self._engine.refs, ((key, None) for key in leaving), lanes=lanes)
+        leaving = ((key, None) for key, at in self._resident if at <= upto)
+        await keys.write_in_lanes(self._engine.refs, leaving, lanes=_LANES)
 
     async def _store(self) -> None:
         engine = self._engine

@@ -2,13 +2,13 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Mapping
-from itertools import islice, takewhile
+from itertools import islice
 from typing import TypeAlias, TypeVar
 
 from hedgerow.engine.directory import Listing
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs, prefix_end
+from hedgerow.storage.refs import BULK_KEYS, Entry, Refs, prefix_end
 from hedgerow.tasks import map_limited
 
 T = TypeVar("T")
@@ -30,10 +30,9 @@ PUBLISHED = "published/"
 LANES = 8
 """Calls that a full collection has under way at once. With one, each waits behind every writer, and it falls behind."""
 _FIRST_PAGE_KEYS = 32
-_PAGE_KEYS = 4000
-"""etcd walks all the rest of a range for each page, and writes wait meanwhile. So pages are large, and ranges short."""
+_PAGE_KEYS = 2000
 _PAGE_BYTES = 2 << 20
-_REST_SECONDS = 0.01
+_REST_SECONDS = 0.005
 
 
 class Overtaken(Unavailable):
@@ -56,26 +55,12 @@ async def swap(refs: Refs, guards: Mapping[str, int], changes: Mapping[str, byte
 async def pages(refs: Refs | Listing, prefix: str, start: str = "") -> AsyncIterator[Page]:
     """Every key under `prefix` that stays throughout, in pages that shrink where values are large."""
     start, limit = max(start, prefix), _FIRST_PAGE_KEYS
-    ends = [last := prefix_end(prefix)]
-    while ends:
-        if page := await refs.scan(start, ends[-1], limit):
-            yield page
+    while page := await refs.scan(start, prefix_end(prefix), limit):
+        yield page
         if len(page) < limit:
-            start = ends.pop()
-            continue
-        if limit == _PAGE_KEYS:  # What a page's keys have in common probably holds a few pages more.
-            shared = _common_start(page[0][0], page[-1][0])
-            ends = sorted({last, *(min(prefix_end(it), last) for it in (shared, shared[:-1]))}, reverse=True)
+            return
         mean_bytes = sum(len(key) + len(entry.value) for key, entry in page) / len(page)
         start, limit = page[-1][0] + "\0", min(_PAGE_KEYS, 4 * limit, int(_PAGE_BYTES / mean_bytes) + 1)
-
-
-def _common_start(first: str, second: str) -> str:
-    """Only ASCII counts, since not every character has a next."""
-    shared = takewhile(
-        lambda pair: pair[0] == pair[1] and pair[0].isascii(), zip(first, second, strict=False)
-    )
-    return "".join(character for character, _ in shared)
 
 
 async def suffixes(refs: Refs, prefix: str) -> dict[str, Entry]:
@@ -88,9 +73,9 @@ async def write_paced(
 ) -> None:
     """Apply changes in their order, resting between transactions."""
     waiting = iter(changes)
-    while batch := dict(islice(waiting, MAX_TRANSACTION_KEYS)):
+    while batch := dict(islice(waiting, BULK_KEYS)):
         await swap(refs, guards, batch)
-        if len(batch) == MAX_TRANSACTION_KEYS:
+        if len(batch) == BULK_KEYS:
             await asyncio.sleep(_REST_SECONDS)
 
 

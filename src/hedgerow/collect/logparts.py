@@ -13,7 +13,7 @@ from hedgerow.engine.log import BLOCK
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
+from hedgerow.storage.refs import BULK_KEYS
 from hedgerow.tasks import map_limited
 
 _PARTS_AT_ONCE = 256
@@ -58,7 +58,7 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                 fence, edits = await _erased(engine, key, part, numbers)
                 guards, changes = guards | fence, changes | edits
                 size_bytes = sum(len(value or b"") for value in changes.values())
-                if len(changes) > MAX_TRANSACTION_KEYS - 4 or size_bytes > _EDIT_BYTES:
+                if len(changes) >= BULK_KEYS or size_bytes > _EDIT_BYTES:
                     break
         if not changes or await engine.refs.commit(guards, changes | {keys.LOG_MOVED: encode(moved)}):
             start = key + "\0"
@@ -116,7 +116,7 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
     # From the last, so that a reader never meets a gap before a part. An `erase` under way must read them again.
     small.sort()
     while True:
-        batch, small = small[1 - MAX_TRANSACTION_KEYS :], small[: 1 - MAX_TRANSACTION_KEYS]
+        batch, small = small[-BULK_KEYS:], small[:-BULK_KEYS]
         changes = {**dict.fromkeys(batch), keys.LOG_MOVED: encode(blocks.start if small else blocks.stop)}
         revision = await keys.swap(engine.refs, {keys.LOG_MOVED: revision}, changes)
         if not small:

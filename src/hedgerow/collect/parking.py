@@ -19,7 +19,6 @@ from hedgerow.engine.marks import joined, stored
 from hedgerow.engine.tables import Pairs, Tables, TableWriter
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, encode, ref_in
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited
 
 T = TypeVar("T")
@@ -30,7 +29,8 @@ IDLE_SECONDS = 60.0
 QUIET_SECONDS = 100.0
 """While there are under half as many, this long passes between two counts."""
 _TIER_RATIO = 2
-_REFS_AT_ONCE = MAX_TRANSACTION_KEYS // 2
+_REFS_AT_ONCE = 64
+"""In one transaction, which fails if any of them has changed."""
 _BATCHES_AT_ONCE = 4
 
 

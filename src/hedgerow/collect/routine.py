@@ -21,12 +21,12 @@ from hedgerow.engine.lease import Lease
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import encode, name_of, ref_in
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, prefix_end
+from hedgerow.storage.refs import BULK_KEYS, prefix_end
 from hedgerow.tasks import finish, spawn
 
 ROUND_SECONDS = 30.0
 ROUND_KEYS = 30_000
-"""Rounds come sooner if more keys than this settle between them. etcd stalls in proportion to the keys it holds."""
+"""Rounds come sooner if more keys than this settle between them. Every member holds them in memory."""
 _KEYS_A_WRITE = 4
 _MOST_HURRY = 6
 TAKEOVER_ROUNDS = 3
@@ -162,8 +162,8 @@ class Collector:
         self._next_mark = page[-1][0] + "\0" if len(page) == _MARKS_EACH_ROUND else records.MERGED
         lines = [key.removeprefix(records.MERGED) for key, _ in page]
         ended = []
-        for start in range(0, len(lines), MAX_TRANSACTION_KEYS - 1):
-            batch = lines[start : start + MAX_TRANSACTION_KEYS - 1]
+        for start in range(0, len(lines), BULK_KEYS):
+            batch = lines[start : start + BULK_KEYS]
             fence, found, _, _ = await directory.read(self._engine, list(map(name_of, batch)))
             alive = {ref.line for ref in map(ref_in, found.values()) if ref}
             ended += [line for line in batch if line not in alive]

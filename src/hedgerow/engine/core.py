@@ -28,7 +28,7 @@ from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Refs
+from hedgerow.storage.refs import BULK_KEYS, Entry, Refs
 from hedgerow.tasks import Cache
 
 _MERGES_REMEMBERED = 256
@@ -138,8 +138,8 @@ class Engine:
 
     async def read_settled(self, keys: list[str]) -> list[bytes | None]:
         found: list[bytes | None] = []
-        for start in range(0, len(keys), MAX_TRANSACTION_KEYS - 1):
-            found += (await self.read([], keys[start : start + MAX_TRANSACTION_KEYS - 1]))[2]
+        for start in range(0, len(keys), BULK_KEYS):
+            found += (await self.read([], keys[start : start + BULK_KEYS]))[2]
         return found
 
     async def read_archive(self, keys: list[str], upto: int) -> dict[str, bytes]:

@@ -2,7 +2,7 @@
 
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable
-from itertools import accumulate, chain, takewhile
+from itertools import accumulate, takewhile
 from typing import TypeAlias
 
 import msgspec
@@ -38,7 +38,7 @@ class Fence(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 
 Upstream: TypeAlias = Callable[[int, int], Awaitable[list[Segment | None]]]
-"""The `entries` of another process's log."""
+"""Gives some entries from a number, of a log that is known to reach a second number, out of another process."""
 
 
 class Log:
@@ -77,7 +77,7 @@ class Log:
 
     async def follow(self, first: int, upto: int = 0) -> list[Segment | None]:
         """As `read`, but some may since have been collected. The log is known to reach `upto`."""
-        if self._upstream is None:
+        if self._upstream is None or upto - first > _RECENT_ENTRIES:
             return await self.read(first)
         if first > upto and (end := (await self._refs.get(records.LOG_END))[0]):
             upto = decode(end.value, type=int)
@@ -110,13 +110,6 @@ class Log:
 
         await map_limited(fill, {number // BLOCK: number for number in sorted(numbers)}.values(), 8)
         return found
-
-    async def entries(self, first: int, upto: int) -> list[Segment | None]:
-        """The entries from `first`, to `upto` or for a block's length at least. Some may since have been collected."""
-        last = min(upto, first + BLOCK - 1)
-        blocks = range(first // BLOCK, last // BLOCK + 1)
-        read = [await self._block(index, min(last, (index + 1) * BLOCK - 1)) for index in blocks]
-        return list(chain.from_iterable(read))[first % BLOCK :]
 
     async def claims(
         self, slots: range, first: int, upto: int, at_hand: Callable[[str], Bytes | None] = lambda _: None

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any, TypeAlias
 
 from hedgerow.engine.core import Engine
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS, Entry, Guard, Refs
+from hedgerow.storage.refs import BULK_KEYS, Entry, Guard, Refs
 from hedgerow.tasks import Batcher, Waiting, map_limited
 
 AT_ONCE = 250
@@ -59,7 +59,7 @@ class PooledRefs:
         """One caller's keys stay together, since they must be of one instant."""
         groups: list[tuple[dict[str, None], list[_Get]]] = []
         for each in waiting:
-            if not groups or len(groups[-1][0]) + len(each.item) > MAX_TRANSACTION_KEYS:
+            if not groups or len(groups[-1][0]) + len(each.item) > BULK_KEYS:
                 groups.append(({}, []))
             groups[-1][0].update(dict.fromkeys(each.item))
             groups[-1][1].append(each)
@@ -100,7 +100,7 @@ class _Group:
     def admit(self, commit: _Commit) -> bool:
         guards, changes = commit.item
         keys = max(len(self.guards) + len(guards), len(self.changed) + len(changes))
-        if self.members and keys > MAX_TRANSACTION_KEYS:
+        if self.members and keys > BULK_KEYS:
             return False
         if any(key in self.changed or self.guards.get(key, at) != at for key, at in guards.items()):
             return False

@@ -3,8 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple, Protocol, TypeAlias
 
-MAX_TRANSACTION_KEYS = 127
-"""The most guards, and the most changes, in one transaction. With a verdict, that is etcd's default limit."""
+BULK_KEYS = 1000
+"""A call may have any number of keys. Bulk work sends this many at a time, so that other calls do not wait long."""
 
 
 class Entry(NamedTuple):
@@ -25,7 +25,7 @@ class Refs(Protocol):
     """Every call is linearizable, or raises `Unavailable` within a few seconds."""
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        """Read up to `MAX_TRANSACTION_KEYS` keys, all at one instant."""
+        """Read these keys, all at one instant."""
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         """Read the first `limit` keys of `start <= key < end`, in UTF-8 byte order, at one instant."""

@@ -21,7 +21,6 @@ from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, pa
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import Segment, decode_type
 from hedgerow.storage.objects import Absent, Damaged
-from hedgerow.storage.refs import MAX_TRANSACTION_KEYS
 from hedgerow.tasks import map_limited, spawn
 
 FAN_IN = 16
@@ -177,10 +176,9 @@ class Bundler:
                 return
 
     async def _retire_spare(self, producer: str, revision: int, shelf: Shelf, names: list[str]) -> None:
-        """Retire those of the objects that are in no bundle, or as many as one transaction takes."""
+        """Retire those of the objects that are in no bundle."""
         spare = set(shelf.spare())
-        retired = [name for name in names if name in spare]
-        await self._swap(producer, revision, shelf, retired[: MAX_TRANSACTION_KEYS - 1])
+        await self._swap(producer, revision, shelf, [name for name in names if name in spare])
 
     async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> int | None:
         key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
