@@ -1,0 +1,164 @@
+"""The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
+
+Three local nodes run only their journals and object stores. Each worker repeats four reads, three commits, an append to
+the log and a real merge into one trunk. The segments are made up, and nothing is collected.
+
+    python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
+"""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+
+import psutil
+import uvloop
+
+from hedgerow.cluster import config, journal, ports, setup
+from hedgerow.cluster.belonging import when_available
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.homes import ClusterHomes
+from hedgerow.cluster.replicas import open_objects
+from hedgerow.engine.batch import Proposal
+from hedgerow.engine.core import Engine
+from hedgerow.engine.log import Fence
+from hedgerow.engine.operation import Intent, perform
+from hedgerow.engine.writing import naming
+from hedgerow.format import records, states
+from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.segment import Segment
+
+NODE = """
+import pathlib, sys
+from hedgerow.cluster.node.supervisor import run_node
+run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "keeper"][: int(sys.argv[3])])
+"""
+SEGMENT = Segment("0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16))
+OP_RECORD, REF = bytes(150), bytes(130)
+
+
+async def cycle(refs, homes):
+    name = os.urandom(8).hex()
+    branch, trunk, op = records.REF + name, records.REF + "main", records.OP + name
+
+    async def read(step, *keys):
+        epoch, *found = await refs.get(records.EPOCH, *keys, op + step)
+        return Fence(1, epoch.revision), found
+
+    async def swap(step, revision, value, *keys):
+        fence, _ = await read(step, branch, *keys)
+        number = await homes.append(SEGMENT, fence) if step == "/write" else None
+        guards = {branch: revision, op + step: 0, **fence.guard()}
+        return await refs.commit(guards, {branch: value, op + step: OP_RECORD}), number
+
+    revision, _ = await swap("/branch", 0, REF, trunk)
+    revision, number = await swap("/write", revision, REF)
+    fence, (entry, *_) = await read("/merge", trunk, branch)
+    ref, change = records.ref_in(entry), Change({number: states.LIVE | states.SEEN | 100}, {"payload": 100})
+    plan = Plan(change, Premises({number: 0}), Counts(100))
+    proposal = Proposal(
+        "main", ref, entry.revision, fence, name + "/merge", bytes(16), "worker", "", plan, {},
+        source=ref.head, source_time=datetime.now(UTC), merged={name: 1},
+    )  # fmt: skip
+    if not (await homes.land(proposal) and (await swap("/delete", revision, None))[0]):
+        raise SystemExit("WRONG ANSWER: a cycle was refused")
+
+
+async def work(file, workers, begin, end):
+    """The seconds that each cycle took, of those that ended between two times."""
+    cluster = config.load(file)
+    peers = Peers(cluster, cluster.nodes[0])
+    refs = journal.JournalRefs(cluster, peers)
+    homes, taken = ClusterHomes(refs, None), []
+
+    async def repeat():
+        while (began := time.monotonic()) < end:
+            await cycle(refs, homes)
+            if begin < time.monotonic() < end:
+                taken.append(time.monotonic() - began)
+
+    await asyncio.gather(*(repeat() for _ in range(workers)))
+    await peers.close()
+    return taken
+
+
+def run(*arguments):
+    return uvloop.run(work(*arguments))
+
+
+async def make_trunk(cluster):
+    peers = Peers(cluster, me := cluster.nodes[0])
+    refs, objects = journal.JournalRefs(cluster, peers), open_objects(cluster, me, peers)
+    engine = await when_available(partial(Engine.open, refs, objects, 1 << 20, lambda *_: None))
+    create = partial(naming.create, kind="branch", name="main", source=None, exist_ok=False)
+    await when_available(partial(perform, engine, Intent("trunk", b""), ["main"], create))
+    await peers.close()
+
+
+def start(file, cluster, roles):
+    command = [sys.executable, "-c", NODE, file]
+    return [
+        subprocess.Popen([*command, node.name, str(roles)], stderr=subprocess.DEVNULL) for node in cluster.nodes
+    ]
+
+
+def stop(nodes):
+    for node in nodes:
+        node.terminate()
+    for node in nodes:
+        node.wait()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=128, help="in each process")
+    parser.add_argument("--seconds", type=float, default=10)
+    options = parser.parse_args()
+    folder = options.folder.absolute()
+    folder.mkdir()
+    entries = [
+        {"name": name, "host": "127.0.0.1", "port": port, "data": name}
+        for name, port in zip("abc", ports.reserve(folder, 3), strict=True)
+    ]
+    cluster, file = setup.create(folder, {"cores": 1}, entries), folder / setup.CLUSTER_FILE
+    nodes = start(file, cluster, roles=2)  # A store is founded only once its keepers have found it whole.
+    try:
+        uvloop.run(make_trunk(cluster))
+        stop(nodes)
+        nodes = start(file, cluster, roles=1)
+        time.sleep(4)
+        children = [child for node in nodes for child in psutil.Process(node.pid).children()]
+        members = [child for child in children if child.cmdline()[-1] == "journal"]
+        begin = time.monotonic() + 3
+        with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
+            arguments = file, options.workers, begin, begin + options.seconds
+            runs = [pool.submit(run, *arguments) for _ in range(options.processes)]
+            time.sleep(begin - time.monotonic())
+            before = [sum(member.cpu_times()[:2]) for member in members]
+            time.sleep(options.seconds)
+            used = [sum(member.cpu_times()[:2]) - then for member, then in zip(members, before, strict=True)]
+            taken = [seconds for each in runs for seconds in each.result()]
+    finally:
+        stop(nodes)
+        shutil.rmtree(folder)
+    *followers, leader = (seconds * 1e6 / len(taken) for seconds in sorted(used))
+    percentiles = statistics.quantiles(taken, n=100)
+    print(
+        f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
+        f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {max(followers):.0f}",
+    )
+
+
+if __name__ == "__main__":
+    main()
