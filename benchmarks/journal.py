@@ -36,13 +36,16 @@ from hedgerow.engine.writing import naming
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.segment import Segment
+from hedgerow.storage.refs import REIGN
 
 NODE = """
 import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
 run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "keeper"][: int(sys.argv[3])])
 """
-SEGMENT = Segment("0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16))
+SEGMENT = Segment(
+    "0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16)
+)
 OP_RECORD, REF = bytes(150), bytes(130)
 
 
@@ -51,7 +54,7 @@ async def cycle(refs, homes):
     branch, trunk, op = records.REF + name, records.REF + "main", records.OP + name
 
     async def read(step, *keys):
-        epoch, *found = await refs.get(records.EPOCH, *keys, op + step)
+        epoch, *found = await refs.get(records.EPOCH, *keys, op + step, REIGN)
         return Fence(1, epoch.revision), found
 
     async def swap(step, revision, value, *keys):
@@ -107,7 +110,8 @@ async def make_trunk(cluster):
 def start(file, cluster, roles):
     command = [sys.executable, "-c", NODE, file]
     return [
-        subprocess.Popen([*command, node.name, str(roles)], stderr=subprocess.DEVNULL) for node in cluster.nodes
+        subprocess.Popen([*command, node.name, str(roles)], stderr=subprocess.DEVNULL)
+        for node in cluster.nodes
     ]
 
 

@@ -8,6 +8,7 @@ from hedgerow.metadata.election import Order
 from hedgerow.metadata.leadership import Leadership
 from hedgerow.metadata.member import FAILED, Member
 from hedgerow.metadata.messages import Ack, Append, Fence, Fenced, Standing
+from hedgerow.storage.refs import REIGN
 
 
 def accepts(member, fence):
@@ -153,3 +154,21 @@ def test_a_member_that_restarts_does_not_change_the_leader():
             assert story.put(b"more") is not FAILED
             assert node.member.replica.is_voter
     assert leader.member.replica.reign == reign
+
+
+def test_a_peek_guards_a_commit_only_within_its_reign():
+    story = Story()
+
+    def try_with(reign):
+        (leader,), answers = story.leaders(), []
+        story._step(leader, leader.member, leader.member.commit, {REIGN: reign}, {}, answers.append)
+        story.run(100)
+        return answers[0]
+
+    (first,) = story.leaders()
+    (_, reign), row = first.member.peek([REIGN, "k"])
+    assert row == (b"kept", story.written)
+    assert try_with(reign)
+    story.crash(first)
+    story.run(2000)
+    assert try_with(reign) is None

@@ -20,7 +20,7 @@ from hedgerow.format.segment import Segment
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import Objects
 
-_CACHE_BYTES = 128 << 20
+_CACHE_BYTES = 64 << 20
 
 _encode = msgspec.msgpack.encode
 _APPEND = msgspec.msgpack.Decoder(tuple[Segment, Fence])

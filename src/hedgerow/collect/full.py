@@ -29,7 +29,7 @@ DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
 UNDECIDED = b"undecided"
 """The value of `keys.FULL` while every doubt may be withdrawn. Once some are final, the others' parents may be gone."""
-_PACKS_A_READ = BULK_KEYS - 1
+_PACKS_A_READ = BULK_KEYS
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02

@@ -15,7 +15,7 @@ from hedgerow.format.pack import Node, Pointer, StoredCommit
 from hedgerow.format.records import OpRecord, Ref, encode
 from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import epoch_of
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import Refs, reign_guard
 
 MAX_FORKS = 8
 SHARED_TAIL = 32
@@ -53,6 +53,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """If it proves stale, how long to hold back proposals that would make it stale again."""
     lease: str = ""
     """The key that its operation renews for as long as it runs."""
+    reign: int = 0
+    """As in `Attempt`."""
 
 
 @dataclass(frozen=True)
@@ -93,6 +95,7 @@ async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, i
             OpRecord(proposal.request, commit, list(proposal.segments))
         )
     guards |= min(proposal.fence for proposal in batch.proposals).guard()
+    guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
     changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
     return guards, changes
 

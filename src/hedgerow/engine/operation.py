@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -23,6 +22,7 @@ from hedgerow.errors import (
     NotFound,
     NotMerged,
     OpIdReused,
+    Unauthorized,
     Unavailable,
 )
 from hedgerow.format import records
@@ -30,7 +30,7 @@ from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, Ref, decode, encode, ref_in
 from hedgerow.outcomes import Failure, Outcome
-from hedgerow.storage.refs import Entry
+from hedgerow.storage.refs import REIGN, Entry, reign_guard
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
 _MAX_ATTEMPTS = 50
@@ -68,6 +68,8 @@ class Attempt:
     """How many tries came before it."""
     lease: str = ""
     """The key of the operation's lease."""
+    reign: int = 0
+    """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
     started: float = field(default_factory=lambda: time.monotonic())
 
     @property
@@ -99,9 +101,8 @@ class Attempt:
         """Record the outcome under the op id, atomically with these changes."""
         key = records.OP + self.intent.op_id
         record = encode(OpRecord(self.intent.request, outcome))
-        if not await self.engine.refs.commit(
-            {**guards, **self.fence.guard(), key: 0}, {**changes, key: record}
-        ):
+        guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), key: 0}
+        if not await self.engine.refs.commit(guards, {**changes, key: record}):
             raise Stale
         return outcome
 
@@ -130,26 +131,33 @@ async def _attempts(
     async with Lease(engine.refs) as lease:
         earlier = 0
         while earlier < _MAX_ATTEMPTS:
-            fence, found, (claimed,), (stored,) = await directory.read(
-                engine, names, [claim.key], [records.OP + intent.op_id]
+            others = [claim.key] if earlier else [claim.key, REIGN]
+            fence, found, (claimed, *quick), (stored,) = await directory.read(
+                engine, names, others, [records.OP + intent.op_id]
             )
             if stored is not None:
                 record = decode(stored, type=OpRecord)
                 if record.request not in (intent.request, intent.former_request):
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
-            target = ref_in(found.get(intent.permit.target or ""))
-            intent.permit.require(bool(target and target.protected))
-            if not await claim.before_attempt(fence.epoch, claimed):
-                continue
-            lease.cover(fence.epoch)
-            if (entries := await directory.thaw(engine, fence, found)) is not None:
-                attempt = Attempt(engine, intent, fence, entries, earlier, lease.key)
-                with suppress(Stale):
+            reign = quick[0].revision if quick and quick[0] else 0
+            try:
+                target = ref_in(found.get(intent.permit.target or ""))
+                intent.permit.require(bool(target and target.protected))
+                if not await claim.before_attempt(fence.epoch, claimed):
+                    continue
+                lease.cover(fence.epoch)
+                if (entries := await directory.thaw(engine, fence, found)) is not None:
+                    attempt = Attempt(engine, intent, fence, entries, earlier, lease.key, reign)
                     try:
                         return await work(attempt)
                     except _FINAL_REFUSALS as refusal:
                         return await attempt.settle(Failure.of(refusal))
+            except Stale:
+                pass
+            except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
+                if not reign or await engine.refs.commit(reign_guard(reign), {}):
+                    raise
             earlier += 1
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
 

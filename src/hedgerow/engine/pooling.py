@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any, TypeAlias
 
 from hedgerow.engine.core import Engine
-from hedgerow.storage.refs import BULK_KEYS, Entry, Guard, Refs
+from hedgerow.storage.refs import BULK_KEYS, REIGN, Entry, Guard, Refs
 from hedgerow.tasks import Batcher, Waiting, map_limited
 
 AT_ONCE = 250
@@ -56,10 +56,15 @@ class PooledRefs:
         return await self._commits.submit((guards, changes))
 
     async def _get_all(self, waiting: list[_Get]) -> None:
-        """One caller's keys stay together, since they must be of one instant."""
+        """One caller's keys stay together, since they must be of one instant. `REIGN` may make only its own stale."""
         groups: list[tuple[dict[str, None], list[_Get]]] = []
-        for each in waiting:
-            if not groups or len(groups[-1][0]) + len(each.item) > BULK_KEYS:
+        for each in sorted(waiting, key=lambda each: REIGN in each.item):
+            last = groups[-1][0] if groups else None
+            if (
+                last is None
+                or len(last) + len(each.item) > BULK_KEYS
+                or (REIGN in last) != (REIGN in each.item)
+            ):
                 groups.append(({}, []))
             groups[-1][0].update(dict.fromkeys(each.item))
             groups[-1][1].append(each)

@@ -11,7 +11,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Ref, ref_in
 from hedgerow.outcomes import Commit
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.tasks import Cache, spawn
 
 MAX_WAITING = 8192
@@ -108,13 +108,17 @@ class Queues:
             # Something that a guard names has changed. Only the proposals that it concerns leave the batch.
             fence = min(proposal.fence for proposal in proposals)
             ops = [records.OP + proposal.op_id for proposal in proposals]
-            current, is_open, *done = await self._refs.get(records.REF + name, *fence.guard(), *ops)
+            current, is_open, reign, *done = await self._refs.get(
+                records.REF + name, *fence.guard(), REIGN, *ops
+            )
             if current is None or (found := ref_in(current)) is None:
                 break  # It is deleted or parked. The planners find out which.
             ref, revision = found, current.revision
             proposals = [
                 p
                 for p, record in zip(proposals, done, strict=True)
-                if not record and (is_open or p.fence != fence)
+                if not record
+                and (is_open or p.fence != fence)
+                and (not p.reign or (reign and p.reign == reign.revision))
             ]
         return None

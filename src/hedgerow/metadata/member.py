@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from hedgerow.metadata.chain import Chain, Position
 from hedgerow.metadata.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.metadata.replica import Replica
-from hedgerow.metadata.table import Changes, Draft, Rows, Table
-from hedgerow.storage.refs import Guard
+from hedgerow.metadata.table import Changes, Draft, Row, Rows, Table
+from hedgerow.storage.refs import REIGN, Guard
 
 MAX_BATCHES_IN_FLIGHT = 2
 """While this many are not yet committed, transactions gather for the next."""
@@ -60,7 +60,6 @@ class Member:
         self.table = Table(saved.rows)
         self.applied = saved.chain.base
         self._draft: Draft | None = None
-        self._reign = 0
         self._verdicts: list[tuple[Answer, int | None]] = []
         self._flights: deque[_Flight] = deque()
         self._new_reads = _Reads()
@@ -83,6 +82,14 @@ class Member:
         """Answer with what `look` finds, once the table is known to be current."""
         assert self._draft
         self._new_reads.waiting.append((answer, look))
+
+    def peek(self, keys: Sequence[str]) -> list[Row | None]:
+        """Read at once, which is stale if another leads by now. `REIGN` gives the guard that would then fail."""
+        assert self._draft
+        rows = self.table.get(keys)
+        if REIGN in keys:
+            rows[keys.index(REIGN)] = b"", self._draft.reign
+        return rows
 
     def receive(self, sender: str, message: Message) -> None:
         chain = self.replica.chain
@@ -111,7 +118,7 @@ class Member:
         self._apply()
         leadership = self.replica.leadership
         if leadership and leadership.is_established and not self._draft:
-            self._draft, self._reign = Draft(self.table, self.applied.revision), self.replica.reign
+            self._draft = Draft(self.table, self.applied.revision, self.replica.reign)
         if self._draft:
             self._answer()
             self._launch(self._draft)
@@ -172,7 +179,7 @@ class Member:
                 answer(look(self.table))
 
     def _check_reign(self) -> None:
-        if self._draft and self._reign != self.replica.reign:
+        if self._draft and self._draft.reign != self.replica.reign:
             self._fail_callers()
             self._draft = None
             self._flights.clear()

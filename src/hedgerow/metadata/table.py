@@ -8,7 +8,7 @@ import msgspec
 from sortedcontainers import SortedList
 
 from hedgerow.metadata.chain import Batch
-from hedgerow.storage.refs import Guard
+from hedgerow.storage.refs import REIGN, Guard
 
 Row: TypeAlias = tuple[bytes, int]
 """A value and its revision: an `Entry`, as a plain tuple that Python's collector of cycles can leave alone."""
@@ -55,8 +55,9 @@ class Table:
 class Draft:
     """What a leader has decided and not yet seen committed. Later transactions are judged on top of it."""
 
-    def __init__(self, table: Table, revision: int) -> None:
+    def __init__(self, table: Table, revision: int, reign: int) -> None:
         self.revision = revision
+        self.reign = reign
         self.unsealed: list[Changes] = []
         self._table = table
         self._rows: dict[str, tuple[bytes | None, int]] = {}
@@ -67,7 +68,7 @@ class Draft:
         for key, guard in guards.items():
             row = drafted.get(key) or rows.get(key)
             if row is None or row[0] is None:
-                if guard != 0:
+                if guard != (self.reign if key == REIGN else 0):
                     return None
             elif guard not in row:
                 return None

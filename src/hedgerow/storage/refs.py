@@ -6,6 +6,13 @@ from typing import NamedTuple, Protocol, TypeAlias
 BULK_KEYS = 1000
 """A call may have any number of keys. Bulk work sends this many at a time, so that other calls do not wait long."""
 
+REIGN = "reign"
+"""A key that is never written. A `get` that includes it is quicker, since a leader need not prove that it still leads.
+
+So that read may be stale. If it is, a `commit` that is guarded by the revision given for this key fails; one that
+succeeds makes the read linearizable. Refs that have no leader give no entry for it, and are never stale.
+"""
+
 
 class Entry(NamedTuple):
     value: bytes
@@ -36,6 +43,10 @@ class Refs(Protocol):
         Returns the new revision of the changed keys once they are durable, or None if a guard failed and
         nothing changed. After `Unavailable`, the changes may or may not be applied, now or later.
         """
+
+
+def reign_guard(reign: int) -> dict[str, int]:
+    return {REIGN: reign} if reign else {}
 
 
 def prefix_end(prefix: str) -> str:

@@ -15,7 +15,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.metadata.election import Order
 from hedgerow.metadata.member import FAILED
 from hedgerow.metadata.table import Table
-from hedgerow.storage.refs import Entry, Guard
+from hedgerow.storage.refs import REIGN, Entry, Guard
 
 _LOST = "the leader of the refs has lost its majority"
 
@@ -48,7 +48,10 @@ class Service:
 
     def _get(self, body: bytes, reply: Reply) -> None:
         keys = _KEYS.decode(body)
-        self._read(lambda table: table.get(keys), reply)
+        if REIGN in keys and self._member.is_serving:
+            reply(_encode(self._member.peek(keys)))
+        else:
+            self._read(lambda table: table.get(keys), reply)
 
     def _scan(self, body: bytes, reply: Reply) -> None:
         bounds = _RANGE.decode(body)
@@ -71,8 +74,9 @@ class Service:
         with suppress(TimeoutError, Unavailable):
             async with asyncio.timeout(HOLD_SECONDS):
                 await self._runner.serving.wait()
-            await LeaderRefs(self._runner).get()
-            return b"yes"
+            if self._member.is_serving:
+                await _ask(self._runner, self._member.read, lambda _: None)
+                return b"yes"
         return NOT_LEADING
 
     async def _status(self, _: bytes) -> bytes:
@@ -92,7 +96,11 @@ def _answer(reply: Reply, result: object) -> None:
 
 
 class LeaderRefs:
-    """The refs for work in the leader's own process. They fail once the reign in which they were made has ended."""
+    """The refs for the homes in the leader's own process. They fail once their reign has ended.
+
+    Reads come straight from the table, and so may be stale if the leader has just been deposed. That does for a home:
+    its answer either follows a commit, which confirms them, or says what stays true, or sends the caller to read again.
+    """
 
     def __init__(self, runner: Runner) -> None:
         self._runner = runner
@@ -104,28 +112,32 @@ class LeaderRefs:
         return self._member.is_serving and self._member.replica.reign == self._reign
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        rows = await self._ask(self._member.read, lambda table: table.get(keys))
-        return [row and Entry(*row) for row in rows]
+        self._check()
+        return [row and Entry(*row) for row in self._member.peek(keys)]
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
-        rows = await self._ask(self._member.read, lambda table: table.scan(start, end, limit))
-        return [(key, Entry(*row)) for key, row in rows]
+        self._check()
+        return [(key, Entry(*row)) for key, row in self._member.table.scan(start, end, limit)]
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
-        revision: int | None = await self._ask(self._member.commit, guards, dict(changes))
+        self._check()
+        revision: int | None = await _ask(self._runner, self._member.commit, guards, dict(changes))
         return revision
 
-    async def _ask(self, method: Callable[..., None], *request: object) -> Any:
+    def _check(self) -> None:
         if not self.is_current:
             raise Unavailable(_LOST)
-        answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
-        method(*request, partial(_settle, answer))
-        self._runner.wake()
-        if (result := await answer) is FAILED:
-            raise Unavailable(_LOST)
-        return result
 
 
-def _settle(answer: asyncio.Future[Any], result: object) -> None:
-    if not answer.done():
-        answer.set_result(result)
+async def _ask(runner: Runner, method: Callable[..., None], *request: object) -> Any:
+    answer: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
+
+    def settle(result: object) -> None:
+        if not answer.done():
+            answer.set_result(result)
+
+    method(*request, settle)
+    runner.wake()
+    if (result := await answer) is FAILED:
+        raise Unavailable(_LOST)
+    return result

@@ -354,6 +354,7 @@ async def propose(
         merged=dict(source.lines) if source else {},
         reserve_seconds=attempt.reserve_seconds,
         lease=attempt.lease,
+        reign=attempt.reign,
     )
     if (commit := await attempt.engine.homes.land(proposal)) is None:
         raise Stale
