@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from hedgerow.cli import main
-from hedgerow.cluster import config, ports, secrets
+from hedgerow.cluster import config, setup, ports, secrets
 from hedgerow.cluster.folder import Folder
 from hedgerow.errors import InvalidInput
 
@@ -130,3 +130,12 @@ def test_reserved_ports_are_not_handed_out_again(tmp_path):
     blocks = ports.reserve(owner, 100) + ports.reserve(owner, 100)
     owner.unlink()
     assert len(set(blocks)) == 200
+
+
+@pytest.mark.parametrize(("hosts", "apart"), [(15, []), (16, ["h0"]), (18, ["h0", "h1", "h2"])])
+def test_a_list_of_hosts_gives_the_journal_its_own_machine_in_a_large_zone(tmp_path, hosts, apart):
+    made = setup.create(tmp_path, {}, [{"host": f"h{n}"} for n in range(hosts)], zones=3)
+    assert [node.name for node in made.members()] == ["h0", "h1", "h2"]
+    assert [node.name for node in made.nodes if not (node.storage or node.index)] == apart
+    served = setup.client_url(made.nodes).removeprefix("hedgerow://").split(",")
+    assert served == [f"h{n}:7400" for n in range(len(apart), hosts)]

@@ -9,6 +9,8 @@ from hedgerow.cluster.config import Cluster
 from hedgerow.errors import InvalidInput
 
 CLUSTER_FILE = "cluster.toml"
+_LARGE_ZONE = 6
+"""In a zone of this many machines, the first keeps the journal and nothing else. Every operation waits for it."""
 
 Settings = Mapping[str, str | int | None]
 
@@ -21,8 +23,11 @@ def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: i
     if zones and len(nodes) < zones:
         raise InvalidInput(f"{zones} zones need at least {zones} machines")
     tables = [_table(settings)]
-    for node, zone in zip(nodes, config.default_zones(len(nodes), zones), strict=True):
-        tables.append("[[nodes]]\n" + _table({**node, "zone": zone}))
+    dealt = config.default_zones(len(nodes), zones)
+    for position, (node, zone) in enumerate(zip(nodes, dealt, strict=True)):
+        is_set_apart = dealt.index(zone) == position and dealt.count(zone) >= _LARGE_ZONE
+        role = {"storage": False, "refs": True} if is_set_apart else {}
+        tables.append("[[nodes]]\n" + _table({**node, "zone": zone, **role}))
     text = "\n".join(filter(None, tables))
     cluster = config.parse(text, folder.absolute())
     folder.mkdir(parents=True, exist_ok=True)
@@ -32,7 +37,9 @@ def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: i
 
 
 def client_url(nodes: Sequence[config.Node]) -> str:
-    return "hedgerow://" + ",".join(node.address("front") for node in nodes)
+    """It leaves out the machines that are set apart for the journal, unless there are no others."""
+    serving = [node for node in nodes if node.storage or node.index or not node.refs] or nodes
+    return "hedgerow://" + ",".join(node.address("front") for node in serving)
 
 
 def _table(settings: Settings) -> str:
