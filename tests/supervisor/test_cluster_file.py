@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from hedgerow.cli import main
-from hedgerow.cluster import config, setup, ports, secrets
+from hedgerow.cluster import config, ports, secrets, setup
 from hedgerow.cluster.folder import Folder
 from hedgerow.errors import InvalidInput
 

@@ -1,8 +1,8 @@
 """Joining attached values into a draft. It settles the usual cases at once, and puts the others to `revisions`."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +19,9 @@ from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.states import SEEN
 from hedgerow.revisions import MERGES, Policy
 from hedgerow.tasks import offload
+
+T = TypeVar("T")
+U = TypeVar("U")
 
 HELD, RETURNING, SUPPRESSED, DORMANT = range(4)
 """What becomes of a row. The keys of one that returns are counted once all are joined. One that is not held keeps its
@@ -79,12 +82,17 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
     return held
 
 
-def together(stored: Mapping[str, I64]) -> list[tuple[I64, list[str]]]:
-    """The keys that share each array of addresses."""
-    groups: dict[int, tuple[I64, list[str]]] = {}
-    for key, addresses in stored.items():
-        groups.setdefault(id(addresses), (addresses, []))[1].append(key)
+def together(arrays: Mapping[str, T]) -> list[tuple[T, list[str]]]:
+    """The keys that share each array."""
+    groups: dict[int, tuple[T, list[str]]] = {}
+    for key, array in arrays.items():
+        groups.setdefault(id(array), (array, []))[1].append(key)
     return list(groups.values())
+
+
+def for_each(arrays: Mapping[str, T], change: Callable[[T], U]) -> dict[str, U]:
+    """Change each array once, so that the keys which shared it still do."""
+    return {key: changed for array, keys in together(arrays) for changed in [change(array)] for key in keys}
 
 
 @dataclass

@@ -10,6 +10,7 @@ that have.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -228,64 +229,50 @@ class _Planner:
 
     async def _take_values(self, part: _Part, number: int, segment: Segment) -> None:
         """A cell belongs to the part of the segment in which it stands, for the anchor of its row."""
-        engine, draft, producer = self._engine, part.draft, segment.producer
-        assert producer
+        engine, draft, source, after = self._engine, part.draft, self._source, self._after
+        assert segment.producer
         claims = await engine.segments.claims(segment)
-        stored, theirs = addresses_of(number, segment), claimed_addresses(producer, claims)
+        theirs = claimed_addresses(segment.producer, claims)
         part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
-        anchors = await row_revisions.translate(engine, theirs, self._source, self._after)
-        fates = moves.fates(
-            self._draft, anchors, await self._after.holds(anchors), await self._source.holds(theirs)
-        )
+        anchors = await row_revisions.translate(engine, theirs, source, after)
+        fates = moves.fates(self._draft, anchors, await after.holds(anchors), await source.holds(theirs))
         is_plain = (anchors == theirs) & (fates == keys.HELD)
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
-        matches = await self._probe(claims)
-        standing, ours = [
-            await lookup.find_values(
-                engine, side, producer, segment.keys, theirs, matches, with_removals=True
-            )
-            for side in (self._source, self._after)
-        ]
+        matches, stored = await self._probe(claims), addresses_of(number, segment)
         is_wanted = (anchors != 0) & ~await draft.target.held(number, segment.size)
-        stands: dict[str, Mask] = {}
-        for found, names in keys.together(standing):
-            stands |= dict.fromkeys(names, (found == stored) & is_wanted)
+        standing = await self._revisions(source, segment, theirs, matches)
+        stands = keys.for_each(standing, lambda found: (found == stored) & is_wanted)
         in_place = np.logical_and.reduce(list(stands.values())) & (anchors == theirs)
-        overlaid = [found for found, _ in keys.together(ours)]
-        held = in_place & is_plain & ~np.logical_or.reduce(overlaid)
+        ours = await self._revisions(after, segment, theirs, matches)
+        overlaid = np.stack([found for found, _ in keys.together(ours)])
+        # Where the target has nothing, the values need not be read.
+        held = in_place & is_plain & ~overlaid.any(axis=0)
         if held.any():
             await self._count_whole(draft, segment, int(np.count_nonzero(held)))
         if len(at := np.flatnonzero(np.logical_or.reduce(list(stands.values())) & ~held)):
             if (anchors[at] == theirs[at]).all():
-                ours = {
-                    key: where
-                    for found, names in keys.together(ours)
-                    for where in [found[at]]
-                    for key in names
-                }
+                ours = keys.for_each(ours, itemgetter(at))
             else:
-                ours = await lookup.find_values(
-                    engine, self._after, producer, segment.keys, anchors[at], with_removals=True
-                )
+                ours = await self._revisions(after, segment, anchors[at], None)
             offered = await value_revisions.read_from(engine.segments, segment, stored[at])
-            stands = {key: mask[at] for key, mask in stands.items()}
-            offer = keys.Offer(producer, anchors[at], offered, stands, fates[at], self._source, in_place[at])
+            stands = keys.for_each(stands, itemgetter(at))
+            offer = keys.Offer(
+                segment.producer, anchors[at], offered, stands, fates[at], source, in_place[at]
+            )
             held[at] = await keys.join(draft, offer, ours, self._policy)
         if held.any():
             met = lookup.met(matches.take(matches.details & _bits(theirs, held)[matches.queries] != 0))
-            rivals, replaced = (
-                await draft.rivals(number, segment, met),
-                np.concatenate([o[held] for o in overlaid]),
-            )
-            await draft.hold(
-                number,
-                segment,
-                np.flatnonzero(held),
-                rivals,
-                replaced,
-                bool((fates[held] >= keys.SUPPRESSED).any()),
-            )
+            rivals, hides = await draft.rivals(number, segment, met), fates[held].max() >= keys.SUPPRESSED
+            await draft.hold(number, segment, np.flatnonzero(held), rivals, overlaid[:, held], bool(hides))
+
+    async def _revisions(
+        self, version: Version, segment: Segment, rows: I64, matches: Matches | None
+    ) -> dict[str, I64]:
+        """Where a version's revisions of a segment's keys are stored, for these rows."""
+        assert segment.producer
+        args = self._engine, version, segment.producer, segment.keys, rows, matches
+        return await lookup.find_values(*args, with_removals=True)
 
     async def _probe(self, claims: Claims) -> Matches:
         """All that these claims meet on either side."""
