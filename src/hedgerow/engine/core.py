@@ -1,12 +1,10 @@
 """The parts of an open store, which every operation uses."""
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import Protocol
-from weakref import WeakValueDictionary
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +14,7 @@ from hedgerow.engine.batch import Proposal
 from hedgerow.engine.bundles import Bundles
 from hedgerow.engine.commits import Commits
 from hedgerow.engine.identity import Identity, open_store
+from hedgerow.engine.joining import Turns
 from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
@@ -80,8 +79,7 @@ class Engine:
     """As it was at the opening. A process opens the store again when it changes."""
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
-    turns: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
-    """For each op id that this process is working on."""
+    turns: Turns = field(default_factory=Turns)
 
     @classmethod
     async def open(

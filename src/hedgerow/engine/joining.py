@@ -26,46 +26,63 @@ _SILENCE_SECONDS = 1.5 * lease.SLOW_SECONDS
 _WATCH_SECONDS = 0.1
 
 
+class Turns:
+    """The op ids that this process is working on, each with those who wait for it."""
+
+    def __init__(self) -> None:
+        self._waiting: dict[str, list[asyncio.Future[None]]] = {}
+
+    async def take(self, op_id: str, work: Callable[[], Awaitable[T]]) -> T:
+        while op_id in self._waiting:
+            self._waiting[op_id].append(ended := asyncio.get_running_loop().create_future())
+            await ended
+        self._waiting[op_id] = []
+        try:
+            return await work()
+        finally:
+            for ended in self._waiting.pop(op_id):
+                if not ended.done():
+                    ended.set_result(None)
+
+
 class Claim:
     def __init__(self, refs: Refs, op_id: str, is_failover: bool) -> None:
         self.key = f"{records.LEASE}{records.OP}{op_id}"
         self._refs = refs
         self._may_wait = not is_failover
         self._epoch = 0
-        self._lease = Lease(refs, self.key)
         self._interrupt = asyncio.timeout(None)
-        self._timer: asyncio.TimerHandle | None = None
         self._contest: asyncio.Task[None] | None = None
-        self._taking: asyncio.Task[bool] | None = None
+        self._taking: asyncio.Task[Lease | None] | None = None
 
     async def around(self, work: Callable[[], Awaitable[T]]) -> T:
-        """Run `work`, which calls `before_attempt`. If it has to give way, run it again when the other has ended."""
-        async with self._lease:
-            while True:
-                try:
-                    async with self._interrupt:
-                        return await work()
-                except TimeoutError:
-                    if not self._interrupt.expired():
-                        raise
-                finally:
-                    await self._stop()
-                self._interrupt = asyncio.timeout(None)
-                await self._follow((await self._refs.get(self.key))[0])
+        """Run `work`, which calls the next two methods. If it has to give way, run it again after the other."""
+        while True:
+            try:
+                async with self._interrupt:
+                    return await work()
+            except TimeoutError:
+                if not self._interrupt.expired():
+                    raise
+            finally:
+                if self._contest:
+                    await self._withdraw(self._contest)
+            self._interrupt = asyncio.timeout(None)
+            await self._follow((await self._refs.get(self.key))[0])
 
     async def before_attempt(self, epoch: int, found: Entry | None) -> bool:
         """Whether to go on. If not, time has passed, and the op id must be read again. `found` is under `key`."""
         self._epoch = epoch
-        if self._timer is None:
-            if found and self._may_wait:
+        if found and not self._contest:
+            if self._may_wait:
                 await self._follow(found)
                 return False
-            delay = 0 if found else lease.SLOW_SECONDS
-            self._timer = asyncio.get_running_loop().call_later(delay, self._start_contest)
+            self.contest()
         return True
 
-    def _start_contest(self) -> None:
-        self._contest = spawn(self._take_or_give_way())
+    def contest(self) -> None:
+        """The work has become slow. Beside it, take the claim, or find that another has."""
+        self._contest = self._contest or spawn(self._take_or_give_way())
 
     async def _take_or_give_way(self) -> None:
         while True:
@@ -80,13 +97,14 @@ class Claim:
                     return
             await asyncio.sleep(_WATCH_SECONDS)
 
-    async def _take(self, found: Entry | None) -> bool:
+    async def _take(self, found: Entry | None) -> Lease | None:
         guards = {self.key: found.revision if found else 0}
         with suppress(Unavailable):
             if not await self._refs.commit(guards, {self.key: records.encode(self._epoch)}):
-                return False
-        self._lease.hold(self._epoch)  # Even in doubt, so that the key is deleted in the end.
-        return True
+                return None
+        held = Lease(self._refs, self.key)
+        held.hold(self._epoch)  # Even in doubt, so that the key is deleted in the end.
+        return held
 
     async def _follow(self, found: Entry | None) -> None:
         self._may_wait = False
@@ -101,11 +119,8 @@ class Claim:
                 return now
         return found
 
-    async def _stop(self) -> None:
-        if self._timer:
-            self._timer.cancel()
-        if self._contest:
-            abandon([self._contest])
-        if self._taking:
-            await self._taking
-        self._timer = self._contest = self._taking = None
+    async def _withdraw(self, contest: asyncio.Task[None]) -> None:
+        abandon([contest])
+        if self._taking and (held := await self._taking):
+            await held.release()
+        self._contest = self._taking = None

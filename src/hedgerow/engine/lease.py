@@ -20,12 +20,17 @@ class Lease:
     """A key that is rewritten until the `async with` block ends. Quick work never writes it."""
 
     def __init__(
-        self, refs: Refs, key: str | None = None, guards: Callable[[], Mapping[str, int]] = dict
+        self,
+        refs: Refs,
+        key: str | None = None,
+        guards: Callable[[], Mapping[str, int]] = dict,
+        on_renewal: Callable[[], None] = lambda: None,
     ) -> None:
         """A `key` that passes from one holder to the next needs `guards` that fail once it has."""
         self._refs = refs
         self.key = key or records.LEASE + os.urandom(8).hex()
         self._guards = guards
+        self._on_renewal = on_renewal
         self._epoch: int | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._writing: asyncio.Task[None] | None = None
@@ -34,6 +39,9 @@ class Lease:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await self.release()
+
+    async def release(self) -> None:
         if self._timer:
             self._timer.cancel()
         if self._writing:
@@ -57,6 +65,7 @@ class Lease:
 
     def _renew(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(SLOW_SECONDS, self._renew)
+        self._on_renewal()
         if self._writing is None or self._writing.done():
             self._writing = spawn(self._write(records.encode(self._epoch)))
 

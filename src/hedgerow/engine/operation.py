@@ -1,9 +1,9 @@
 """Running an operation exactly once under its op id, however often it is submitted or restarted."""
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
@@ -116,9 +116,9 @@ async def perform(
         limits.check_name("the name", name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
-    async with engine.turns.setdefault(intent.op_id, asyncio.Lock()):
-        claim = Claim(engine.refs, intent.op_id, intent.is_failover)
-        return await claim.around(lambda: _attempts(engine, intent, names, work, claim))
+    claim = Claim(engine.refs, intent.op_id, intent.is_failover)
+    attempts = partial(_attempts, engine, intent, names, work, claim)
+    return await engine.turns.take(intent.op_id, partial(claim.around, attempts))
 
 
 async def _attempts(
@@ -128,7 +128,7 @@ async def _attempts(
     work: Callable[[Attempt], Awaitable[Outcome]],
     claim: Claim,
 ) -> Outcome:
-    async with Lease(engine.refs) as lease:
+    async with Lease(engine.refs, on_renewal=claim.contest) as lease:
         earlier = 0
         while earlier < _MAX_ATTEMPTS:
             others = [claim.key] if earlier else [claim.key, REIGN]
