@@ -37,6 +37,9 @@ def test_close_names_are_offered(run):
     assert "Did you mean 'corpus'" in run("log", "main", "--store", "corpuss").stderr
     run("pin", "main", "run")
     assert "Made a new store in the folder 'backup'." in run("copy", "run", "--to", "backup").stderr
+    assert "'nightly'." in run("backup", "--to", "nightly").stderr
+    assert "Made" not in run("backup", "--to", "nightly").stderr
+    assert "'nigthly'. Did you mean 'nightly'?" in run("backup", "--to", "nigthly").stderr
 
 
 def test_a_close_name_is_found_behind_a_large_family(run, monkeypatch):

@@ -10,6 +10,7 @@ import click
 from tqdm import tqdm
 
 import hedgerow
+from hedgerow.cli.novelty import making_store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, safe
 from hedgerow.outcomes import Copied
@@ -24,7 +25,7 @@ from hedgerow.outcomes import Copied
 @json_option
 def backup(store: hedgerow.Store, folder: str, verify: bool, as_json: bool) -> None:
     """Copy one instant of the store, with its history, while it serves. Run again, it sends what is new."""
-    with _progress() as progress:
+    with making_store(folder), _progress() as progress:
         copied = store.backup(folder, verify=verify, progress=progress)
     _report(copied, as_json, f"The backup in {safe(folder)} is whole.")
 
@@ -38,7 +39,7 @@ def restore(store: tuple[str, str | None, float], folder: str, as_json: bool) ->
 
     If the store is FOLDER itself, the backup becomes a store that can be written to.
     """
-    with _progress() as progress:
+    with making_store(store[0]), _progress() as progress:
         copied = hedgerow.restore(folder, *store, progress=progress)
     _report(copied, as_json, "The store is restored.")
 

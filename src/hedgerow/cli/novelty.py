@@ -22,13 +22,18 @@ _LIKENESS = 0.75
 _MOST_PAGES = 8
 
 
-def connect(target: str, token: str | None, timeout: float, ca_file: str | None = None) -> Store:
-    """`hedgerow.connect`, which says so if it makes a store."""
+@contextmanager
+def making_store(target: str) -> Iterator[None]:
+    """Around a call that makes a store, or a backup, if the folder has none."""
     is_new = "://" not in target and not _is_store(Path(target))
-    store = hedgerow.connect(target, token, timeout, ca_file)
+    yield
     if is_new:
         click.echo(f"Made a new store in the folder {safe(repr(target))}.{close_stores(target)}", err=True)
-    return store
+
+
+def connect(target: str, token: str | None, timeout: float, ca_file: str | None = None) -> Store:
+    with making_store(target):
+        return hedgerow.connect(target, token, timeout, ca_file)
 
 
 def close_stores(target: str) -> str:
