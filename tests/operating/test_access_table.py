@@ -36,6 +36,7 @@ WRITERS = REPLACERS | {"writer", "member"}
 READERS = set(KINDS) - {"expired"}
 
 IDS = pa.table({"id": ["a"]})
+ROW, VALUE = pa.table({"id": ["a"], "lang": ["en"]}), pa.table({"id": ["a"], "k": [1]})
 NEW_ROW, OTHER_ROW = pa.table({"id": ["new"]}), pa.table({"id": ["a"], "lang": ["xx"]})
 NEW_VALUE, OTHER_VALUE = pa.table({"id": ["b"], "k": [2]}), pa.table({"id": ["a"], "k": [9]})
 
@@ -90,6 +91,14 @@ def merge_again(t):
     return op(messages.Merge, source, t.name, "merge")
 
 
+def merge_restoring(take_away, restore):
+    def make(t):
+        take_away(t.store.branch(t.name))
+        return merge_of(restore)(t)
+
+    return make
+
+
 def fill_detached(t):
     t.store.branch(t.name).detach("p")
     return op(messages.Attach, t.name, "p", "fill")
@@ -126,6 +135,18 @@ CHANGES = {
     ),
     "merge a removal": (merge_of(lambda b: b.remove(["a"])), None, WRITERS, REPLACERS),
     "merge a detach": (merge_of(lambda b: b.detach("p")), None, WRITERS, REPLACERS),
+    "merge a restored row": (
+        merge_restoring(lambda b: b.remove(["a"]), lambda b: b.import_rows(ROW, replace=True)),
+        None,
+        WRITERS,
+        REPLACERS,
+    ),
+    "merge a restored value": (
+        merge_restoring(lambda b: b.detach("p"), lambda b: b.attach("p", VALUE, replace=True)),
+        None,
+        WRITERS,
+        REPLACERS,
+    ),
     "prefer the source": (merge_over_a_rival("source"), None, WRITERS, REPLACERS),
     "prefer the target": (merge_over_a_rival("into"), None, WRITERS, WRITERS),
     "try a merge": (lambda t: messages.TryMerge(t.head, t.name, "merge"), None, WRITERS, WRITERS),
