@@ -19,7 +19,7 @@ class InvalidInput(HedgerowError):
 
 
 class Unauthorized(HedgerowError):
-    """The token is missing, revoked or not allowed to do this. Nothing was written."""
+    """The token is not valid or not allowed to do this, or the branch is protected. Nothing was written."""
 
 
 class NotFound(HedgerowError):

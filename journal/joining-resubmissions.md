@@ -1,0 +1,30 @@
+# A resubmission joins the running attempt
+
+**Problem.** A slow operation is the one that gets resubmitted, and each resubmission did all the work again, which made it slower.
+
+| option | verdict |
+| --- | --- |
+| The client picks its node by the op id | A node has a front for each core on one port, so this does not find the process. It would also part a merge from the caches that its write warmed. |
+| Every operation records that it has begun | One more write in each. |
+| Wait for the first attempt's lease to lapse | A failover would lose 10 s. |
+| Take turns within a process; across processes, a slow attempt keeps a lease that is named for its op id | Kept. |
+
+Only the last was built. Quick operations write nothing more. They look for the claim with one more key in the read that fetches the op record.
+
+A silent node may be dead or only busy, and nobody can tell at once. So a client that is failing over says so, and the next node starts
+without waiting and drops its work if it sees the claim renewed. Any other resubmission waits first. A waiter reads the op record when
+its turn comes, and is never handed the first attempt's result, so another token's refusal or a different request needs no special case.
+
+The first sketch let any attempt give way to a renewed claim. Two that each stall their process for over 3 s would then take it from each
+other for ever. So one that has held the claim never gives way, and the worst case is the old one: both run.
+
+**Measured** on three local nodes of one front each, on a machine that was busy with other work. A merge settles 3 million conflicting
+values with `prefer`. It is resubmitted six times, 0.5 s apart, to the three nodes in turn. Two runs each; the second has more history.
+
+| | alone | with six resubmissions |
+| --- | --- | --- |
+| before (`8aa3921`) | 14 and 14 s; 20 and 27 s of CPU | 38 and 88 s; 148 and 318 s of CPU |
+| after (`e45a2f3`) | 11 and 17 s; 22 and 30 s of CPU | 14 and 21 s; 36 and 42 s of CPU |
+
+What is left is the first few seconds on the other two nodes, before the claim exists. `tests/simulation/test_joining.py` shows that a failover
+from a dead process loses no time. One who had already joined it loses up to 3 s.
