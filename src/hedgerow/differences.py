@@ -11,7 +11,7 @@ DIFF_SCHEMA = pa.schema([(name, pa.string()) for name in ("id", "producer", "key
 MAX_CELLS = 1 << 18
 """The most rows and values that one request compares."""
 
-State: TypeAlias = Literal["current", "equal", "superseded"]
+State: TypeAlias = Literal["current", "equal", "superseded", "removed"]
 
 
 class Part(NamedTuple):
@@ -23,13 +23,14 @@ class Part(NamedTuple):
 
 
 class Origin(msgspec.Struct, frozen=True):
-    """One write of a sample's row, for which `producer`, `key` and `value` are None, or of one of its keys."""
+    """One write or removal of a sample's row, for which `producer`, `key` and `value` are None, or of a key."""
 
     producer: str | None
     key: str | None
     state: State
-    """`equal` is a write that is not the current one but has the same value."""
+    """`equal` is another write of the current value. `removed` is a value that left with its row."""
     commit: Commit
     rewritten_by: list[Commit]
     """The merges that stored it again, oldest first."""
     value: Any = None
+    is_removal: bool = False

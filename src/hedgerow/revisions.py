@@ -86,6 +86,8 @@ class Ruling(NamedTuple):
     """If neither, the cell is absent. Equal content counts as ours."""
     suppressed: Mask
     """Whether a removal kept their content out."""
+    restores: Mask
+    """Whether their content stands, though one of our removals had kept it out."""
     is_ours: Mask
     """Whether the result is just our revision, so that nothing need be stored."""
     is_theirs: Mask
@@ -108,6 +110,7 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
     removals = known.among(_OUR_REMOVALS | _THEIR_REMOVALS) & ~dead
     of_theirs = removals & known.start_as(theirs.content)
     we_are_struck, they_are_struck = known.any(removals & known.start_as(ours.content)), known.any(of_theirs)
+    was_kept_out = known.any(known.among(_OUR_REMOVALS) & known.start_as(theirs.content))
     mints = refused = np.zeros(count, bool)
 
     if policy in MERGES:
@@ -150,6 +153,7 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
         keeps_ours=keeps_ours,
         takes_theirs=takes_theirs,
         suppressed=they_are_struck | (they_have & ~keeps_ours & ~takes_theirs),
+        restores=takes_theirs & was_kept_out,
         is_ours=is_just(_OUR_NAMES, _OUR_REMOVALS, _OUR_PAST),
         is_theirs=is_just(_THEIR_NAMES, _THEIR_REMOVALS, _THEIR_PAST),
         names=known.joined(names),

@@ -217,3 +217,8 @@ def answer_of(call):
         return call()
     except Conflict as conflict:
         return conflict.total, {(c["id"], c["producer"], c["key"]) for c in conflict.cells.to_pylist()}
+
+
+def are_named(clashes, named):
+    """Just these, but until two rows are settled, their differing keys may be listed whatever their payloads."""
+    return clashes <= named and {(id, None, None) for id, _, _ in named - clashes} <= clashes

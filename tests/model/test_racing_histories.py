@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 import pytest
-from plain_model import Content, answer_of, without_nulls
+from plain_model import Content, answer_of, are_named, without_nulls
 
 import hedgerow
 
@@ -31,8 +31,9 @@ class Step(NamedTuple):
 
 
 class Worker:
-    def __init__(self, store, trunks, name, rng, spread):
+    def __init__(self, store, trunks, name, rng, spread, undoes, contents):
         self.store, self.trunks, self.name, self.rng, self.spread = store, trunks, name, rng, spread
+        self.undoes, self.contents = undoes, contents
         self.steps = []
 
     def run(self):
@@ -47,7 +48,9 @@ class Worker:
                 f"{id}.{i}" for id in ids for i in rng.sample(range(self.spread), rng.randint(1, self.spread))
             ]
             kind = rng.random()
-            if kind < 0.4:
+            if self.undoes and rng.random() < 0.35:
+                self.undo(branch, ids)
+            elif kind < 0.4:
                 self.merge(rng.choice([name for name in (*self.trunks, own) if name != branch]), branch)
             else:
                 self.import_rows(branch, ids)
@@ -60,6 +63,38 @@ class Worker:
         self.record(
             [branch], lambda: self.store.branch(branch).import_rows(data), lambda head: head.imported(rows)
         )
+
+    def undo(self, name, ids):
+        branch, rng, kind = self.store.branch(name), self.rng, self.rng.randrange(4)
+        self.import_rows(name, ids)
+        if kind == 0:
+            self.record(
+                [name],
+                lambda: branch.remove(ids),
+                lambda head: head.without(lambda p: p.id in ids and not p.key),
+            )
+        elif kind == 1:
+            among = rng.choice([None, ids])
+            self.record(
+                [name],
+                lambda: branch.detach("p", ids=among),
+                lambda head: head.without(lambda p: p.key and p.id in (among or [p.id])),
+            )
+        elif kind == 2:
+            row = {"x": rng.choice("ab"), "payload": rng.choice([None, b"other"])}
+            data = pa.Table.from_pylist([{"id": id, **row} for id in ids])
+            self.record(
+                [name],
+                lambda: branch.import_rows(data, replace=True),
+                lambda head: head.imported(dict.fromkeys(ids, row), True),
+            )
+        elif commits := [commit for commit in self.store.log(name, limit=8) if commit.parents]:
+            commit = rng.choice(commits)
+            self.record(
+                [name],
+                lambda: self.store.revert(commit.id, name),
+                lambda head: head.reverted(self.contents[commit.parents[0]], self.contents[commit.id]),
+            )
 
     def attach(self, branch, ids):
         rng = self.rng
@@ -82,7 +117,14 @@ class Worker:
 
     def record(self, branches, call, expect):
         starts = {name: self.store.snapshot(name).id for name in branches}
-        answer = answer_of(call)
+        try:
+            answer = answer_of(call)
+        except hedgerow.NotFound:  # A row was removed meanwhile, or nothing was attached yet.
+            assert self.undoes
+            return
+        if answer == (1, {(None, None, None)}):  # That very merge stands reverted.
+            assert self.undoes and len(branches) == 2
+            return
         heads = (
             () if isinstance(answer, hedgerow.Commit) else tuple(self.since(*item) for item in starts.items())
         )
@@ -92,9 +134,10 @@ class Worker:
         return [start, *takewhile(start.__ne__, (commit.id for commit in self.store.log(name)))]
 
 
+@pytest.mark.parametrize("undoes", [False, True])
 @pytest.mark.parametrize("spread", [1, 30])
 @pytest.mark.parametrize("number", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "1"))))
-def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, spread):
+def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, spread, undoes):
     # An embedded write of more than a few rows then makes several segments, and compares in parts.
     monkeypatch.setattr("hedgerow.format.segment.MAX_ROWS", 70)
     monkeypatch.setattr("hedgerow.engine.layouts._PART_BYTES", 2000)
@@ -103,7 +146,8 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
         store.create_branch(trunk)
     contents = {store.snapshot(trunk).id: Content() for trunk in trunks}
     workers = [
-        Worker(store, trunks, n[f"w{i}"], random.Random(number * THREADS + i), spread) for i in range(THREADS)
+        Worker(store, trunks, n[f"w{i}"], random.Random(number * THREADS + i), spread, undoes, contents)
+        for i in range(THREADS)
     ]
     with ThreadPoolExecutor(THREADS) as pool:
         steps = [step for done in pool.map(Worker.run, workers) for step in done]
@@ -115,6 +159,7 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
         assert commit.id in logs[step.branch]
         content, clashes = step.expect(*(contents[parent] for parent in commit.parents))
         assert (clashes, commit.added) == (set(), content.added_since(contents[commit.parents[0]]))
+        assert commit.removed == content.removed_since(contents[commit.parents[0]])
         snapshot = store.snapshot(commit.id)
         assert without_nulls(snapshot.scan().read_all().sort_by("id")) == content.samples()
         assert snapshot.keys() == Counter(
@@ -126,4 +171,6 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
         if not isinstance(step.answer, hedgerow.Commit):
             total, places = step.answer
             assert total == len(places)
-            assert any(step.expect(*map(contents.get, ids))[1] == places for ids in product(*step.heads))
+            assert any(
+                are_named(step.expect(*map(contents.get, ids))[1], places) for ids in product(*step.heads)
+            )

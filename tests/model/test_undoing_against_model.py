@@ -12,7 +12,7 @@ from itertools import chain, permutations
 
 import pyarrow as pa
 import pytest
-from plain_model import GONE, Content, answer_of, without_nulls
+from plain_model import GONE, Content, answer_of, are_named, without_nulls
 
 import hedgerow
 from hedgerow import Commit, InvalidInput, NotFound
@@ -38,8 +38,8 @@ class Point:
 
 
 class History:
-    def __init__(self, store, id_count):
-        self.store, self.ids = store, [f"s{i:03}" for i in range(id_count)]
+    def __init__(self, store, other_store, id_count):
+        self.store, self.other_store, self.ids = store, other_store, [f"s{i:03}" for i in range(id_count)]
         self.heads, self.points, self.writes, self.answers, self.told = {}, [], [], [], []
         self.forks = 0
         store.create_branch("main")
@@ -59,7 +59,7 @@ class History:
             self.merge_older_branch: 2,
             self.write_again: 3,
             self.replay: 0.5,
-            self.read: 1,
+            self.read: 2,
             self.merge_in_every_order: 0.4,
         }
         for seed in seeds:
@@ -276,7 +276,7 @@ class History:
             if any(id is None for id, _, _ in answer[1]):
                 assert of_types or {key for _, _, key in answer[1]} <= {"typed", "note"}
             elif not of_types:
-                assert answer == (len(clashes), clashes)
+                assert answer[0] == len(answer[1]) and are_named(clashes, answer[1])
             assert self.store.snapshot(name).id == head.id
             return None
         assert isinstance(answer, Commit)
@@ -333,6 +333,30 @@ class History:
             assert snapshot.count(f"{producer}/{key}") == len(order) - len(missing)
         self.check_diff(point, self.heads[name])
         self.check_diff(rng.choice(self.points), point)
+        for id in self.some({id for id, _ in point.content.had})[:3]:
+            self.check_history(point, id)
+        self.store.pin(point.id, pin := f"pin{len(self.told)}")
+        assert self.store.copy(pin, self.other_store).digest() == point.digest
+
+    def check_history(self, point, id):
+        origins = self.store.history(point.id, id)
+        current = [each for each in origins if each.state == "current"]
+        assert Counter((each.producer, each.key) for each in current).most_common(1)[0][1] == 1
+        shown = {(id, o.producer, o.key): o.value for o in current if not o.is_removal}
+        assert shown == {
+            p: value if p[1] else None for p, value in point.content.values.items() if p[0] == id
+        }
+        by_id = {each.id: each for each in self.points}
+        for origin in origins:
+            commit = by_id[origin.commit.id]
+            if origin.producer and len(commit.parents) == 1:
+                cells = commit.content.cells.items()
+                written = GONE if origin.is_removal else origin.value
+                assert written in [
+                    cell.value for p, cell in cells if p[:3] == (id, origin.producer, origin.key)
+                ]
+            # A merge invents no value, though it can leave a cell empty.
+            assert len(commit.parents) == 1 or origin.is_removal
 
     def check_diff(self, old, new):
         before, after = old.content.values, new.content.values
@@ -362,7 +386,7 @@ def test_undoing_agrees_with_the_model(tmp_path, monkeypatch, number, shape):
     id_count, segment_rows = SHAPES[shape]
     if segment_rows:
         shrink_limits(monkeypatch, segment_rows)
-    history = History(hedgerow.connect(tmp_path), id_count)
+    history = History(*(hedgerow.connect(tmp_path / name) for name in ("store", "copies")), id_count)
     try:
         history.run(range(number * STEPS, (number + 1) * STEPS))
     except BaseException:

@@ -60,9 +60,15 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
         if as_json:
             echo_json(origin)
             continue
-        what = f"{safe(_column(origin.producer, origin.key))} = {describe(origin.value, _VALUE_CHARACTERS)}"
-        click.echo(f"{what if origin.producer else 'row'}  ({origin.state})")
+        what = safe(_column(origin.producer, origin.key)) or "row"
+        if origin.is_removal:
+            what += " detached" if origin.producer else " removed"
+        elif origin.producer:
+            what += f" = {describe(origin.value, _VALUE_CHARACTERS)}"
+        click.echo(f"{what}  ({'left with its row' if origin.state == 'removed' else origin.state})")
         click.echo(f"  written by {_signature(origin.commit)}")
+        if origin.commit.message:
+            click.echo(f"             {safe(origin.commit.message)}")
         for merge in origin.rewritten_by:
             click.echo(f"  merged by  {_signature(merge)}")
 

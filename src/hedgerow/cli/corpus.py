@@ -14,7 +14,7 @@ from hedgerow import Store
 from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.novelty import making_branch
 from hedgerow.cli.options import Callback, json_option, message_option, new_store_option, store_option
-from hedgerow.cli.output import echo_json, safe
+from hedgerow.cli.output import describe_counts, echo_json, safe
 from hedgerow.corpus import Problem, Report, attach_file, export_snapshot, import_corpus
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.times import UNITS
@@ -110,6 +110,7 @@ def _run(job: Callable[..., Report], summary: Callable[[Report], str], as_json: 
 @click.option(
     "-j", "--jobs", type=click.IntRange(1, 256), default=8, help="Threads reading audio. Default: 8."
 )
+@click.option("--replace", is_flag=True, help="Correct rows that differ, and restore removed ones.")
 @click.option("--in-order", is_flag=True, help="Write one batch at a time, to keep the corpus's order.")
 @new_store_option
 @json_option
@@ -122,7 +123,7 @@ def import_(store: Store, path: tuple[str, ...], into: str, as_json: bool, **opt
     with making_branch(store, into):
         _run(
             lambda **watchers: import_corpus(store, path, into, **options, **watchers),
-            lambda r: f"Imported {r.format} into {into}: {r.added:,} added, {r.unchanged:,} unchanged",
+            lambda r: f"Imported {r.format} into {into}: {describe_counts(r)}",
             as_json,
         )
 
@@ -143,7 +144,7 @@ def attach(
 
     def summary(report: Report) -> str:
         keys = ", ".join(f"{producer}/{name} ({kind})" for name, kind in report.columns.items())
-        return f"Attached {keys} on {into}: {report.added:,} added, {report.unchanged:,} unchanged"
+        return f"Attached {keys} on {into}: {describe_counts(report)}"
 
     _run(lambda **watchers: attach_file(store, path, into, producer, **options, **watchers), summary, as_json)
 

@@ -31,6 +31,16 @@ def describe(value: object, width: int | None = None) -> str:
     return text if width is None or len(text) <= width else f"{text[:width]}..."
 
 
+def counts_of(result: object) -> dict[str, int]:
+    """Those of a commit or a report. The rarer two are left out while they are 0."""
+    counts = {name: getattr(result, name, 0) for name in ("added", "unchanged", "removed", "suppressed")}
+    return {name: count for name, count in counts.items() if count or name in ("added", "unchanged")}
+
+
+def describe_counts(result: object) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in counts_of(result).items())
+
+
 def echo_json(value: object) -> None:
     """Prints one line of strict JSON: bytes as base64, times in ISO 8601, NaN and infinities as text."""
     text = json.dumps(_plain(value, strict=True), ensure_ascii=False)

@@ -9,14 +9,14 @@ import click
 
 from hedgerow import Commit, NotFound, Store
 from hedgerow.cli.options import Callback, json_option, parse_time, store_option
-from hedgerow.cli.output import describe, echo_json, echo_table, safe
+from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, safe
 from hedgerow.limits import short_commit_id
 
 
 def _echo_commit(commit: Commit) -> None:
     click.echo(f"commit {commit.id}{f' ({what})' if (what := _merge_of(commit)) else ''}")
     click.echo(f"  {commit.time.isoformat(' ', 'seconds')}  {_signer(commit)}  op {safe(commit.op_id)}")
-    click.echo(f"  {_counts(commit)}")
+    click.echo(f"  {describe_counts(commit)}")
     for line in commit.message.split("\n") if commit.message else ():
         click.echo(f"    {safe(line)}")
 
@@ -27,7 +27,7 @@ def _one_line(commit: Commit) -> str:
         commit.time.isoformat(" ", "seconds"),
         _signer(commit),
         _merge_of(commit),
-        _counts(commit),
+        describe_counts(commit),
         safe(commit.message.partition("\n")[0]),
     )
     return "  ".join(filter(None, parts))
@@ -42,12 +42,6 @@ def _merge_of(commit: Commit) -> str:
 def _signer(commit: Commit) -> str:
     """The token comes first, since the author is whatever the client said."""
     return f"token {safe(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
-
-
-def _counts(commit: Commit) -> str:
-    rare = {"removed": commit.removed, "suppressed": commit.suppressed}
-    counts = {"added": commit.added, "unchanged": commit.unchanged} | {k: n for k, n in rare.items() if n}
-    return ", ".join(f"{count:,} {name}" for name, count in counts.items())
 
 
 def _time_option(name: str, meaning: str) -> Callback:

@@ -8,14 +8,14 @@ import click
 
 from hedgerow import Store
 from hedgerow.cli.options import json_option, message_option, op_id_option, store_option
-from hedgerow.cli.output import echo_json, echo_table, safe
+from hedgerow.cli.output import counts_of, describe_counts, echo_json, echo_table, safe
 
 
 @click.command()
 @click.argument("source")
 @click.option("--into", required=True, metavar="BRANCH", help="The branch that receives it.")
 @click.option(
-    "--prefer", type=click.Choice(["into", "source"]), help="Settle conflicting keys for this side."
+    "--prefer", type=click.Choice(["into", "source"]), help="Settle conflicting rows and keys for this side."
 )
 @click.option("--dry-run", is_flag=True, help="Try the merge without landing it.")
 @message_option
@@ -34,9 +34,9 @@ def merge(
 ) -> None:
     """Merge SOURCE, a branch, pin or commit, into a branch. A conflict changes nothing."""
     commit = store.merge(source, into=into, prefer=prefer, op_id=op_id, message=message, dry_run=dry_run)
-    counts = f"{commit.added:,} added, {commit.unchanged:,} unchanged"
+    counts = describe_counts(commit)
     if as_json:
-        echo_json({"added": commit.added, "unchanged": commit.unchanged} if dry_run else commit)
+        echo_json(counts_of(commit) if dry_run else commit)
     elif dry_run:
         click.echo(f"{safe(source)} would merge into {safe(into)}: {counts}")
     else:

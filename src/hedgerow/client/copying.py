@@ -6,18 +6,20 @@ message names its step, so the head of that branch says where a rerun starts.
 
 import re
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from hashlib import sha256
 from itertools import islice, takewhile
-from typing import NamedTuple, TypeAlias
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import limits, values
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Store
+from hedgerow.client.store import Branch, Store
 from hedgerow.client.streams import Source
-from hedgerow.errors import AlreadyExists, HedgerowError, NotFound
+from hedgerow.differences import DIFF_SCHEMA
+from hedgerow.errors import AlreadyExists, Conflict, HedgerowError, InvalidInput, NotFound
 from hedgerow.outcomes import RefInfo
 from hedgerow.service import messages
 from hedgerow.threads import Pool
@@ -28,8 +30,15 @@ _STEP = re.compile(r"(?:Copied from the pin .+,|Copying from) step (\d+)")
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
 _KEPT_MESSAGE_CHARACTERS = 800
 
-_Write: TypeAlias = tuple[int, str | None, pa.Table]
-"""The step, the producer or None for rows, and the data. A step is a row's position, or beyond those a diff's batch."""
+
+class _Write(NamedTuple):
+    step: int
+    """A row's position, or beyond those a diff's batch."""
+    producer: str | None
+    """None for rows."""
+    data: pa.Table
+    absent_key: str = ""
+    """The key that these ids lose, if it is a detach."""
 
 
 class _Base(NamedTuple):
@@ -37,6 +46,13 @@ class _Base(NamedTuple):
 
     source: Snapshot
     target: str
+    removed: pa.Array
+    changed: pa.Array
+    """These two are the ids of its rows that the pin lacks, and has otherwise."""
+
+    @property
+    def kept(self) -> int:
+        return self.source.count() - len(self.removed) - len(self.changed)
 
 
 def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[int], object]) -> Snapshot:
@@ -50,28 +66,54 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
             return existing
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
-    base = _base(source, snapshot, ours.values(), theirs.values())
+    copied = None
+    if base := _base(source, snapshot, ours.values(), theirs.values()):
+        # The twin may differ in what no scan shows, such as the keys of removed rows, or a column that is null.
+        branch = _branch(target, name, snapshot, base)
+        with suppress(Conflict, InvalidInput):
+            copied = _grow(source, pin, target, branch, base, progress)
+        if not copied:
+            target.delete_branch(branch.name, force=True)
+    if not copied:
+        branch = _branch(target, name, snapshot, None)
+        if not (copied := _grow(source, pin, target, branch, None, progress)):
+            raise HedgerowError(
+                f"{branch.name!r} differs from the pin, so it was not pinned: delete it and rerun"
+            )
+    note = f"{ours[pin].message[:_KEPT_MESSAGE_CHARACTERS]}\nCopy of commit {snapshot.id}".lstrip()
+    return target.pin(copied.id, name, message=note)
+
+
+def _branch(target: Store, name: str, snapshot: Snapshot, base: _Base | None) -> Branch:
     tag = sha256(f"{snapshot.id} {base and base.target}".encode()).hexdigest()[:12]
-    branch = target.create_branch(f"copy/{name}/{tag}", base and base.target, exist_ok=True)
-    head = next(target.log(branch.name, limit=1))
+    return target.create_branch(f"copy/{name}/{tag}", base and base.target, exist_ok=True)
+
+
+def _grow(
+    source: Store,
+    pin: str,
+    target: Store,
+    branch: Branch,
+    base: _Base | None,
+    progress: Callable[[int], object],
+) -> Snapshot | None:
+    """Write what the branch still lacks. Returns the result if it matches the pin."""
+    snapshot, head = source.snapshot(pin), next(target.log(branch.name, limit=1))
     reached = None if base and head.id == base.target else _STEP.fullmatch(head.message)
-    start = int(reached[1]) if reached else base.source.count() if base else 0
-    for step, producer, data in _writes(source, snapshot, base, start):
+    start = int(reached[1]) if reached else base.kept if base else 0
+    if base and not reached and len(gone := pa.concat_arrays([base.removed, base.changed])):
+        branch.remove(gone, message=f"Not in the pin {pin} as they were")
+    for step, producer, data, absent_key in _writes(source, snapshot, base, start):
         progress(min(step, snapshot.count()))
         message = f"Copied from the pin {pin}, step {step}"
         if producer is None:
-            branch.import_rows(data, message=message)
+            branch.import_rows(data, replace=base is not None, message=message)
+        elif absent_key:
+            branch.detach(producer, [absent_key], data["id"], message=message)
         else:
             branch.attach(producer, data, replace=base is not None, message=message)
     progress(snapshot.count())
-
-    copied = target.snapshot(branch.name)
-    if not _match(snapshot, copied):
-        raise HedgerowError(
-            f"{branch.name!r} differs from the pin, so it was not pinned: delete it and rerun"
-        )
-    note = f"{ours[pin].message[:_KEPT_MESSAGE_CHARACTERS]}\nCopy of commit {snapshot.id}".lstrip()
-    return target.pin(copied.id, name, message=note)
+    return copied if _match(snapshot, copied := target.snapshot(branch.name)) else None
 
 
 def _pins(store: Store) -> dict[str, RefInfo]:
@@ -89,7 +131,7 @@ def _match(one: Snapshot, other: Snapshot) -> bool:
 def _base(
     source: Store, snapshot: Snapshot, ours: Iterable[RefInfo], theirs: Iterable[RefInfo]
 ) -> _Base | None:
-    """The nearest ancestor that was copied before, either way, if the snapshot's rows start with its rows."""
+    """The nearest ancestor that was copied before, either way, if the snapshot's rows start with those that it kept."""
     our_notes, their_notes = ({p.head: _COPY_OF.search(p.message) for p in pins} for pins in (ours, theirs))
     twins = {head: note[1] for head, note in our_notes.items() if note and note[1] in their_notes}
     twins |= {note[1]: head for head, note in their_notes.items() if note and note[1] in our_notes}
@@ -98,15 +140,28 @@ def _base(
     oldest = min(next(source.log(head, limit=1)).time for head in twins)
     for commit in takewhile(lambda each: each.time >= oldest, source.log(snapshot.id, merged=True)):
         if commit.id in twins:
-            base = source.snapshot(commit.id)
-            in_order = _hash_ids(base, base.count()) == _hash_ids(snapshot, base.count())
-            return _Base(base, twins[commit.id]) if in_order else None
+            base = _Base(
+                source.snapshot(commit.id), twins[commit.id], *_lost_rows(source, commit.id, snapshot.id)
+            )
+            kept = _hash_ids(base.source, base.source.count(), base.removed, base.changed)
+            return base if kept == _hash_ids(snapshot, base.kept) else None
     return None
 
 
-def _hash_ids(snapshot: Snapshot, count: int) -> str:
+def _lost_rows(source: Store, old: str, new: str) -> list[pa.Array]:
+    """The ids of the rows that were removed, and of those that changed."""
+    is_lost = pc.field("producer").is_null() & (pc.field("change") != "added")
+    cells = pa.Table.from_batches((batch.filter(is_lost) for batch in source.diff(old, new)), DIFF_SCHEMA)
+    return [
+        cells.filter(pc.field("change") == kind)["id"].combine_chunks() for kind in ("removed", "changed")
+    ]
+
+
+def _hash_ids(snapshot: Snapshot, count: int, *without: pa.Array) -> str:
     hasher = values.Hasher(pa.schema([("id", pa.string())]))
     for batch in Source(snapshot.session, snapshot.id, count).between(0, count, ["id"]):
+        for ids in filter(len, without):
+            batch = batch.filter(pc.invert(pc.is_in(batch["id"], ids)))
         hasher.update(batch)
     return hasher.hexdigest()
 
@@ -119,21 +174,28 @@ def _writes(source: Store, snapshot: Snapshot, base: _Base | None, start: int) -
     for column in snapshot.keys():  # noqa: SIM118
         producers.setdefault(column.partition("/")[0], []).append(column)
     empty = pa.Table.from_batches([], schema)
-    yield start, None, empty.select(row_columns)
+    yield _Write(start, None, empty.select(row_columns))
     for producer, columns in producers.items():
-        yield start, producer, _as_keys(empty, columns)
+        yield _Write(start, producer, _as_keys(empty, columns))
 
     step = start
     for table in _tables(snapshot.scan(row_columns if base else None, start=min(start, snapshot.count()))):
-        yield step, None, table.select(row_columns)
-        for producer, columns in () if base else producers.items():
-            yield from ((step, producer, data) for data in _present(snapshot, table, columns))
+        yield _Write(step, None, table.select(row_columns))
+        keyed = table
+        if (
+            base
+        ):  # The diff brings the other values, but not those that a row with another payload has got again.
+            changed = table["id"].filter(pc.is_in(table["id"], base.changed))
+            keyed = snapshot.get(changed, ["id", *snapshot.keys()]) if len(changed) else empty
+        for producer, columns in producers.items() if len(keyed) else ():
+            yield from (_Write(step, producer, data) for data in _present(snapshot, keyed, columns))
         step += len(table)
 
     if base:
         batches = enumerate(source.diff(base.source.id, snapshot.id), snapshot.count())
         for number, batch in islice(batches, step - snapshot.count(), None):
-            yield from ((number, producer, data) for producer, data in _changed(snapshot, pa.table(batch)))
+            cells = pa.table(batch.filter(pc.invert(pc.is_in(batch["id"], base.removed))))
+            yield from _changed(snapshot, number, cells)
 
 
 def _tables(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
@@ -162,14 +224,18 @@ def _present(snapshot: Snapshot, table: pa.Table, columns: list[str]) -> Iterato
             yield _as_keys(table, group).filter(present)
 
 
-def _changed(snapshot: Snapshot, cells: pa.Table) -> Iterator[tuple[str, pa.Table]]:
+def _changed(snapshot: Snapshot, step: int, cells: pa.Table) -> Iterator[_Write]:
     """The snapshot's values for these cells of a diff."""
     reader = Source(snapshot.session, snapshot.id, snapshot.count())
-    grouped = cells.drop_null().group_by(["producer", "key"], use_threads=False).aggregate([("id", "list")])
-    for producer, key, ids in zip(grouped["producer"], grouped["key"], grouped["id_list"], strict=True):
-        column = f"{producer}/{key}"
-        for table in reader.answers(messages.Get(snapshot.id, ["id", column]), pa.table({"id": ids.values})):
-            yield producer.as_py(), _as_keys(table, [column])
+    by = ["producer", "key", "change"]
+    grouped = cells.drop_null().group_by(by, use_threads=False).aggregate([("id", "list")])
+    for group, listed in zip(grouped.select(by).to_pylist(), grouped["id_list"], strict=True):
+        (producer, key, change), ids = group.values(), pa.table({"id": listed.values})
+        if change == "removed":
+            yield _Write(step, producer, ids, key)
+            continue
+        for table in reader.answers(messages.Get(snapshot.id, ["id", f"{producer}/{key}"]), ids):
+            yield _Write(step, producer, _as_keys(table, [f"{producer}/{key}"]))
 
 
 def _as_keys(table: pa.Table, columns: list[str]) -> pa.Table:

@@ -215,6 +215,8 @@ class Report:
     columns: dict[str, str] = field(default_factory=dict)
     notes: list[str] = field(default_factory=list)
     problems: list[Problem] = field(default_factory=list)
+    removed: int = 0
+    """The values that rows lost on being given another payload."""
 
 
 @dataclass(frozen=True)

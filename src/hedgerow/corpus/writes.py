@@ -24,6 +24,7 @@ BATCH_BYTES = 22 << 20
 BATCH_ROWS = 1 << 16
 CONFLICTS_LISTED = 1000  # a refusal names at least this many
 WRITES_AT_ONCE = 4
+_DIFFERS = "this id already has different values, on the branch or in this corpus, or its row was removed"
 
 _Written = tuple[list[Commit], list[int], pa.Table | None]  # commits, refused rows, durations
 
@@ -33,6 +34,7 @@ def import_corpus(
     path: PathLike | Iterable[PathLike],
     into: str,
     *,
+    replace: bool = False,
     message: str = "",
     jobs: int = 8,
     in_order: bool = False,
@@ -44,6 +46,7 @@ def import_corpus(
 
     A row that cannot be imported does not stop the others: check `left_out` in the report.
     It is safe to run again, after a crash too: rows that are already there count as `unchanged`.
+    With `replace`, a row that differs from the branch's supersedes it, and one that was removed is restored.
     Batches are written several at a time, and land in any order unless `in_order` is set.
     """
     if jobs < 1:
@@ -59,7 +62,7 @@ def import_corpus(
     durations = Durations(branch, message)
 
     def write(table: pa.Table) -> _Written:
-        commits, refused = _write_rows(branch, table, message)
+        commits, refused = _write_rows(branch, table, replace, message)
         return commits, refused, unstated(table, refused) if has_audio and corpus.wants_durations else None
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
@@ -68,9 +71,7 @@ def import_corpus(
             durations.add(measured)
         places = [(chunk, row) for chunk in batch for row in range(len(chunk))] if refused else []
         for chunk, row in (places[index] for index in sorted(refused)):
-            tally.leave_out(
-                chunk.problem(row, "this id already has different values, on the branch or in this corpus")
-            )
+            tally.leave_out(chunk.problem(row, _DIFFERS))
         _count(tally, commits, sum(map(len, batch)) - len(refused))
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
@@ -158,11 +159,14 @@ def _count(tally: Tally, commits: list[Commit], rows: int) -> None:
     for commit in commits:
         tally.report.added += commit.added
         tally.report.unchanged += commit.unchanged
+        tally.report.removed += commit.removed
         tally.report.commit = commit.id
     tally.advance(rows)
 
 
-def _write_rows(branch: Branch, table: pa.Table, message: str) -> tuple[list[Commit], list[int]]:
+def _write_rows(
+    branch: Branch, table: pa.Table, replace: bool, message: str
+) -> tuple[list[Commit], list[int]]:
     """Writes all that the branch will take. Returns the commits, and the rows that it refused."""
     commits, refused = [], _contradictions(table)
     todo = [np.delete(np.arange(len(table)), refused).tolist()]
@@ -170,7 +174,7 @@ def _write_rows(branch: Branch, table: pa.Table, message: str) -> tuple[list[Com
         rows = todo.pop()
         part = table if len(rows) == len(table) else table.take(rows)
         try:
-            commits.append(branch.import_rows(part, message=message))
+            commits.append(branch.import_rows(part, replace=replace, message=message))
         except Conflict as conflict:
             named = set(conflict.cells["id"].to_pylist())
             ids = dict(zip(rows, part["id"].to_pylist(), strict=True))

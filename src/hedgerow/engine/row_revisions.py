@@ -87,7 +87,7 @@ async def translate(engine: Engine, rows: I64, source: Version, target: Version)
     _, (theirs, ours) = await lookup.find_again(engine, rows[moved], source, target)
     anchors[moved] = ours.rows * (theirs.rows == rows[moved])
     if len(revised := np.flatnonzero(theirs.revisions | ours.revisions)):
-        there, here = [await _anchors(engine.segments, side.take(revised)) for side in (theirs, ours)]
+        there, here = [await anchors_of(engine.segments, side.take(revised)) for side in (theirs, ours)]
         for at, others, mine in zip(moved[revised].tolist(), there, here, strict=True):
             anchors[at] = next(
                 (mine.get(payload, 0) for payload, row in others.items() if row == rows[at]), 0
@@ -95,7 +95,7 @@ async def translate(engine: Engine, rows: I64, source: Version, target: Version)
     return anchors
 
 
-async def _anchors(segments: Segments, found: Found) -> list[Anchors]:
+async def anchors_of(segments: Segments, found: Found) -> list[Anchors]:
     """A row that has its revision stored need not be read."""
     return (await read(segments, Found(found.rows * (found.revisions == 0), found.revisions))).anchors
 

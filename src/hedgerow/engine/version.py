@@ -124,15 +124,6 @@ class Version:
                     held[at[apart[own]]] = masks.holds(await self.cuts(number), positions[apart[own]])
         return held
 
-    async def may_be_rows(self, addresses: I64) -> bool:
-        """Whether these could be rows that it holds, or has removed."""
-        states = await self.states(addresses >> POSITION_BITS)
-        is_whole = states & (LIVE | MASKED) == LIVE
-        is_row = np.where(
-            is_whole, addresses & POSITION_MASK < states & ROWS, (states & ROWS != 0) | (states & LIVE == 0)
-        )
-        return bool((is_row & (states & (LIVE | SEEN) != 0)).all())
-
     async def cuts(self, number: int, size: int = MAX_ROWS) -> I64:
         """The mask of a segment of this size, whether it is held in part, whole or not at all."""
         state = await self.state(number)

@@ -20,6 +20,8 @@ SURVEY_ROWS = 1 << 18
 
 ADDRESS, SIZE, READY = "/address", "/size", "/ready"
 """Extra columns in answers. No column of the store starts with a slash."""
+READ_AT = b"commit"
+"""Under this name, the metadata of the rows that `ReadGaps` gives has the commit that they were read at."""
 
 
 class Job(msgspec.Struct, frozen=True, array_like=True):
@@ -47,10 +49,14 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
     rows: int
     gaps: int
     """How many values of the job's keys are missing."""
+    removals: int = 0
+    """The manifest's count of the same name. While it stays, the branch loses no row and no value."""
 
     def covers(self, other: "Scope", job: Job) -> bool:
-        """Whether all that the job wants of `other` is here too. A branch never loses a row."""
-        return self.time >= other.time if job.where or job.inputs else self.rows >= other.rows
+        """Whether all that the job wants of `other` is here too."""
+        if job.where or job.inputs or self.removals != other.removals:
+            return self.time >= other.time
+        return self.rows >= other.rows
 
 
 class Samples(msgspec.Struct, frozen=True, array_like=True):
@@ -194,7 +200,10 @@ class FindGaps(Request[int], frozen=True):
 
 
 class ReadGaps(Request[int], frozen=True):
-    """As `FindGaps`, for those of these samples that are ready at the trunk's head, and without `SIZE` or `READY`."""
+    """As `FindGaps`, for those of these samples that are ready at the trunk's head, and without `SIZE` or `READY`.
+
+    A row that was replaced stands for the one that has its id now.
+    """
 
     answer = int
     job: Job

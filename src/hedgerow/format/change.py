@@ -20,7 +20,7 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True):
     supersedes: bool = False
     """Whether it replaces or removes anything."""
     removes: bool = False
-    """Whether it changes which row stands for an id that already had one, or had its row removed."""
+    """Whether it detaches a value, or changes which row stands for an id that has or had one."""
     retyped: dict[str, int] = {}
     """The columns that all their rows lose, and how many those are. They then take their new type."""
     reverts: dict[str, str] = {}

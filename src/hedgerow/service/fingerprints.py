@@ -21,7 +21,10 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
         {"branch": "branch", "producer": "producer", "keys": "keys", "from_all": "from_all"},
     ),
     messages.Revert: ("Revert", {"commit": "commit", "branch": "branch"}),
-    messages.Attach: ("Attach", {"branch": "branch", "producer": "producer", "policy": "policy"}),
+    messages.Attach: (
+        "Attach",
+        {"branch": "branch", "producer": "producer", "policy": "policy", "read_at": "read_at"},
+    ),
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }
 """For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""

@@ -97,6 +97,8 @@ class Attach(Operation, frozen=True):
     branch: str
     producer: str
     policy: Literal["attach", "replace", "fill"]
+    read_at: str = ""
+    """The commit whose rows the values were computed from. Those that were overtaken since are dropped."""
 
     @property
     def target(self) -> str:

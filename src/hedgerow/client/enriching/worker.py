@@ -20,7 +20,7 @@ from hedgerow.client.session import Session
 from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
-from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
+from hedgerow.enrich.protocol import ADDRESS, READ_AT, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
 from hedgerow.errors import EnrichmentFailed, InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.report import EnrichmentReport
@@ -32,6 +32,7 @@ _CHUNK_ROWS = 4096
 _WORTH_OVERLAPPING = 4
 """If saving takes this many times as long as `fn`, computing ahead gains little, and only risks more work."""
 _LISTED = 10
+_REPLACED = "fn failed on a row that has since been replaced"
 
 
 class _Loaded(NamedTuple):
@@ -39,6 +40,7 @@ class _Loaded(NamedTuple):
     rows: pa.Table
     addresses: I64
     gaps: int
+    read_at: str
 
 
 def enrich(session: Session, order: Order) -> EnrichmentReport:
@@ -100,7 +102,7 @@ class _Worker:
             # The next batch starts only once this result would survive us, so a death costs one batch.
             safe = [saving]
             if overlap and 0 < result.nbytes <= protocol.MAX_DEPOSIT_BYTES:
-                safe.append(self._link.deposit(loaded.task, bytes(wire.encode(None, result))))
+                safe.append(self._link.deposit(loaded.task, bytes(wire.encode(loaded.read_at, result))))
             wait(safe, return_when=FIRST_COMPLETED)
         if saving:
             saving.result()
@@ -131,20 +133,21 @@ class _Worker:
 
     def _read(self, batch: Batch) -> _Loaded | None:
         if batch.deposit:
-            _, result = wire.decode(batch.deposit, None)
+            read_at, result = wire.decode(batch.deposit, str | None)
             assert result is not None
-            self._committed[1] += self._fill(result) // len(self._job.keys)
+            self._committed[1] += self._fill(result, read_at or "") // len(self._job.keys)
             if len(result) == batch.samples.count:
                 return None
         gaps, rows = self._session.exchange(protocol.ReadGaps(self._job, batch.samples, self._columns))
         assert rows is not None
-        return _Loaded(batch.id, rows.select(self._columns), rows[ADDRESS].to_numpy(), gaps) if gaps else None
+        given, read_at = rows.select(self._columns).replace_schema_metadata(), rows.schema.metadata[READ_AT]
+        return _Loaded(batch.id, given, rows[ADDRESS].to_numpy(), gaps, read_at.decode()) if gaps else None
 
     def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:
         try:
             if len(result):
                 began = monotonic()
-                added = self._fill(result)
+                added = self._fill(result, loaded.read_at)
                 self._committed[0] += min(len(result), round(added * len(loaded.rows) / loaded.gaps))
                 self._save_seconds = monotonic() - began
         except BaseException as error:
@@ -154,8 +157,8 @@ class _Worker:
         failed = {int(loaded.addresses[position]): reason for position, reason in computed.failed.items()}
         self._link.finish(Done(loaded.task, untried, failed=failed))
 
-    def _fill(self, result: pa.Table) -> int:
-        request = messages.Attach(self._job.trunk, self._job.producer, "fill", **signed(None))
+    def _fill(self, result: pa.Table, read_at: str) -> int:
+        request = messages.Attach(self._job.trunk, self._job.producer, "fill", read_at, **signed(None))
         return int(self._session.operate(request, result).added)
 
     def _raise_failures(self, report: EnrichmentReport) -> None:
@@ -166,7 +169,7 @@ class _Worker:
         elif verdict and verdict.failed:
             samples = Samples.of(np.array(sorted(verdict.reasons)))
             rows = self._session.fetch(protocol.ReadGaps(self._job, samples, ["id"]))
-            failures = {row["id"]: verdict.reasons[row[ADDRESS]] for row in rows.to_pylist()}
+            failures = {row["id"]: verdict.reasons.get(row[ADDRESS], _REPLACED) for row in rows.to_pylist()}
             total = verdict.failed - len(verdict.reasons) + len(failures)
             summary = f"fn failed on {total:,} of the samples, which stay missing"
         else:

@@ -10,7 +10,9 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import selection
 from hedgerow.engine.rowset import RowSet
 from hedgerow.engine.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.errors import InvalidInput
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
+from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
 
 
 async def find_gaps(
@@ -22,6 +24,25 @@ async def find_gaps(
     if not (gaps := sum(width * len(indexes) for width, indexes in lacking)):
         return np.empty(0, np.int64), 0
     return rows.addresses[distinct(np.concatenate([indexes for _, indexes in lacking]))], gaps
+
+
+async def rows_now(engine: Engine, version: Version, addresses: I64) -> I64:
+    """These ascending rows, which the version holds or once held, as it has them now. The removed are left out."""
+    states = await version.states(addresses >> POSITION_BITS)
+    is_whole = (states & (LIVE | MASKED) == LIVE) & (addresses & POSITION_MASK < states & ROWS)
+    if is_whole.all():
+        return addresses
+    refusal = InvalidInput("the addresses are not those of the branch's rows")
+    if not (states & (LIVE | SEEN)).all():
+        raise refusal
+    groups = dict(grouped(addresses >> POSITION_BITS))
+    for number, segment in (await engine.segments.entries(list(groups))).items():
+        if segment.producer is not None or (addresses[groups[number]] & POSITION_MASK >= segment.size).any():
+            raise refusal
+    if (held := await version.holds(addresses, states)).all():
+        return addresses
+    _, (now,) = await lookup.find_again(engine, addresses[~held], version)
+    return np.union1d(addresses[held], now.rows[now.rows != 0])
 
 
 async def have_keys(engine: Engine, version: Version, columns: Sequence[str], addresses: I64) -> Mask:

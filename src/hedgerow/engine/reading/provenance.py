@@ -1,6 +1,6 @@
 """Which commits gave a sample its row and its values. The index finds them, so the log of commits is not walked."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -8,56 +8,139 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.differences import Origin, State
-from hedgerow.engine import lookup
+from hedgerow.engine import lookup, row_revisions, value_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
+from hedgerow.engine.lookup import Found
 from hedgerow.engine.operation import writers
 from hedgerow.engine.version import Version
 from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_addresses, claim_ids
-from hedgerow.format.states import SEEN
+from hedgerow.format.states import LIVE, SEEN
 from hedgerow.outcomes import Commit
+
+
+class _Cell(NamedTuple):
+    """The row, with all three empty, or a key of the row that has this payload."""
+
+    producer: str = ""
+    key: str = ""
+    payload: bytes = b""
 
 
 class _Write(NamedTuple):
     stored: int
+    row: int
+    """For a key, the address of the row that it is stored for."""
     commit: Commit
-    value: pa.Array
+    content: pa.Array | None
+    """The value, or the name of the row's content. A removal has none."""
+    copy_of: int = 0
 
 
 async def history(engine: Engine, version: Version, sample_id: str) -> list[tuple[Origin, pa.Array]]:
     """The writes of the row and then of each key, newest first, each with its value. A row's is null."""
     ids = checked_ids(pa.array([sample_id]))
-    claims = claim_ids(engine.store.secret, ids)
-    await lookup.require_rows(engine, version, ids, claims)
-    writes = await _writes(engine, version, await candidates(engine, version, claims))
-    columns: dict[tuple[str, str], list[_Write]] = {}
-    for stored, commit in writes.items():
-        number = stored >> POSITION_BITS
-        segment = (await engine.segments.entries([number]))[number]
-        was_held = await (await engine.commits.version(commit.id)).holds(np.array([stored]))
-        if segment.producer == records.ROW_PRODUCER or segment.is_removal or not was_held:
-            continue
-        stored_types = await engine.segments.types(segment) if segment.producer else {}
-        types = {key: stored_types[key] for key in segment.keys if segment.producer}
-        found = await engine.segments.take(np.array([stored]), types) or {"": pa.nulls(1)}
-        for key, value in found.items():
-            write = _Write(stored, commit, values.canonical(value))
-            columns.setdefault((segment.producer or "", key), []).append(write)
-    return [
-        each for name in sorted(columns) for each in await _origins(engine, version, *name, columns[name])
-    ]
+    sample = _Sample(engine, claim_ids(engine.store.secret, ids))
+    found = await sample.find(version)
+    lookup.require(ids, found.rows | found.revisions)
+    cells: dict[_Cell, list[_Write]] = {}
+    async for cell, write in sample.writes(version):
+        cells.setdefault(cell, []).append(write)
+    origins = [each for cell, writes in cells.items() for each in await sample.origins(version, cell, writes)]
+    origins.sort(key=lambda each: each[0].commit.time, reverse=True)
+    return sorted(origins, key=lambda each: (each[0].producer or "", each[0].key or ""))
+
+
+class _Sample(NamedTuple):
+    engine: Engine
+    claims: Claims
+
+    async def find(self, version: Version) -> Found:
+        return await lookup.find(version, await lookup.probe(self.engine, version, self.claims), 1)
+
+    async def writes(self, version: Version) -> AsyncIterator[tuple[_Cell, _Write]]:
+        segments = self.engine.segments
+        addresses, rows = await _candidates_with_rows(self.engine, version, self.claims)
+        row_of, payloads = dict(zip(addresses.tolist(), rows.tolist(), strict=True)), {}
+        for stored, commit in (await _writers(self.engine, version, addresses)).items():
+            number, at, row = stored >> POSITION_BITS, np.array([stored]), row_of[stored]
+            segment, then = (await segments.entries([number]))[number], await self._version(commit.id)
+            if segment.claims_ids:
+                found = await self.find(then)
+                if stored == (found.revisions[0] or found.rows[0]):
+                    content, _ = await row_revisions.names_at(segments, found.rows)
+                    yield _Cell(), _Write(stored, 0, commit, content if found.rows[0] else None)
+            elif segment.producer and await then.holds(at):
+                if row not in payloads:
+                    payloads[row] = (await row_revisions.names_at(segments, np.array([row])))[1][0].as_py()
+                for key, each in (await value_revisions.read_from(segments, segment, at)).items():
+                    value = values.canonical(each.values) if each.present[0] else None
+                    write = _Write(stored, row, commit, value, max(0, -int(each.links[0])))
+                    yield _Cell(segment.producer, key, payloads[row]), write
+
+    async def origins(
+        self, version: Version, cell: _Cell, writes: list[_Write]
+    ) -> list[tuple[Origin, pa.Array]]:
+        """Credit what a merge or a moving row stored again to the write that it came from."""
+        first: dict[int, _Write] = {}
+        for write in sorted(writes, key=lambda each: each.stored):
+            first[write.stored] = first.get(write.copy_of, write)
+            for parent in write.commit.parents if _is_merge(write) and first[write.stored] is write else ():
+                before = await self._standing(await self._version(parent), cell, writes)
+                if before and _same(before, write):
+                    first[write.stored] = first[before.stored]
+                    break
+        standing = await self._standing(version, cell, writes)
+        is_shown = not cell.producer or (standing and await version.holds(np.array([standing.row])))
+        origins = []
+        for write in (write for write in writes if first[write.stored] is write):
+            state: State = "superseded"
+            if standing and _same(write, standing):
+                state = (
+                    "removed" if not is_shown else "current" if first[standing.stored] is write else "equal"
+                )
+            merges = [
+                w.commit for w in writes if w is not write and first[w.stored] is write and _is_merge(w)
+            ]
+            merges = sorted(set(merges), key=lambda commit: commit.time)
+            is_removal = write.content is None
+            origin = Origin(
+                cell.producer or None, cell.key or None, state, write.commit, merges, None, is_removal
+            )
+            origins.append((origin, write.content if cell.producer and not is_removal else pa.nulls(1)))
+        return origins
+
+    async def _standing(self, version: Version, cell: _Cell, writes: Sequence[_Write]) -> _Write | None:
+        found = await self.find(version)
+        if not cell.producer:
+            return next((w for w in writes if w.stored == (found.revisions[0] or found.rows[0])), None)
+        [anchors] = await row_revisions.anchors_of(self.engine.segments, found)
+        held = await version.holds(np.array([write.stored for write in writes]))
+        own = (
+            w
+            for w, is_held in zip(writes, held, strict=True)
+            if is_held and w.row == anchors.get(cell.payload)
+        )
+        return max(own, key=lambda each: each.stored, default=None)
+
+    async def _version(self, commit_id: str) -> Version:
+        return await self.engine.commits.version(commit_id)
 
 
 async def candidates(engine: Engine, version: Version, claims: Claims) -> I64:
     """Where any branch has stored the sample's row, or values for it from one of the version's producers."""
+    return (await _candidates_with_rows(engine, version, claims))[0]
+
+
+async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims) -> tuple[I64, I64]:
     (end,) = await engine.refs.get(records.LOG_END)
     assert end
     upto = records.decode(end.value, type=int)
     rows = np.unique((await engine.index.probe(claims, upto)).addresses)
     producers = sorted(version.keys_by_producer())
     if not (producers and len(rows)):
-        return rows
+        return rows, rows
     asked = [claim_addresses(producer, rows) for producer in producers]
     keys, bits = np.concatenate([c.keys for c in asked]), np.concatenate([c.details for c in asked])
     matches = await engine.index.probe(Claims(keys, bits, exact=False), upto)
@@ -67,15 +150,16 @@ async def candidates(engine: Engine, version: Version, claims: Claims) -> I64:
         for number, query in zip(matches.numbers().tolist(), matches.queries.tolist(), strict=True)
     ]
     stored = matches.addresses + np.bitwise_count(matches.details & (bits[matches.queries] - np.uint64(1)))
-    return np.concatenate([rows, stored[np.array(meant, bool)]])
+    at = np.flatnonzero(meant)
+    return np.append(rows, stored[at]), np.append(rows, rows[matches.queries[at] % len(rows)])
 
 
-async def _writes(engine: Engine, version: Version, addresses: I64) -> dict[int, Commit]:
+async def _writers(engine: Engine, version: Version, addresses: I64) -> dict[int, Commit]:
     """The writer of each candidate that the version has seen, or that the source of a rewriting merge had."""
     writes: dict[int, Commit] = {}
     versions = [version]
     while versions:
-        seen = (await versions.pop().states(addresses >> POSITION_BITS) & SEEN).astype(bool)
+        seen = (await versions.pop().states(addresses >> POSITION_BITS) & (SEEN | LIVE)).astype(bool)
         found, addresses = addresses[seen], addresses[~seen]
         for stored, commit in zip(found.tolist(), await writers(engine, found), strict=True):
             assert isinstance(commit, Commit)
@@ -84,37 +168,11 @@ async def _writes(engine: Engine, version: Version, addresses: I64) -> dict[int,
     return writes
 
 
-async def _origins(
-    engine: Engine, version: Version, producer: str, key: str, writes: list[_Write]
-) -> list[tuple[Origin, pa.Array]]:
-    """Credit each value that a merge stored again to the write that it came from."""
-    first: dict[int, _Write] = {}
-    for write in sorted(writes, key=lambda each: each.stored):
-        first[write.stored] = write
-        for parent in write.commit.parents if len(write.commit.parents) > 1 else ():
-            before = await _standing(await engine.commits.version(parent), writes)
-            if before and _same(before, write):
-                first[write.stored] = first[before.stored]
-                break
-    standing = await _standing(version, writes)
-    assert standing
-    origins = []
-    for write in sorted(writes, key=lambda each: each.commit.time, reverse=True):
-        if first[write.stored] is write:
-            state: State = "equal" if _same(write, standing) else "superseded"
-            state = "current" if first[standing.stored] is write else state
-            merges = [w.commit for w in writes if w is not write and first[w.stored] is write]
-            merges.sort(key=lambda commit: commit.time)
-            origins.append((Origin(producer or None, key or None, state, write.commit, merges), write.value))
-    return origins
-
-
-async def _standing(version: Version, writes: Sequence[_Write]) -> _Write | None:
-    live = await version.holds(np.array([write.stored for write in writes]))
-    return max(
-        (writes[at] for at in np.flatnonzero(live).tolist()), key=lambda each: each.stored, default=None
-    )
+def _is_merge(write: _Write) -> bool:
+    return len(write.commit.parents) > 1
 
 
 def _same(one: _Write, other: _Write) -> bool:
-    return not values.differ(one.value, other.value)[0]
+    if one.content is None or other.content is None:
+        return one.content is other.content
+    return not values.differ(one.content, other.content)[0]

@@ -183,11 +183,11 @@ class Draft:
         ]
         return np.array(found, np.int64)
 
-    async def keep(self, staged: Staged, overlaid: I64 | None = None) -> None:
+    async def keep(self, staged: Staged, overlaid: I64 | None = None, is_contested: bool = False) -> None:
         """Hold all of a segment that this operation wrote."""
         self.written[staged.number] = staged.segment
         self.see(staged.number)
-        await self.hold(staged.number, staged.segment, None, staged.rivals, overlaid)
+        await self.hold(staged.number, staged.segment, None, staged.rivals, overlaid, is_contested)
 
     async def hold(
         self,
@@ -245,7 +245,8 @@ class Draft:
             raise await self.conflicts.refusal(self.engine, action)
         change.changes_values = any(not edit.segment.claims_ids for edit in self._edits)
         change.shadows = list(self._shadows)
-        change.supersedes, change.removes, change.reverts = self.supersedes, self.revises_rows, self.reverts
+        change.supersedes, change.reverts = self.supersedes, self.reverts
+        change.removes = self.revises_rows or self.counts.removed > 0
         return Plan(change, self.premises(), self.counts)
 
     async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:

@@ -78,7 +78,8 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
                 changes[part] = True
             wanted = (changes[each.at] if pads else each.is_changed & ~held[each.at] for each in joins)
             made = [p for each, which in zip(joins, wanted, strict=True) for p in each.patches(which)]
-            await patches.store(draft, offer.producer, made)
+            lacks_rows = offer.fates is not None and bool((offer.fates[part] >= SUPPRESSED).any())
+            await patches.store(draft, offer.producer, made, lacks_rows)
     return held
 
 
@@ -163,7 +164,7 @@ class _Join:
                 brought & ((self.suppressed & is_held) | (self.fates == SUPPRESSED))
             )
         draft.renamed += _count(is_held & self.is_changed & self.equal)
-        draft.supersedes |= bool(lost.any()) or bool((added & (self.links > 0)).any())
+        draft.supersedes |= bool(lost.any()) or bool(self.ruled and self.ruled[1].restores.any())
         if lost.any():
             draft.lost[column] += _count(lost)
         draft.take_type(column, None)
@@ -194,9 +195,8 @@ class _Join:
         is_old[is_old] = await self.draft.target.states(origins[is_old] >> POSITION_BITS) & SEEN != 0
         self.is_theirs |= self.is_offered & is_old & (origins == ours.origins())
         self.is_offered = self.is_offered & ~is_old
-        is_known: Mask = (
-            self.is_offered & (ours.stored != 0) & ~(self.equal & ours.is_first & theirs.is_first)
-        )
+        # What follows a removal is left to the rules, which tell whether it restores anything.
+        is_known: Mask = self.is_offered & ours.present & ~(self.equal & ours.is_first & theirs.is_first)
         is_known[is_known] = await source.states(ours.origins()[is_known] >> POSITION_BITS) & SEEN != 0
         return is_known
 

@@ -23,7 +23,8 @@ class Patch(NamedTuple):
     """Where the revisions that it overlays are stored, if that is known."""
 
 
-async def store(draft: Draft, producer: str, patches: list[Patch]) -> None:
+async def store(draft: Draft, producer: str, patches: list[Patch], is_contested: bool = False) -> None:
+    """They are contested if the draft does not hold all their rows."""
     groups: dict[tuple[bytes, bool], list[Patch]] = {}
     for patch in patches:
         if len(patch.rows):
@@ -39,6 +40,8 @@ async def store(draft: Draft, producer: str, patches: list[Patch]) -> None:
         keys = [patch.key for patch in group]
         overlaid = [patch.overlaid for patch in group if patch.overlaid is not None]
         staged = await draft.stage(producer, keys, columns, claim_addresses(producer, rows), is_removal)
-        await draft.keep(staged, np.concatenate(overlaid) if len(overlaid) == len(group) else None)
+        await draft.keep(
+            staged, np.concatenate(overlaid) if len(overlaid) == len(group) else None, is_contested
+        )
 
     await map_limited(stage, groups.values(), _SEGMENTS_AT_ONCE)

@@ -1,6 +1,7 @@
 """Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
@@ -94,7 +95,8 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     reverted = await commits.get(commit_id)
     if not reverted.parents:
         raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
-    draft = await Draft.begin(attempt, branch)
+    intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
+    draft = await Draft.begin(replace(attempt, intent=intent), branch)
     await _Revert(draft, await commits.version(reverted.parents[0]), await commits.version(commit_id)).plan()
     draft.reverts = dict.fromkeys(draft.target.reverted_by(reverted.op_id), "")
     if len(reverted.parents) > 1:

@@ -12,7 +12,7 @@ from hedgerow.engine.intake import Intake
 from hedgerow.engine.lookup import Found
 from hedgerow.engine.operation import Attempt
 from hedgerow.engine.value_revisions import Revisions
-from hedgerow.engine.writing import keys, moves, rows
+from hedgerow.engine.writing import keys, moves, outdated, rows
 from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
@@ -53,12 +53,18 @@ async def import_rows(attempt: Attempt, branch: str, intake: Intake, policy: Pol
     return await draft.land(f"the import into {branch!r}")
 
 
-async def attach(attempt: Attempt, branch: str, producer: str, intake: Intake, policy: Policy) -> Commit:
+async def attach(
+    attempt: Attempt, branch: str, producer: str, intake: Intake, policy: Policy, read_at: str = ""
+) -> Commit:
     engine, table = attempt.engine, intake.table.drop_columns("id")
     names = table.column_names
     draft = await _begin(attempt, branch, table.schema, f"{producer}/")
     draft.counts.unchanged += intake.repeats * len(names)
-    addresses = await lookup.require_rows(engine, draft.target, intake.table["id"], intake.claims)
+    basis = await outdated.basis(draft, read_at)
+    addresses = await lookup.require_rows(engine, basis or draft.target, intake.table["id"], intake.claims)
+    if basis:
+        addresses, remain = await outdated.rows_now(draft, basis, addresses)
+        addresses, table = addresses[remain], table.filter(remain).combine_chunks()
     if (addresses[1:] < addresses[:-1]).any():
         order = np.argsort(addresses)
         addresses, table = addresses[order], await offload(table.nbytes, table.take, order)
@@ -69,8 +75,9 @@ async def attach(attempt: Attempt, branch: str, producer: str, intake: Intake, p
             staged = await draft.stage(producer, names, columns, claim_addresses(producer, where))
             if await _keep_if_new(draft, staged, f"{producer}/"):
                 return
-        offer = keys.Offer(producer, where, {key: Revisions.first(column) for key, column in columns.items()})
         ours = await lookup.find_values(engine, draft.target, producer, names, where, with_removals=True)
+        offered = {k: ~await outdated.were_detached(draft, basis, ours[k]) for k in names} if basis else None
+        offer = keys.Offer(producer, where, {key: Revisions.first(c) for key, c in columns.items()}, offered)
         await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)

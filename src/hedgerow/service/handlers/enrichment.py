@@ -7,7 +7,7 @@ import pyarrow as pa
 from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import reads
-from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes
+from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes, rows_now
 from hedgerow.engine.rowset import RowSet
 from hedgerow.engine.version import Version
 from hedgerow.enrich import protocol
@@ -34,7 +34,7 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
     commit, version = await engine.commits.get(ref.head), await engine.commits.version(ref.head)
     rows = version.manifest.rows
     gaps = sum(rows - version.count(f"{request.producer}/{key}") for key in request.keys)
-    return protocol.Scope(ref.line, ref.head, commit.time, rows, gaps)
+    return protocol.Scope(ref.line, ref.head, commit.time, rows, gaps, version.manifest.removals)
 
 
 @handler
@@ -62,18 +62,14 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[int, pa.Tabl
         raise NotFound(f"the branch {request.job.trunk!r} was deleted during the run")
     version = await engine.commits.version(ref.head)
     addresses = request.samples.addresses()
-    if (
-        addresses[0] < 0
-        or (addresses[1:] <= addresses[:-1]).any()
-        or not await version.may_be_rows(addresses)
-    ):
+    if addresses[0] < 0 or (addresses[1:] <= addresses[:-1]).any():
         raise InvalidInput(f"the addresses are not those of ascending rows of {request.job.trunk!r}")
-    job = request.job
-    addresses = addresses[await version.holds(addresses)]
+    job, addresses = request.job, await rows_now(engine, version, addresses)
     addresses, gaps = addresses[await have_keys(engine, version, job.inputs, addresses)], 0
     if len(addresses):
         addresses, gaps = await find_gaps(engine, version, job.producer, job.keys, RowSet.of(addresses))
-    return gaps, pa.table(await _columns(engine, version, addresses, request.columns))
+    found = await _columns(engine, version, addresses, request.columns)
+    return gaps, pa.table(found, metadata={protocol.READ_AT: ref.head})
 
 
 async def _branch(engine: Engine, name: str) -> records.Ref:

@@ -100,7 +100,9 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
         engine,
         intent_of(permit, request, intake.digest, intake.former_digest),
         [request.branch],
-        lambda attempt: writes.attach(attempt, request.branch, request.producer, intake, request.policy),
+        lambda attempt: writes.attach(
+            attempt, request.branch, request.producer, intake, request.policy, request.read_at
+        ),
     )
 
 

@@ -1,0 +1,92 @@
+"""`hedgerow remove`, `detach` and `revert`."""
+
+from __future__ import annotations
+
+from typing import TextIO
+
+import click
+
+from hedgerow import Commit, InvalidInput, Store
+from hedgerow.cli.options import Callback, json_option, message_option, op_id_option, store_option
+from hedgerow.cli.output import describe_counts, echo_json, safe
+
+_from_option = click.option("--from", "branch", required=True, metavar="BRANCH", help="The branch to change.")
+_ids_file_option = click.option(
+    "--ids-file",
+    type=click.File(encoding="utf-8-sig"),
+    help="A file with an id on each line, or - for stdin.",
+)
+
+
+def _commit_options(command: Callback) -> Callback:
+    return message_option(op_id_option(store_option(json_option(command))))
+
+
+@click.command()
+@click.argument("ids", metavar="ID...", nargs=-1)
+@_from_option
+@_ids_file_option
+@_commit_options
+def remove(
+    store: Store,
+    ids: tuple[str, ...],
+    branch: str,
+    ids_file: TextIO | None,
+    message: str,
+    op_id: str | None,
+    as_json: bool,
+) -> None:
+    """Take samples off a branch, with their keys. Earlier commits and pins keep them."""
+    if (chosen := _ids(ids, ids_file)) is None:
+        raise click.UsageError("name the samples to remove, or give --ids-file")
+    commit = store.branch(branch).remove(chosen, op_id, message=message)
+    _echo(f"Removed from {branch}", commit, as_json)
+
+
+@click.command()
+@click.argument("producer")
+@click.argument("keys", metavar="[KEY]...", nargs=-1)
+@_from_option
+@click.option("--id", "ids", multiple=True, metavar="ID", help="Only from this sample. Can be repeated.")
+@_ids_file_option
+@_commit_options
+def detach(
+    store: Store,
+    producer: str,
+    keys: tuple[str, ...],
+    branch: str,
+    ids: tuple[str, ...],
+    ids_file: TextIO | None,
+    message: str,
+    op_id: str | None,
+    as_json: bool,
+) -> None:
+    """Make some KEYs of PRODUCER, or all, absent from some samples, or all. `enrich` then computes them again."""
+    commit = store.branch(branch).detach(producer, keys or None, _ids(ids, ids_file), op_id, message=message)
+    _echo(f"Detached from {branch}", commit, as_json)
+
+
+@click.command()
+@click.argument("commit")
+@click.option("--on", "branch", required=True, metavar="BRANCH", help="The branch to change.")
+@_commit_options
+def revert(store: Store, commit: str, branch: str, message: str, op_id: str | None, as_json: bool) -> None:
+    """Undo what COMMIT did, by a new commit. That one can be reverted too."""
+    _echo(f"Reverted {commit} on {branch}", store.revert(commit, branch, op_id, message=message), as_json)
+
+
+def _ids(given: tuple[str, ...], file: TextIO | None) -> list[str] | None:
+    """An empty file means no sample, never all of them."""
+    if file is None:
+        return list(given) or None
+    try:
+        return [*given, *filter(None, (line.rstrip("\r\n") for line in file))]
+    except UnicodeDecodeError:
+        raise InvalidInput(f"{file.name} is not UTF-8 text") from None
+
+
+def _echo(what: str, commit: Commit, as_json: bool) -> None:
+    if as_json:
+        echo_json(commit)
+    else:
+        click.echo(f"{safe(what)} as {commit.id}: {describe_counts(commit)}")
