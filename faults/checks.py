@@ -16,6 +16,7 @@ REFUSALS = {
     "import": {"Conflict", "NotFound"},
     "attach": {"Conflict", "NotFound"},
     "merge": {"Conflict", "NotFound"},
+    "revert": {"Conflict", "NotFound"},
     "delete": {"NotMerged"},
     "dry run": {"Conflict", "NotFound"},
     "ensure": set(),

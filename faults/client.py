@@ -46,12 +46,19 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             # `store.branch` would refuse the name of a deleted branch before the op id could be replayed.
             rows = samples.rows(request.space, request.blocks)
             rows = samples.rearranged(rows.sort_by("id") if request.mingled else rows)
-            return hedgerow.Branch(store, name).import_rows(rows, op_id=op_id)
+            return hedgerow.Branch(store, name).import_rows(rows, op_id=op_id, replace=request.force)
         case "attach":
             keys = samples.rearranged(
                 samples.keys(request.space, request.blocks, request.producer, request.keys)
             )
             return hedgerow.Branch(store, name).attach(request.producer, keys, request.force, op_id=op_id)
+        case "remove":
+            return hedgerow.Branch(store, name).remove(samples.ids(request.space, request.blocks), op_id)
+        case "detach":
+            ids = samples.ids(request.space, request.blocks)
+            return hedgerow.Branch(store, name).detach(request.producer, request.keys, ids, op_id)
+        case "revert":
+            return store.revert(source, name, op_id)
         case "merge":
             return store.merge(source, into=name, prefer=request.prefer, op_id=op_id)
         case "dry run":
@@ -106,10 +113,16 @@ def _describe(answer: Any) -> Reply:
     match answer:
         case Reply():
             return answer
-        case hedgerow.Commit(id=id, parents=parents, op_id=op_id, added=added, unchanged=unchanged):
-            signed = f"{answer.time} {answer.author}"
+        case hedgerow.Commit():
             return Reply(
-                id=id, parents=tuple(parents), op_id=op_id, signed=signed, added=added, unchanged=unchanged
+                id=answer.id,
+                parents=tuple(answer.parents),
+                op_id=answer.op_id,
+                signed=f"{answer.time} {answer.author}",
+                added=answer.added,
+                unchanged=answer.unchanged,
+                removed=answer.removed,
+                suppressed=answer.suppressed,
             )
         case hedgerow.Snapshot():
             return Reply(id=answer.id)
@@ -117,7 +130,7 @@ def _describe(answer: Any) -> Reply:
             return Reply(last_head=answer)
         case hedgerow.Conflict():
             listed = answer.cells.to_pylist()
-            cells = tuple((cell["id"], samples.column_of(cell)) for cell in listed)
+            cells = tuple((cell["id"] or "", samples.column_of(cell)) for cell in listed)
             sides = tuple((cell["into_value"], cell["source_value"]) for cell in listed)
             only_keys = all(cell["key"] for cell in listed)
             return Reply(error="Conflict", total=answer.total, cells=cells, sides=sides if only_keys else ())

@@ -2,12 +2,13 @@
 
 import itertools
 from collections.abc import Iterator
+from dataclasses import replace
 from graphlib import TopologicalSorter
 
 from faults import model, samples
 from faults.history import MOVES, SNAPSHOTS, History, Operation
 from faults.model import Outcome, State
-from faults.record import Block
+from faults.record import Block, Reply
 
 LISTED_CONFLICTS = 1000
 CHECKED_SIDES_STEP = 7
@@ -21,8 +22,8 @@ def check_contents(history: History) -> None:
         elif op.request.kind == "diff" and not op.reply.error:
             _check_diff(history, op, states)
         elif op.request.kind == "dry run" and not op.reply.error and states.keys() >= {*op.reply.parents}:
-            outcome = _outcome(op, *(states[parent] for parent in op.reply.parents))
-            if outcome.conflicts or outcome.added != op.reply.added:
+            outcome = _outcome(history, op, states, *(states[parent] for parent in op.reply.parents))
+            if outcome.conflicts or outcome.was_reverted or outcome.added != op.reply.added:
                 history.blame(5, f"{op} foretold {op.reply.added} added, which a merge would not give")
     for op in [*history.operations.values(), *history.reads]:
         if op.request.kind == "result":
@@ -36,37 +37,54 @@ def check_contents(history: History) -> None:
             )
 
 
-def _outcome(op: Operation, *states: State) -> Outcome:
+def _outcome(history: History, op: Operation, states: dict[str, State], *sides: State) -> Outcome:
     if op.request.kind in ("merge", "dry run"):
-        return model.merge(states[0], states[-1], op.request)
-    return model.write(states[0], op.request)
+        return model.merge(sides[0], sides[-1], op.request)
+    if op.request.kind == "revert":
+        reverted = _reverted(history, op)
+        return model.revert(sides[0], states[reverted.parents[0]], states[reverted.id], op.request)
+    return model.write(sides[0], op.request)
+
+
+def _reverted(history: History, op: Operation) -> Reply:
+    return history.commits[op.request.source or ""].reply
+
+
+def _rests_on(op: Operation) -> list[str]:
+    return [*op.reply.parents, *([op.request.source or ""] if op.request.kind == "revert" else [])]
 
 
 def _replay(history: History) -> dict[str, State]:
     states = {
-        line.heads[0]: State()
+        line.heads[0]: State(id=line.heads[0])
         for line in history.lines.values()
         if line.heads and not line.created.request.source
     }
-    for commit in TopologicalSorter(
-        {id: op.reply.parents for id, op in history.commits.items()}
-    ).static_order():
+    for commit in TopologicalSorter({id: _rests_on(op) for id, op in history.commits.items()}).static_order():
         op = history.commits.get(commit)
         if op is None:
             if commit not in states:
                 history.blame(2, f"no operation returned {commit}, and yet it has children")
             continue
         reply = op.reply
-        if any(parent not in states for parent in reply.parents):
+        if any(parent not in states for parent in _rests_on(op)):
             continue
-        outcome = _outcome(op, *(states[parent] for parent in reply.parents))
-        states[commit] = states[reply.parents[0]].updated(outcome)
+        outcome = _outcome(history, op, states, *(states[parent] for parent in reply.parents))
+        states[commit] = state = states[reply.parents[0]].updated(outcome, commit)
+        if op.request.kind == "revert":
+            reverted = _reverted(history, op)
+            reverts = {source: by for source, by in state.reverts.items() if by != reverted.id}
+            states[commit] = replace(state, reverts=reverts | dict.fromkeys(reverted.parents[1:], commit))
         promise = 3 if op.request.kind == "attach" else 5
-        if outcome.conflicts or outcome.lacks_rows:
+        if outcome.conflicts or outcome.is_missing or outcome.was_reverted:
             history.blame(promise, f"{op} should have been refused: {list(outcome.conflicts)[:4]}")
         elif reply.added != outcome.added:
             history.blame(promise, f"{op} added {reply.added}, not {outcome.added}")
-        elif op.request.kind != "merge" and reply.unchanged != outcome.unchanged:
+        elif reply.removed != outcome.removed:
+            history.blame(promise, f"{op} removed {reply.removed}, not {outcome.removed}")
+        elif reply.suppressed > outcome.out_of_sight:
+            history.blame(promise, f"{op} suppressed {reply.suppressed}, of only {outcome.out_of_sight}")
+        elif op.request.kind not in ("merge", "revert") and reply.unchanged != outcome.unchanged:
             history.blame(promise, f"{op} found {reply.unchanged} unchanged, not {outcome.unchanged}")
         if reply.op_id != op.request.op_id:
             history.blame(2, f"{op} got the commit of {reply.op_id}")
@@ -118,11 +136,13 @@ def _candidates(history: History, ref: str, op: Operation, states: dict[str, Sta
 def _outcomes(history: History, op: Operation, states: dict[str, State]) -> Iterator[Outcome]:
     refs = [ref for ref in (op.request.ref, op.request.source) if ref]
     choices = itertools.product(*(_candidates(history, ref, op, states) for ref in refs))
-    return (_outcome(op, *choice) for choice in choices)
+    return (_outcome(history, op, states, *choice) for choice in choices)
 
 
 def _names(op: Operation, outcome: Outcome) -> bool:
     """Whether a refusal names exactly these conflicts, with the values of both sides."""
+    if outcome.was_reverted:
+        return (op.reply.total, op.reply.cells) == (1, (("", samples.ROW),))
     if op.reply.total != sum(block.size for block, _ in outcome.conflicts):
         return False
     cells = {
@@ -145,7 +165,7 @@ def _may_be_missing(history: History, op: Operation, states: dict[str, State]) -
     needed = [request.source, None if request.kind in ("create", "pin", "ensure") else request.ref]
     if any(_may_be_gone(history, ref, op) for ref in needed if ref):
         return True
-    return request.kind in MOVES and any(outcome.lacks_rows for outcome in _outcomes(history, op, states))
+    return request.kind in MOVES and any(outcome.is_missing for outcome in _outcomes(history, op, states))
 
 
 def _may_be_gone(history: History, ref: str, op: Operation) -> bool:

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from faults.record import Call, Reply, Request
 
-MOVES = ("import", "attach", "merge")
+MOVES = ("import", "attach", "merge", "remove", "detach", "revert")
 SNAPSHOTS = ("head", "read", "study")
 
 

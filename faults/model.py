@@ -1,88 +1,136 @@
-"""What a commit should hold, by the rules of writing and merging alone."""
+"""What a commit should hold, by the rules of writing, merging and undoing alone."""
 
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
-
-from msgspec.structs import replace
 
 from faults import samples
 from faults.record import Block, Request
 from faults.samples import ROW
 
 Cell = tuple[Block, str]
-Owned = tuple[Block, int, str]  # a key of one variant of a row
-Names = frozenset[int | str]
+Slot = tuple[int | None, str]
+"""The row's own, or a key of one variant of the row. Each variant has a payload, and so keys, of its own."""
+Removal = tuple[str, int]  # an op id, and the variant that it took away
+Names = frozenset[int | str | Removal]
+ROW_SLOT: Slot = None, ROW
 BUCKETS = 127
 
 
 @dataclass(frozen=True)
 class Revision:
-    variant: int
-    names: Names  # A first revision is named by its value, and a later one by its op id.
+    variant: int | None = None
+    names: Names = frozenset()  # A first revision is named by its value, and a later one by its op id.
     past: Names = frozenset()
+    removals: frozenset[Removal] = frozenset()
 
-    def supersedes(self, other: "Revision") -> bool:
-        return not self.past.isdisjoint(other.names)
+    def keeps_out(self, variant: int | None) -> bool:
+        return any(removed == variant for _, removed in self.removals)
 
-    def joined(self, equal: "Revision", minted: Names) -> "Revision":
+    def named(self, variant: int, names: Names, op_id: str) -> "Revision":
         """A superseded name stays dead, or a result would depend on whether an ancestor was merged again."""
-        past = self.past | equal.past
-        return Revision(self.variant, (self.names | equal.names) - past or minted, past)
+        return replace(self, variant=variant, names=(self.names | names) - self.past or frozenset([op_id]))
+
+    def replaced(self, variant: int | None, op_id: str) -> "Revision":
+        ended = {removal for removal in self.removals if removal[1] == variant}
+        names: Names = frozenset([] if variant is None else [op_id])
+        return Revision(variant, names, self.past | self.names | ended, self.removals - ended)
+
+    def undone(self, variant: int | None, op_id: str) -> "Revision":
+        """With what it has removed, and perhaps an earlier variant in its place."""
+        if self.variant is None:
+            return self.replaced(variant, op_id)
+        past, removals = self.past | {self.variant}, self.removals | {(op_id, self.variant)}
+        return replace(self, past=past, removals=removals).replaced(variant, op_id)
+
+    def merged(self, theirs: "Revision", prefer: str | None, op_id: str) -> "Revision | None":
+        """None is a conflict."""
+        past, names = self.past | theirs.past, self.names | theirs.names
+        absent = Revision(past=past | names, removals=(self.removals | theirs.removals) - past)
+        sides = [s for s in (self, theirs) if s.variant is not None and not absent.keeps_out(s.variant)]
+        if len(sides) == 2 and self.variant is not None and self.variant == theirs.variant:
+            return replace(absent, past=past).named(self.variant, names, op_id)
+        winners = [s for s in sides if (past.isdisjoint(s.names) if len(sides) == 2 else s.names - past)]
+        if len(sides) == 2 and len(winners) != 1:
+            return absent.replaced((self if prefer == "into" else theirs).variant, op_id) if prefer else None
+        for winner in winners:
+            return Revision(
+                winner.variant, winner.names - past, absent.past - (winner.names - past), absent.removals
+            )
+        return absent
 
 
-class Bucket(dict[Cell, Revision]):
+class Sample(dict[Slot, Revision]):
+    """All that a commit knows of one block, in sight or not."""
+
+    def __missing__(self, slot: Slot) -> Revision:
+        return Revision()
+
+    @property
+    def row(self) -> int | None:
+        return self[ROW_SLOT].variant
+
+    def shows(self, slot: Slot) -> bool:
+        return slot == ROW_SLOT or slot[0] == self.row
+
+    def shown(self) -> dict[Slot, int]:
+        return {slot: r.variant for slot, r in self.items() if r.variant is not None and self.shows(slot)}
+
+    def has_had(self, variant: int | None) -> bool:
+        return any(owner == variant for owner, _ in self)
+
+    def slots(self) -> list[Slot]:
+        """The row comes first, since it decides which keys are in sight."""
+        return sorted(self, key=lambda slot: slot != ROW_SLOT)
+
+    def set(self, slot: Slot, revision: Revision) -> None:
+        self[slot] = revision
+        if slot == ROW_SLOT and revision.variant is not None:
+            self.setdefault((revision.variant, ""), Revision())  # It notes a variant that has no keys too.
+
+
+class Bucket(dict[Block, Sample]):
     """Part of a state. Commits share the buckets that they do not change."""
 
     @cached_property
     def totals(self) -> tuple[Counter[str], Counter[str]]:
         counts, sums = Counter[str](), Counter[str]()
-        for (block, column), revision in self.items():
-            counts[column] += block.size
-            sums[column] += samples.checksum(block, column, revision.variant)
+        for block, sample in self.items():
+            for (_, column), variant in sample.shown().items():
+                counts[column] += block.size
+                sums[column] += samples.checksum(block, column, variant)
         return counts, sums
 
     @cached_property
     def rows(self) -> int:
-        return sum(block.size for block, column in self if column == ROW)
+        return sum(block.size for block, sample in self.items() if sample.row is not None)
 
 
 @dataclass(frozen=True)
 class State:
     buckets: tuple[Bucket, ...] = (Bucket(),) * BUCKETS
-    hidden: Mapping[Owned, Revision] = field(default_factory=dict)
-    """The keys of rows that others have superseded. Each variant of a row has a payload, and so keys, of its own."""
+    id: str = ""
+    reverts: Mapping[str, str] = field(default_factory=dict)
+    """For each commit whose merge stands reverted, the revert."""
 
-    def get(self, cell: Cell) -> Revision | None:
-        return self.buckets[cell[0].first % BUCKETS].get(cell)
+    def sample(self, block: Block) -> Sample:
+        return self.buckets[block.first % BUCKETS].get(block) or Sample()
 
-    def updated(self, outcome: "Outcome") -> "State":
+    def updated(self, outcome: "Outcome", id: str = "") -> "State":
         buckets = list(self.buckets)
-        for cell, revision in outcome.changes.items():
-            place = cell[0].first % BUCKETS
-            buckets[place] = Bucket({c: r for c, r in {**buckets[place], cell: revision}.items() if r})
-        if not outcome.hidden:
-            return State(tuple(buckets), self.hidden)
-        return State(tuple(buckets), {key: r for key, r in {**self.hidden, **outcome.hidden}.items() if r})
+        for block, sample in outcome.changes.items():
+            buckets[block.first % BUCKETS] = Bucket({**buckets[block.first % BUCKETS], block: sample})
+        return State(tuple(buckets), id, self.reverts)
 
-    def keys_of(self, block: Block) -> dict[tuple[int, str], Revision]:
-        """By the variant of the row, and the column."""
-        found = {(variant, column): r for (its, variant, column), r in self.hidden.items() if its == block}
-        if row := self.get((block, ROW)):
-            cells = self.buckets[block.first % BUCKETS].items()
-            found |= {
-                (row.variant, column): r for (its, column), r in cells if its == block and column != ROW
-            }
-        return found
-
-    def differences(self, other: "State") -> Iterator[tuple[Cell, Revision]]:
-        """The revisions here that are not the same there."""
+    def differences(self, other: "State") -> Iterator[tuple[Block, Sample]]:
+        """The samples here that are not the same there."""
         for mine, theirs in zip(self.buckets, other.buckets, strict=True):
             if mine is not theirs:
-                yield from (
-                    (cell, revision) for cell, revision in mine.items() if theirs.get(cell) is not revision
-                )
+                yield from ((block, each) for block, each in mine.items() if theirs.get(block) is not each)
+
+    def has_had(self, column: str) -> bool:
+        return any(name == column for bucket in self.buckets for each in bucket.values() for _, name in each)
 
     def rows(self) -> int:
         return sum(bucket.rows for bucket in self.buckets)
@@ -97,109 +145,91 @@ class State:
 
 @dataclass
 class Outcome:
-    changes: dict[Cell, Revision | None] = field(default_factory=dict)
-    hidden: dict[Owned, Revision | None] = field(default_factory=dict)
-    conflicts: dict[Cell, tuple[int, int]] = field(default_factory=dict)  # the variants of both sides
-    lacks_rows: bool = False
+    changes: dict[Block, Sample] = field(default_factory=dict)
+    conflicts: dict[Cell, tuple[int | None, int | None]] = field(
+        default_factory=dict
+    )  # the variants of both sides
+    is_missing: bool = False  # a row or a key that it names
+    was_reverted: bool = False
     added: int = 0
     unchanged: int = 0
+    removed: int = 0
+    out_of_sight: int = 0  # of what a merge's source has, so the most that it can have suppressed
+
+    def change(self, block: Block, old: Sample, new: Sample) -> None:
+        if new != old:
+            self.changes[block] = new
+            before, after = old.shown(), new.shown()
+            self.added += block.size * len(after.items() - before.items())
+            self.removed += block.size * len(before.keys() - after.keys())
 
 
 def write(state: State, request: Request) -> Outcome:
-    outcome, minted = Outcome(), frozenset([str(request.op_id)])
-    columns = [f"{request.producer}/{key}" for key in request.keys] or [ROW]
+    """An import, an attach, a removal or a detach."""
+    outcome, op_id = Outcome(), str(request.op_id)
+    columns = [f"{request.producer}/{key}" for key in request.keys]
+    outcome.is_missing = request.kind == "detach" and not all(map(state.has_had, columns))
     for block, variant in request.blocks:
-        first = Revision(variant, frozenset([variant]))
-        outcome.lacks_rows |= request.kind == "attach" and state.get((block, ROW)) is None
-        for cell in ((block, column) for column in columns):
-            old = state.get(cell)
-            if old is None:
-                outcome.changes[cell] = first
-                outcome.added += block.size
-            elif old.variant == variant:
-                outcome.changes[cell] = old.joined(first, minted)
-                outcome.unchanged += block.size
-            elif request.force:
-                outcome.changes[cell] = Revision(variant, minted, old.names | old.past)
-                outcome.added += block.size
+        old, new = state.sample(block), Sample(state.sample(block))
+        outcome.is_missing |= old.row is None if columns else request.kind == "remove" and not old
+        for slot in [(old.row, column) for column in columns] or [ROW_SLOT]:
+            there = old[slot]
+            if request.kind in ("remove", "detach"):
+                if there.variant is not None:
+                    new.set(slot, there.undone(None, op_id))
+                outcome.unchanged += block.size * (there.variant is None and not columns)
+            elif request.force and slot in old and there.variant != variant:
+                new.set(slot, there.replaced(variant, op_id))
+            elif there.variant in (variant, None) and not there.keeps_out(variant):
+                new.set(slot, there.named(variant, frozenset([variant]), op_id))
+                outcome.unchanged += block.size * (there.variant == variant)
             else:
-                outcome.conflicts[cell] = old.variant, variant
+                outcome.conflicts[block, slot[1]] = there.variant, variant
+        outcome.change(block, old, new)
     return outcome
 
 
 def merge(into: State, source: State, request: Request) -> Outcome:
-    outcome, differences = Outcome(), list(source.differences(into))
-    # Differing first rows that are refused leave their keys to be compared as they stand.
-    revised = {block for block, _, _ in source.hidden} | {
-        block
-        for (block, column), theirs in differences
-        if (ours := into.get((block, ROW)))
-        and (ours.past or (column == ROW and _revises(ours, theirs, request)))
-    }
-    for cell, theirs in differences:
-        if cell[0] not in revised or cell[1] == ROW:
-            _merge_cell(outcome, cell, into.get(cell), theirs, request)
-    for block in revised:
-        _merge_keys(outcome, block, into, source, request)
+    outcome, op_id = Outcome(was_reverted=source.id in into.reverts), str(request.op_id)
+    for block, theirs in () if outcome.was_reverted else source.differences(into):
+        old, new = into.sample(block), Sample(into.sample(block))
+        for slot in theirs.slots():
+            ours, prefer = old[slot], request.prefer if new.shows(slot) else request.prefer or "into"
+            if (block, ROW) in outcome.conflicts and not (old[ROW_SLOT].past or theirs[ROW_SLOT].past):
+                # Differing first rows that are refused leave their keys to be compared as they stand.
+                ours, prefer = old[old.row, slot[1]], None
+            if result := ours.merged(theirs[slot], prefer, op_id):
+                new.set(slot, result)
+            else:
+                outcome.conflicts[block, slot[1]] = ours.variant, theirs[slot].variant
+        brought = {(slot, each.variant) for slot, each in theirs.items() if each.variant is not None}
+        outcome.out_of_sight += block.size * len(brought - new.shown().items())
+        outcome.change(block, old, new)
     return outcome
 
 
-def _revises(ours: Revision, theirs: Revision, request: Request) -> bool:
-    return ours.variant != theirs.variant and bool(theirs.past or request.prefer)
-
-
-def _merge_keys(outcome: Outcome, block: Block, into: State, source: State, request: Request) -> None:
-    """Keys follow their row out of sight and back. Those that are out of sight refuse nothing."""
-    before = into.get((block, ROW))
-    after, keys = outcome.changes.get((block, ROW), before), into.keys_of(block)
-    assert after
-    stays = before is not None and before.variant == after.variant
-    for (variant, column), theirs in source.keys_of(block).items():
-        merged, cell, is_seen = Outcome(), (block, column), variant == after.variant
-        lenient = request if is_seen or request.prefer else replace(request, prefer="into")
-        _merge_cell(merged, cell, keys.get((variant, column)), theirs, lenient)
-        if result := merged.changes.get(cell):
-            keys[variant, column] = result
-        outcome.conflicts |= merged.conflicts
-        outcome.added += merged.added * (is_seen and stays)
-    for (variant, column), revision in sorted(keys.items(), key=lambda item: item[0][0] == after.variant):
-        is_seen = variant == after.variant
-        if (is_seen or (before and variant == before.variant)) and not (
-            is_seen and stays and into.get((block, column)) == revision
-        ):
-            outcome.changes[block, column] = revision if is_seen else None
-        if into.hidden.get((block, variant, column)) != (hidden := None if is_seen else revision):
-            outcome.hidden[block, variant, column] = hidden
-        outcome.added += block.size * (is_seen and not stays)
-
-
-def _merge_cell(
-    outcome: Outcome, cell: Cell, ours: Revision | None, theirs: Revision, request: Request
-) -> None:
-    minted = frozenset([str(request.op_id)])
-    if ours is None:
-        result = theirs
-    elif ours.variant == theirs.variant:
-        result = ours.joined(theirs, minted)
-    elif ours.supersedes(theirs) != theirs.supersedes(ours):
-        winner, loser = (ours, theirs) if ours.supersedes(theirs) else (theirs, ours)
-        result = Revision(winner.variant, winner.names, winner.past | loser.names | loser.past)
-    elif request.prefer:
-        winner = ours if request.prefer == "into" else theirs
-        result = Revision(winner.variant, minted, ours.names | ours.past | theirs.names | theirs.past)
-    else:
-        outcome.conflicts[cell] = ours.variant, theirs.variant
-        return
-    if result != ours:
-        outcome.changes[cell] = result
-    if ours is None or result.variant != ours.variant:
-        outcome.added += cell[0].size
+def revert(state: State, before: State, after: State, request: Request) -> Outcome:
+    """The keys of a row that the commit was the first to bring just leave with it."""
+    outcome = Outcome()
+    for block, made in after.differences(before):
+        was, old, new = before.sample(block), state.sample(block), Sample(state.sample(block))
+        for slot in made.slots():
+            if was[slot].variant in (made[slot].variant, old[slot].variant):
+                continue
+            if slot != ROW_SLOT and not (was.has_had(slot[0]) and new.has_had(slot[0])):
+                continue
+            if old[slot].variant == made[slot].variant:
+                new.set(slot, old[slot].undone(was[slot].variant, str(request.op_id)))
+            elif new.shows(slot):
+                outcome.conflicts[block, slot[1]] = old[slot].variant, was[slot].variant
+        outcome.change(block, old, new)
+    return outcome
 
 
 def diff(old: State, new: State) -> Iterator[tuple[str, Cell]]:
-    for cell, revision in new.differences(old):
-        if (before := old.get(cell)) is None:
-            yield "added", cell
-        elif before.variant != revision.variant:
-            yield "changed", cell
-    yield from (("removed", cell) for cell, _ in old.differences(new) if new.get(cell) is None)
+    for block in dict(new.differences(old)) | dict(old.differences(new)):
+        before, after = ({c: v for (_, c), v in side.sample(block).shown().items()} for side in (old, new))
+        for column in before | after:
+            if before.get(column) != after.get(column):
+                change = "added" if column not in before else "changed" if column in after else "removed"
+                yield change, (block, column)

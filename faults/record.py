@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 Kind = Literal[
-    "create", "import", "attach", "merge", "pin", "delete",
+    "create", "import", "attach", "merge", "pin", "delete", "remove", "detach", "revert",
     "head", "read", "log", "result", "names", "gc", "check", "enrich",
     "study", "ancestry", "list", "diff", "dry run", "ensure", "listed head",
 ]  # fmt: skip
@@ -37,7 +37,7 @@ class Request(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_default
     mingled: bool = False  # An import is in the order of its ids, which spreads each block all over it.
     producer: str = ""
     keys: tuple[str, ...] = ()
-    force: bool = False  # `replace` in an attach, `force` in a delete
+    force: bool = False  # `replace` in a write, `force` in a delete
     prefer: Literal["into", "source"] | None = None
     about: str = ""  # the op id that a `result` asks for
 
@@ -55,6 +55,8 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=
     signed: str = ""  # a commit's time and author
     added: int = 0
     unchanged: int = 0
+    removed: int = 0
+    suppressed: int = 0
     total: int = 0  # conflicts
     cells: tuple[tuple[str, str], ...] = ()  # conflicts: sample id and column
     sides: tuple[tuple[int | None, int | None], ...] = ()  # their values, if all are keys

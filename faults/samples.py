@@ -65,6 +65,10 @@ def keys(space: str, blocks: Sequence[tuple[Block, int]], producer: str, names: 
     return pa.table({"id": ids_of(space, numbers), **columns})
 
 
+def ids(space: str, blocks: Sequence[tuple[Block, int]]) -> pa.Array:
+    return ids_of(space, _spread(blocks)[0])
+
+
 def rearranged(table: pa.Table) -> pa.Table:
     """The same data, in other chunks and another order of columns each time, as a job that is run again may send it."""
     cut = random.randrange(len(table))
@@ -72,8 +76,8 @@ def rearranged(table: pa.Table) -> pa.Table:
     return pa.concat_tables([table.slice(0, cut), table.slice(cut)]).select(columns)
 
 
-def value_of(column: str, number: int, variant: int) -> int | None:
-    if variant == NULL_VARIANT:
+def value_of(column: str, number: int, variant: int | None) -> int | None:
+    if variant is None or variant == NULL_VARIANT:
         return None
     return int(_values(column, np.array([number], np.uint64), np.array([variant], np.uint64))[0])
 

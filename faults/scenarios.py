@@ -149,6 +149,7 @@ class Contender:
         self._sent: list[Request] = []
         self._pins: list[str] = []
         self._commits: list[str] = []
+        self._moves: list[str] = []
         self._blocks: list[Block] = []
         self._lives = itertools.count()
 
@@ -156,6 +157,7 @@ class Contender:
         moves = {
             self._work_on_a_branch: 8,
             lambda: self._write(self._trunk()): 5,
+            lambda: self._undo(self._trunk()): 3,
             self._merge_trunks: 1,
             self._race_a_delete: 1,
             self._pin: 2,
@@ -172,7 +174,7 @@ class Contender:
         arena = self._actor.plan.arena
         space = f"{self._actor.plan.run}/arena{arena}"
         if space != self._space:
-            self._space, self._commits, self._blocks = space, [], []
+            self._space, self._commits, self._moves, self._blocks = space, [], [], []
             self._send("create", f"{space}/left")
             self._send("create", f"{space}/right", f"{space}/left" if arena % 2 else None)
 
@@ -182,6 +184,8 @@ class Contender:
         self._sent.append(request)
         if reply.id:
             self._commits.append(reply.id)
+        if reply.parents:
+            self._moves.append(reply.id)
         return reply
 
     def _trunk(self) -> str:
@@ -217,6 +221,25 @@ class Contender:
             if not self._send("import", ref, blocks=variants).error:
                 self._blocks += blocks
 
+    def _undo(self, ref: str) -> None:
+        """A revert may be of a commit that the branch never had, and that no ref holds any more."""
+        rng, luck = self._rng, self._rng.random()
+        if not self._blocks:
+            return
+        recent = sorted(set(self._blocks[-8:]))
+        blocks = tuple(
+            (b, rng.choice((1, 1, 2))) for b in rng.sample(recent, rng.randint(1, min(2, len(recent))))
+        )
+        if luck < 0.4:
+            self._send("revert", ref, rng.choice(self._moves[-10:]))
+        elif luck < 0.6:
+            self._send("remove", ref, blocks=blocks)
+        elif luck < 0.8:
+            producer, keys = rng.choice(PRODUCERS)
+            self._send("detach", ref, blocks=blocks, producer=producer, keys=keys)
+        else:
+            self._send("import", ref, blocks=blocks, force=True)
+
     def _merge(self, source: str, into: str) -> None:
         if self._send("merge", into, source).error == "Conflict" and self._rng.random() < 0.7:
             self._send("merge", into, source, prefer=self._rng.choice(("into", "source")))
@@ -232,6 +255,8 @@ class Contender:
         for _ in range(rng.choice((1, 1, 2, 3))):
             for _ in range(rng.randint(1, 2)):
                 self._write(branch)
+            if rng.random() < 0.15:
+                self._undo(branch)
             if rng.random() < 0.15:
                 self._merge(self._source(), branch)
             if rng.random() < 0.1:

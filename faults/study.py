@@ -81,7 +81,7 @@ def _history_flaws(store: Any, snapshot: Any, table: pa.Table) -> Iterator[str]:
     for row in table.take(_spread(table)).to_pylist():
         current = defaultdict(list)
         for origin in store.history(snapshot.id, row["id"]):
-            if origin.key and origin.state == "current":
+            if origin.key and origin.state == "current" and not origin.is_removal:
                 current[f"{origin.producer}/{origin.key}"].append(origin.value)
         for key in (name for name in row if "/" in name):
             absent = snapshot.missing(*key.split("/"), ids=[row["id"]]).read_all().num_rows

@@ -1,7 +1,7 @@
 """The checker's merge rule is the store's own, so hold it to an account of history that knows nothing of names."""
 
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import pytest
 
@@ -9,7 +9,7 @@ from faults import model
 from faults.record import Block, Request
 
 BLOCK = Block(0, 1)
-CELL = BLOCK, "p/a"
+SLOT = 1, "p/a"
 
 
 @dataclass(eq=False)
@@ -21,8 +21,7 @@ class Commit:
 
     @property
     def value(self):
-        revision = self.state.get(CELL)
-        return revision and revision.variant
+        return self.state.sample(BLOCK)[SLOT].variant
 
     def child(self, outcome, other, by_order):
         child = Commit(self.state.updated(outcome))
@@ -39,7 +38,8 @@ class Commit:
 def test_a_value_goes_only_if_the_winner_overruled_it_and_an_ancestor_changes_nothing(seed):
     rng = random.Random(seed)
     for _ in range(150):
-        commits = [Commit(model.State())]
+        row = model.write(model.State(), Request("import", "", blocks=((BLOCK, 1),)))
+        commits = [Commit(model.State().updated(row))]
         for step in range(40):
             ours, theirs = rng.choice(commits[-6:]), rng.choice(commits)
             force = rng.random() < 0.5
@@ -51,7 +51,7 @@ def test_a_value_goes_only_if_the_winner_overruled_it_and_an_ancestor_changes_no
                 request = Request("merge", "", op_id=f"op{step}")
                 outcome = model.merge(ours.state, theirs.state, request)
                 if theirs in ours.ancestors:
-                    assert outcome == model.Outcome()
+                    assert replace(outcome, out_of_sight=0) == model.Outcome()
                 if force := force and bool(outcome.conflicts):
                     request = Request("merge", "", op_id=f"op{step}", prefer=rng.choice(("into", "source")))
                     outcome = model.merge(ours.state, theirs.state, request)

@@ -22,6 +22,7 @@ from hedgerow.engine.reading.bundler import Bundler
 
 TRUNK, WORK, PIN, GARDEN = "run/space/main", "run/space/work", "run/space/pin", "run/garden/main"
 LATER, LATER_PIN = "run/space/later", "run/space/later-pin"
+ATTIC = "run/space/attic"
 ONE, TWO = Block(0, 5), Block(1000, 3)
 KEY = {"producer": "p", "keys": ("a",)}
 SCRIPT = {
@@ -54,6 +55,11 @@ SCRIPT = {
     "ensure": Request("ensure", TRUNK),
     "list": Request("list", "run/space/"),
     "listed head": Request("listed head", TRUNK),
+    "attic": Request("create", ATTIC, TRUNK),
+    "detach": Request("detach", ATTIC, blocks=((ONE, 1),), **KEY),
+    "remove": Request("remove", ATTIC, blocks=((TWO, 1),)),
+    "retry": Request("import", ATTIC, blocks=((TWO, 1),)),
+    "after undoing": Request("head", ATTIC),
 }
 
 
@@ -62,7 +68,7 @@ def play(folder, steps=SCRIPT, name="script"):
     recorder = Recorder(folder / "record" / f"{name}.calls")
     client = Client(Target(str(folder / "store")), recorder)
     for step, request in steps.items():
-        writes = request.kind in ("create", "import", "attach", "merge", "pin", "delete")
+        writes = request.kind in ("create", "import", "attach", "merge", "pin", "delete", "remove", "detach")
         client.once(replace(request, op_id=step) if writes else request)
     recorder.close()
 
@@ -172,6 +178,11 @@ LIES = {
     "a diff misses a change": (4, lie("diff", columns=())),
     "a scan's bytes change": (4, lie_once("read", lambda c: other_bytes(c, "scan"))),
     "a shuffle changes": (4, lie_once("study", lambda c: other_bytes(c, "shard 0, shuffle 7"))),
+    "a removal forgets the keys": (5, lie("remove", removed=3)),
+    "a detach miscounts": (5, lie("detach", removed=0)),
+    "a removed row stays": (5, lie("after undoing", rows=8)),
+    "a refusal misses a removed row": (5, lie("retry", total=2)),
+    "a merge suppresses what stands": (5, lie("merge", suppressed=1)),
     "a dry run miscounts": (5, lie("dry run", added=4)),
     "a conflict swaps its sides": (
         5,

@@ -1,0 +1,117 @@
+"""Removals, detaches, replaced rows and reverts race with merges and collectors, under random faults.
+
+HEDGEROW_SEEDS=1000 tries more seeds.
+"""
+
+import pyarrow as pa
+import pytest
+from history import PATIENT, History
+from plain_model import Content
+from test_random_histories import SEEDS, Story, assert_no_surprises
+from world import simulate
+
+from hedgerow.engine import batch
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.format.change import Premises
+from hedgerow.service import messages
+
+SHORT_TAILS = [(batch, "SHARED_TAIL", 4), (batch, "PRIVATE_TAIL", 4)]
+
+
+class UndoingHistory(History):
+    """Each commit must be what the plain model makes of its parents."""
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.models, self.parents = {}, {}
+
+    def _content(self, commit, contents):
+        request, data = self.asked[commit.op_id]
+        head, *source = (self.models.get(parent, Content()) for parent in commit.parents)
+        given = {} if data is None else {row.pop("id"): row for row in data.to_pylist()}
+        match request:
+            case messages.ImportRows():
+                content, clashes = head.imported(given, request.replace)
+            case messages.Attach():
+                values = {(id, "p", "k"): row["k"] for id, row in given.items()}
+                content, clashes = head.attached(values, request.policy == "replace")
+            case messages.Merge():
+                content, clashes = head.merged(*source, None if request.policy == "merge" else request.policy)
+            case messages.Remove():
+                content, clashes = head.without(lambda place: place.id in given and not place.key)
+            case messages.Detach():
+                content, clashes = head.without(lambda p: p.key and (request.from_all or p.id in given))
+            case messages.Revert():
+                before = self.models.get(self.parents[request.commit], Content())
+                content, clashes = head.reverted(before, self.models[request.commit])
+        assert not clashes, f"{commit.op_id} hid a conflict"
+        assert (commit.added, commit.removed) == (content.added_since(head), content.removed_since(head))
+        self.models[commit.id], self.parents[commit.id] = content, commit.parents[0]
+        cells = content.values.items()
+        return {("p/k", id) if key else ("x", id): v if key else dict(v)["x"] for (id, _, key), v in cells}
+
+
+class UndoingStory(Story):
+    def __init__(self, world):
+        super().__init__(world)
+        self.history = UndoingHistory(world, self.processes)
+
+    async def worker(self, name):
+        history, random = self.history, self.random
+        for cycle in range(5):
+            branch, tries = f"{name}{cycle % 3}", random.choice([1, PATIENT, PATIENT])
+            await history.branch(branch, "main")
+            for _ in range(random.randint(1, 4)):
+                self.note(await self.write(random.choice([branch, "main"]), tries=tries))
+                await self.rest(0.1)
+            if random.random() < 0.7:
+                policy = random.choice(["merge", "into", "source"])
+                self.note(await history.do(messages.Merge, branch, "main", policy, tries=tries))
+            await history.delete(branch, force=random.random() < 0.8)
+
+    async def write(self, branch, **how):
+        """A revert may be of a commit that the branch never had, and that is being collected."""
+        history, random, cells = self.history, self.random, self.cells(range(10))
+        ids = pa.table({"id": list(cells)})
+        match random.randrange(9):
+            case 0:
+                return await history.add(branch, cells, **how)
+            case 1:
+                rows = ids.append_column("x", [list(cells.values())])
+                rows = rows.append_column(
+                    "payload", pa.array([random.choice([None, b"other"])] * 2, pa.binary())
+                )
+                return await history.do(messages.ImportRows, branch, True, data=rows, **how)
+            case 2:
+                return await history.do(messages.Remove, branch, data=ids, **how)
+            case 3:
+                return await history.do(
+                    messages.Detach, branch, "p", None, random.random() < 0.3, data=ids, **how
+                )
+            case 4 | 5 if self.commits:
+                return await history.do(messages.Revert, random.choice(self.commits[-8:]), branch, **how)
+        data = ids.append_column("k", [list(cells.values())])
+        return await history.do(
+            messages.Attach, branch, "p", random.choice(["attach", "replace"]), data=data, **how
+        )
+
+
+def run(seed, settings=()):
+    return simulate(seed, lambda world: UndoingStory(world).run(), settings)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+def test_promises_hold(seed, caplog):
+    run(seed, SHORT_TAILS if seed % 2 else ())
+    assert_no_surprises(caplog)
+
+
+def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):
+    def careless(self, premises=Draft.premises):
+        found = premises(self)
+        return Premises(found.states, found.removals, found.absent)
+
+    monkeypatch.setattr(Draft, "premises", careless)
+    with pytest.raises(AssertionError):
+        for seed in range(40):
+            run(seed)
