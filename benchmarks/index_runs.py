@@ -4,7 +4,7 @@ python benchmarks/index_runs.py FOLDER MILLIONS_OF_CLAIMS
 
 Half the cycles import 10,000 ids, a quarter attach scattered values and a quarter neighbouring ones. Probes are timed
 during the last half of the load, since the number of runs rises and falls. Meanwhile another process syncs small writes
-to the same disk, as etcd does.
+to the same disk, as the journal does.
 """
 
 import asyncio
@@ -17,11 +17,12 @@ import time
 from collections import defaultdict
 from multiprocessing.connection import Connection
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 
-from hedgerow.format.claims import Claims, claim_addresses
-from hedgerow.format.segment import CLAIM
+from hedgerow.format.claims import Claims, claim_addresses, pack_claims
+from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 
 SIZE = 10_000
@@ -52,10 +53,29 @@ def claims_of(number: int, segments: int) -> Claims:
     return claim_addresses("scattered", np.arange(SIZE) * stride + number // 4 * 1_000_003 % stride)
 
 
-def stored(claims: Claims) -> bytes:
-    table = np.empty(len(claims.keys), CLAIM)
-    table["key"], table["detail"], table["position"] = claims.keys, claims.details, claims.positions()
-    return table.tobytes()
+class Load(Feed):
+    """The log of the load. It counts the time that it takes to make it up."""
+
+    def __init__(self, segments: int) -> None:
+        super().__init__(self)
+        self.segments, self.end, self.seconds = segments, 0, 0.0
+
+    async def follow(self, first: int, upto: int) -> list[SimpleNamespace]:
+        return [
+            SimpleNamespace(
+                number=n, size=SIZE, claim_count=SIZE, claims_ids=n % 2, claims_hash=os.urandom(16)
+            )
+            for n in range(first, min(first + 4, self.end + 1))
+        ]
+
+    async def collected(self, first: int, last: int) -> bytes:
+        return b""
+
+    async def claims(self, segment: SimpleNamespace, slots: int) -> memoryview:
+        began = time.thread_time()
+        packed, _ = pack_claims(claims_of(segment.number, self.segments))
+        self.seconds += time.thread_time() - began
+        return packed
 
 
 def probes(rng: np.random.Generator, position: int, segments: int) -> dict[str, tuple[Claims, int]]:
@@ -81,19 +101,11 @@ async def idle() -> None:
 
 
 async def load(folder: Path, segments: int) -> None:
-    generating = 0.0
-
-    async def read_claims(first: int, upto: int) -> list[bytes]:
-        nonlocal generating
-        began = time.thread_time()
-        found = [stored(claims_of(first, segments))]
-        generating += time.thread_time() - began
-        return found
-
-    shard, rng = Shard(folder, read_claims), np.random.default_rng(0)
+    log, rng = Load(segments), np.random.default_rng(0)
+    shard = Shard(folder, log, anchored=False, most_scale=16)
     seconds, intake = defaultdict(list), 0.0
     for stop in np.sort([segments, *rng.integers(segments // 2, segments, PAUSES)]).tolist():
-        began = time.process_time()
+        began, log.end = time.process_time(), stop
         while shard.position < stop:
             await shard.advance()
         await idle()
@@ -104,7 +116,7 @@ async def load(folder: Path, segments: int) -> None:
                 found = await shard.probe(claims, stop)
                 seconds[name].append(time.process_time() - began)
                 assert len(found.queries) == matches
-    intake = (intake - generating) / segments
+    intake = (intake - log.seconds) / segments
     size_bytes = sum(path.stat().st_size for path in folder.iterdir())
     print(f"{size_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes a claim")
     print(f"take in: {intake * 1e3:.3f} ms of CPU a cycle")
@@ -115,6 +127,13 @@ async def load(folder: Path, segments: int) -> None:
     print(f"three zones: {(3 * intake + probing) * 1e3:.3f} ms of CPU a cycle")
     written_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
     print(f"{written_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes written to files for each claim")
+    began, log.seconds = time.perf_counter(), 0.0
+    restarted = Shard(folder, log, anchored=False, most_scale=16)
+    saved = restarted.position
+    await restarted.probe(hashes(np.arange(1)), segments)
+    print(
+        f"restart: {time.perf_counter() - began - log.seconds:.2f} s, and {segments - saved} segments to fetch"
+    )
 
 
 def sync_beside(path: Path, stop: Connection) -> None:

@@ -325,7 +325,7 @@ def test_an_index_of_another_log_is_rebuilt(tmp_path, theirs, anchored):
 def test_an_index_of_this_log_is_not_rebuilt(tmp_path, monkeypatch):
     write(tmp_path, "a", 6)
     files = {file: file.stat().st_ino for file in tmp_path.glob(f"index/*/*{run.SUFFIX}")}
-    monkeypatch.setattr(Shard, "_due_to_save", lambda _: False)
+    monkeypatch.setattr(Shard, "_due_to_save", lambda _: None)
     assert_reads(tmp_path, "a", 6)
     assert files
     assert {file: file.stat().st_ino for file in files} == files

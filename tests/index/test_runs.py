@@ -8,10 +8,12 @@ from contextlib import suppress
 import numpy as np
 import pytest
 
-from hedgerow.format.claims import POSITION_BITS, Claims, claim_addresses
+from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses
 from hedgerow.format.segment import CLAIM, MAX_ROWS
-from hedgerow.index import run
+from hedgerow.index import chain as chains
+from hedgerow.index.chain import Link, Sources
 from hedgerow.index.run import Damaged, Run
+from hedgerow.index.slots import ALL
 from hedgerow.index.table import Table
 
 
@@ -36,93 +38,148 @@ def some_claims(rng, count):
     return claims
 
 
-def table_of(first, segments):
-    table = Table(first)
-    for claims in segments:
-        table.add(claims.tobytes())
+KEPT_DETAIL = (1 << 22) - 1
+SOME_SLOTS = ALL, 1, 1 << 31, 0x8421F00D
+
+
+def table_of(first, segments, slots=ALL):
+    """Odd segments claim ids, and even ones values."""
+    table = Table(first, slots)
+    for number, claims in enumerate(segments, first):
+        table.add(claims.tobytes(), number % 2 == 1)
     return table
 
 
-def answer(chain, asked):
-    return sorted(map(tuple, np.frombuffer(run.probe(chain, asked), np.uint64).reshape(-1, 3).tolist()))
+def write(folder, pieces, slots=ALL, **more):
+    return chains.write(pieces, slots, folder / "scratch", durable=False, **more)
 
 
-def check(rng, chain, segments):
+def probe(pieces, asked, slots=ALL):
+    links = map(Link, pieces, [0, *(piece.last + 1 for piece in pieces)])
+    return np.frombuffer(Sources((link, slots) for link in links).probe(asked), np.uint64).reshape(-1, 3)
+
+
+def answer(pieces, asked, slots=ALL):
+    return sorted(map(tuple, probe(pieces, asked, slots).tolist()))
+
+
+def check(rng, pieces, segments, slots):
     model = defaultdict(list)
     for number, claims in segments.items():
         for key, detail, position in claims.tolist():
-            model[key].append((detail, number << POSITION_BITS | position))
+            if slots >> key % SLOTS & 1:
+                is_saved = any(isinstance(it, Run) and it.first <= number <= it.last for it in pieces)
+                kept = KEPT_DETAIL if is_saved else 2**64 - 1
+                model[number % 2 == 1, key].append((detail, kept, number << POSITION_BITS | position))
     known = rng.choice(np.concatenate([*segments.values(), some_claims(rng, 10)]), 1500)
-    keys, details = np.tile(known["key"], 2), np.append(known["detail"], some_details(rng, len(known)))
+    near = known["detail"] ^ np.uint64(1) << rng.integers(0, 22, len(known), np.uint64)
+    keys = np.tile(known["key"], 3)
+    details = np.concatenate([known["detail"], near, some_details(rng, len(known))])
     for exact in True, False:
-        assert answer(chain, Claims(keys, details, exact)) == sorted(
-            (query, detail, address)
+        assert answer(pieces, Claims(keys, details, exact), slots) == sorted(
+            (query, wanted if exact else detail, address)
             for query, (key, wanted) in enumerate(zip(keys.tolist(), details.tolist(), strict=True))
-            for detail, address in model[key]
-            if (detail == wanted if exact else detail & wanted)
+            for detail, kept, address in model[exact, key]
+            if ((detail ^ wanted) & kept == 0 if exact else detail & wanted)
         )
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(16))
 def test_tables_runs_and_their_merges_agree_with_a_dictionary(tmp_path, seed):
-    rng = np.random.default_rng(seed)
-    first, segments, chain = int(rng.choice([1, 2**20, 2**39])), {}, []
+    rng, slots = np.random.default_rng(seed), SOME_SLOTS[seed % 4]
+    first, segments, pieces = int(rng.choice([1, 2**20, 2**39])), {}, []
     for _ in range(rng.integers(1, 6)):
         added = [some_claims(rng, rng.choice([0, 1, 50, 3000])) for _ in range(rng.integers(1, 5))]
         segments.update(enumerate(added, first))
-        table = table_of(first, added)
-        chain.append(run.write([table], tmp_path / "scratch", durable=False) if rng.random() < 0.6 else table)
+        table = table_of(first, added, slots | int(rng.integers(ALL)))
+        pieces.append(write(tmp_path, [table], table.slots) if rng.random() < 0.6 else table)
         first += len(added) + int(rng.choice([0, 0, 2**9, 2**17, 2**33]))  # Wide spans need wide addresses.
-    check(rng, chain, segments)
-    check(rng, [run.write(chain, tmp_path / "scratch", durable=True)], segments)
+    check(rng, pieces, segments, slots)
+    check(rng, [write(tmp_path, pieces, slots)], segments, slots)
+
+
+@pytest.mark.parametrize("bit", range(86))
+def test_a_run_tells_ids_apart_by_each_of_86_bits(tmp_path, bit):
+    rng, claims = np.random.default_rng(bit), np.zeros(3000, CLAIM)
+    claims["key"], claims["detail"] = words(rng, (2, len(claims)))
+    merged = write(tmp_path, [write(tmp_path, [table_of(1, [claims])]), table_of(2, [claims[:0]])])
+    asked = Claims(claims["key"] ^ (1 << bit) % 2**64, claims["detail"] ^ 1 << bit >> 64, exact=True)
+    assert answer([merged], asked) == []
 
 
 def test_a_large_merge_keeps_every_claim_of_tiny_and_overlapping_sources(tmp_path):
     rng = np.random.default_rng(0)
     segments = [np.zeros(count, CLAIM) for count in [3, *[MAX_ROWS] * 33]]
     for claims in segments:
-        claims["key"], claims["detail"] = words(rng, len(claims)), some_details(rng, len(claims))
+        claims["key"], claims["detail"] = words(rng, len(claims)), some_details(rng, len(claims)) | 1 << 9
         claims["position"] = np.arange(len(claims))
-    chain = [table_of(first, segments[first - 1 : last]) for first, last in ((1, 1), (2, 18), (18, 34))]
-    chain[:2] = [run.write([table], tmp_path / "scratch", durable=False) for table in chain[:2]]
-    merged = run.write(chain, tmp_path / "scratch", durable=True)
+    pieces = [table_of(first, segments[first - 1 : last]) for first, last in ((1, 1), (2, 18), (18, 34))]
+    pieces[:2] = [write(tmp_path, [table]) for table in pieces[:2]]
+    merged = write(tmp_path, pieces)
     for number, claims in enumerate(segments, 1):
-        found = run.probe([merged], Claims(claims["key"], claims["detail"], exact=True))
-        queries, details, addresses = np.frombuffer(found, np.uint64).reshape(-1, 3).T
+        queries, details, addresses = probe(
+            [merged], Claims(claims["key"], claims["detail"], number % 2 == 1)
+        ).T
         assert (np.sort(queries) == claims["position"]).all()
         assert (details == claims["detail"][queries]).all()
         assert (addresses == queries + (number << POSITION_BITS)).all()
 
 
+def test_one_id_in_very_many_segments(tmp_path):
+    claims = np.zeros(1, CLAIM)
+    pieces = [table_of(first, [claims] * 50_000) for first in (1, 50_001, 100_001)]
+    merged = write(tmp_path, [write(tmp_path, [table]) for table in pieces])
+    found = probe([merged], Claims(claims["key"], claims["detail"], exact=True))
+    assert (np.sort(found[:, 2] >> POSITION_BITS) == np.arange(1, 150_000, 2)).all()
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_damage_is_noticed_or_changes_nothing(tmp_path, seed):
     rng = np.random.default_rng(seed)
-    claims, other = some_claims(rng, 1500), some_claims(rng, 1500)
-    path = run.write([table_of(1, [claims])], tmp_path / "scratch", durable=False).path
-    foreign = run.write([table_of(2, [other])], tmp_path / "scratch", durable=False).path.read_bytes()
-    asked, whole = Claims(claims["key"], claims["detail"], exact=True), path.read_bytes()
-    expected, noticed = answer([Run(path)], asked), 0
+    claims, other = some_claims(rng, 12_000), some_claims(rng, 12_000)
+    foreign = write(tmp_path, [table_of(1, [other, other])]).path.read_bytes()
+    path = write(tmp_path, [table_of(1, [claims, claims])]).path
+
+    def answers(run):
+        found = [probe([run], Claims(claims["key"], claims["detail"], exact)) for exact in (True, False)]
+        return [each[np.lexsort(each.T)].tobytes() for each in found]
+
+    whole, expected, noticed = path.read_bytes(), answers(Run(path)), 0
     (tmp_path / "merged").mkdir()
-    for _ in range(150):
+    for _ in range(60):
         path.write_bytes(whole)
-        mapped, at = Run(path), int(rng.integers(rng.choice([32, len(whole), len(whole)])))
+        mapped, at = Run(path), int(rng.integers(rng.choice([320, *[len(whole)] * 9])))
         length = min(int(rng.choice([8, 64, 4096])), len(whole) - at)
         flipped = bytes([whole[at] ^ 1 << int(rng.integers(8))])
-        harms = [flipped, bytes(length), b"\xff" * length, foreign[at : at + length], None]
+        harms = [flipped, flipped, bytes(length), b"\xff" * length, foreign[at : at + length], None]
         with path.open("r+b", buffering=0) as file:
             if (harm := harms[rng.integers(len(harms))]) is None:
                 file.truncate(at)
             else:
                 os.pwrite(file.fileno(), harm, at)
         with suppress(Damaged):
-            assert (
-                answer([run.write([mapped], tmp_path / "merged/scratch", durable=False)], asked) == expected
-            )
+            assert answers(write(tmp_path / "merged", [mapped])) == expected
+        with suppress(Damaged):
+            assert answers(mapped) == expected
         try:
-            assert answer([mapped], asked) == expected
+            assert answers(Run(path)) == expected
         except Damaged:
             noticed += 1
-    assert noticed > 100
+    assert noticed > 45
+
+
+def test_every_flipped_bit_of_a_header_or_roster_is_noticed(tmp_path):
+    table = Table(1)
+    table.add(signature=b"s" * 16)
+    table.add_twin(1)
+    path = write(tmp_path, [table]).path
+    whole = path.read_bytes()
+    for at in (*range(312), *range(len(whole) - 56, len(whole))):
+        with path.open("r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), bytes([whole[at] ^ 1 << at % 8]), at)
+            with pytest.raises(Damaged):
+                Run(path)
+            os.pwrite(file.fileno(), whole[at : at + 1], at)
 
 
 def test_a_table_answers_while_it_grows():
@@ -132,7 +189,7 @@ def test_a_table_answers_while_it_grows():
     expected = answer([table], asked)
 
     def of_the_first_segment(_):
-        found = np.frombuffer(run.probe([table], asked), np.uint64).reshape(-1, 3)
+        found = probe([table], asked)
         return sorted(map(tuple, found[found[:, 2] >> POSITION_BITS == 1].tolist()))
 
     with ThreadPoolExecutor(2) as pool:
@@ -149,11 +206,14 @@ def test_a_table_refuses_more_than_it_has_room_for():
         table.add(claims[:1].tobytes())
 
 
-@pytest.mark.parametrize(("scattered", "most_bytes"), [(False, 22), (True, 14)])
-def test_the_size_of_a_claim(tmp_path, scattered, most_bytes):
-    rng, claims = np.random.default_rng(0), np.zeros(MAX_ROWS, CLAIM)
-    claims["key"], claims["detail"] = words(rng, MAX_ROWS), words(rng, MAX_ROWS)
-    if scattered:
-        claims["key"], claims["detail"], _ = claim_addresses("p", np.arange(MAX_ROWS) * 101)
-    written = run.write([table_of(1, [claims])], tmp_path / "scratch", durable=False)
-    assert written.path.stat().st_size <= most_bytes * MAX_ROWS
+@pytest.mark.parametrize("scattered", [False, True])
+def test_a_claim_takes_14_bytes(tmp_path, scattered):
+    rng, table = np.random.default_rng(0), Table(1)
+    for number in range(100):
+        claims = np.zeros(10_000, CLAIM)
+        claims["key"], claims["detail"] = words(rng, (2, len(claims)))
+        claims["position"] = np.arange(len(claims))
+        if scattered:
+            claims["key"], claims["detail"], _ = claim_addresses("p", np.arange(len(claims)) * 1001 + number)
+        table.add(claims.tobytes(), not scattered)
+    assert write(tmp_path, [table]).path.stat().st_size < 14.1 * table.size

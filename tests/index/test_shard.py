@@ -3,15 +3,21 @@
 import asyncio
 import os
 import random
+from itertools import pairwise
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from xxhash import xxh3_128_digest
 
 from hedgerow import _native
-from hedgerow.format.claims import POSITION_BITS, Claims
+from hedgerow.errors import Unavailable
+from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims
 from hedgerow.format.segment import CLAIM
-from hedgerow.index import run, shard, table
-from hedgerow.index.shard import Shard, due_to_merge
+from hedgerow.index import chain, cover, run, slots, table
+from hedgerow.index.feed import Feed
+from hedgerow.index.run import Run
+from hedgerow.index.shard import Shard
 from hedgerow.index.table import Table
 
 SIPHASH_VECTORS = {
@@ -36,43 +42,94 @@ def test_offsets_outside_the_text_are_refused(offsets):
         _native.hash_strings(bytes(16), np.array(offsets, np.int32), b"abcd")
 
 
-class ModelLog:
+class ModelLog(Feed):
+    """A log, and the feed of it."""
+
     def __init__(self, seed):
+        super().__init__(self)
         self.random = random.Random(seed)
         self.keys = [0, 2**64 - 1, *(self.random.getrandbits(64) for _ in range(200))]
         self.segments = []
+        self.gone = set()
+        self.fetched = []
+        """The number and the slots of each read of claims."""
 
     def append(self, count):
         claims = np.zeros(count, CLAIM)
         claims["key"] = np.array(self.random.choices(self.keys, k=count), np.uint64)
         claims["detail"], claims["position"] = self.random.choices(range(1, 8), k=count), range(count)
-        self.segments.append(claims)
+        self.segments.append((claims, self.random.random() < 0.5))
 
-    async def read(self, first, upto):
+    def repeat(self, number):
+        self.segments.append(self.segments[number - 1])
+
+    async def read(self, first, count):
+        return [
+            None
+            if number in self.gone
+            else SimpleNamespace(
+                number=number,
+                object=f"{number:x}",
+                size=len(claims),
+                claim_count=len(claims),
+                claims_ids=exact,
+                claims_hash=xxh3_128_digest(claims.tobytes()),
+            )
+            for number, (claims, exact) in enumerate(self.segments[first - 1 :][:count], first)
+        ]
+
+    async def follow(self, first, upto):
         await asyncio.sleep(0)
-        return [claims.tobytes() for claims in self.segments[first - 1 :][: self.random.randint(1, 9)]]
+        return await self.read(first, self.random.randint(1, 9))
 
-    def table(self, first, last):
+    async def collected(self, first, last):
+        return bytes(number in self.gone for number in range(first, last + 1))
+
+    async def claims(self, segment, held):
+        await asyncio.sleep(0)
+        if segment.number in self.gone:
+            raise Unavailable("collected")
+        self.fetched.append((segment.number, held))
+        return self.segments[segment.number - 1][0].tobytes()
+
+    def save(self, folder, first, last):
         made = Table(first)
-        for claims in self.segments[first - 1 : last]:
-            made.add(claims.tobytes())
-        return made
+        for claims, exact in self.segments[first - 1 : last]:
+            made.add(claims.tobytes(), exact)
+        return chain.write([made], slots.ALL, folder / "scratch", durable=False)
 
     async def check(self, index, upto):
-        exact = self.random.random() < 0.5
-        details = self.random.choices(range(1, 8), k=len(self.keys))
-        asked = {key: (at, detail) for at, (key, detail) in enumerate(zip(self.keys, details, strict=True))}
-        found = await index.probe(
-            Claims(np.array(self.keys, np.uint64), np.array(details, np.uint64), exact), upto
-        )
-        expected = [
-            (asked[key][0], detail, number << POSITION_BITS | position)
-            for number, claims in enumerate(self.segments[:upto], 1)
-            for key, detail, position in claims[["key", "detail", "position"]].tolist()
-            if (detail == asked[key][1] if exact else detail & asked[key][1])
-        ]
-        columns = (column.tolist() for column in found.take(found.numbers() <= upto))
-        assert sorted(zip(*columns, strict=True)) == sorted(expected)
+        for exact in True, False:
+            keys = [key for key in self.keys if index._slots >> key % SLOTS & 1]
+            details = self.random.choices(range(1, 8), k=len(keys))
+            asked = {key: (at, detail) for at, (key, detail) in enumerate(zip(keys, details, strict=True))}
+            found = await index.probe(
+                Claims(np.array(keys, np.uint64), np.array(details, np.uint64), exact), upto
+            )
+            kept = [number for number in range(1, upto + 1) if number not in self.gone]
+            expected = [
+                (asked[key][0], detail, number << POSITION_BITS | position)
+                for number in kept
+                if self.segments[number - 1][1] == exact
+                for key, detail, position in self.segments[number - 1][0].tolist()
+                if key in asked and (detail == asked[key][1] if exact else detail & asked[key][1])
+            ]
+            assert set(kept) & set(found.segments().tolist()) == {it[2] >> POSITION_BITS for it in expected}
+            found = found.spread()
+            columns = (column.tolist() for column in found.take(np.isin(found.numbers(), kept))[:3])
+            assert sorted(zip(*columns, strict=True)) == sorted(expected)
+
+
+@pytest.fixture
+def small(monkeypatch):
+    monkeypatch.setattr(table, "FULL_CLAIMS", 400)
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 10)
+    monkeypatch.setattr(cover, "FAN_IN", 3)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+
+
+def saved(folder):
+    return [Run(path) for path in folder.glob(f"*{run.SUFFIX}")]
 
 
 def injure(rng, path):
@@ -97,46 +154,122 @@ async def settled():
         await settled()
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(table, "FULL_CLAIMS", 400)
-    monkeypatch.setattr(table, "FULL_SEGMENTS", 12)
-    monkeypatch.setattr(shard, "FAN_IN", 3)
-    monkeypatch.setattr(shard, "LARGE_RUN_CLAIMS", 1000)
+@pytest.mark.parametrize("seed", range(16))
+def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, monkeypatch, seed):
+    """Meanwhile segments are repeated and collected, and with some seeds the shards change their slots."""
+    monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 1500)
 
     async def main():
         log = ModelLog(seed)
-        rng, shards = log.random, [Shard(tmp_path, log.read) for _ in range(3)]
-        for _ in range(60):
+        rng, mine = log.random, slots.ALL if seed < 2 else 0xF000000F
+
+        def start():
+            held = mine & (rng.getrandbits(SLOTS) | 1) if seed % 2 else mine
+            return Shard(tmp_path, log, held, anchored=seed % 4 < 2, most_scale=2)
+
+        shards = [start() for _ in range(3)]
+        for _ in range(50):
             for _ in range(rng.randint(1, 6)):
-                log.append(rng.choice([0, 1, 10, 100]))
+                if log.segments and rng.random() < 0.4:
+                    log.repeat(rng.randint(1, rng.choice([min(12, len(log.segments)), len(log.segments)])))
+                else:
+                    log.append(rng.choice([0, 1, 20, 100]))
             if rng.random() < 0.2:
-                shards[rng.randrange(3)] = Shard(tmp_path, log.read)
-            if seed and rng.random() < 0.4:
+                shards[rng.randrange(3)] = start()
+            if seed and rng.random() < 0.3:
                 await settled()
                 if files := sorted(tmp_path.glob(f"*{run.SUFFIX}")):
-                    try:
-                        injure(rng, rng.choice(files))
-                    except FileNotFoundError:
-                        continue
+                    injure(rng, rng.choice(files))
             ends = len(log.segments), rng.randint(0, len(log.segments))
-            await asyncio.gather(*(log.check(rng.choice(shards), upto) for upto in ends))
+            checks = asyncio.gather(*(log.check(rng.choice(shards), upto) for upto in ends))
+            for _ in range(rng.randrange(3)):
+                await asyncio.sleep(0)
+                log.gone.add(rng.randint(1, len(log.segments)))
+            await checks
         await settled()
-        if not seed:
-            spans = sorted(map(run.span_of, tmp_path.glob(f"*{run.SUFFIX}")))
-            assert spans[0][0] == 1
-            assert all(
-                first <= max(last for _, last in spans[:at]) + 1 for at, (first, _) in enumerate(spans) if at
-            )
         # The last injury may have taken the only file. The shards must still be writing new ones.
         before = len(log.segments)
-        for _ in range(2 * table.FULL_SEGMENTS):
+        for _ in range(4 * table.FULL_SEGMENTS):
             log.append(10)
         await asyncio.gather(*(log.check(each, len(log.segments)) for each in shards))
         await settled()
-        assert any(run.span_of(path)[1] > before for path in tmp_path.glob(f"*{run.SUFFIX}"))
+        assert any(run.last_of(path) > before for path in tmp_path.glob(f"*{run.SUFFIX}"))
 
     asyncio.run(main())
+
+
+def test_twins_add_no_claims_and_are_matched_once(tmp_path, small):
+    """That holds after a restart, and when the first is collected, before and after a rebuild."""
+    log = ModelLog(0)
+    log.append(100)
+    claims, exact = log.segments[0]
+    asked = Claims(claims["key"], claims["detail"], exact)
+
+    async def main():
+        matches = len((await Shard(tmp_path, log).probe(asked, 1)).queries)
+        for step in range(5):
+            index = Shard(tmp_path, log)
+            if step == 2:
+                log.gone.update(range(1, 41))
+            if step == 4:
+                await index.rebuild()
+            for _ in range(40):
+                log.repeat(1)
+            found = await index.probe(asked, len(log.segments))
+            await settled()
+            assert len(found.queries) == matches
+            assert sum(each.size for each in saved(tmp_path)) == 100
+            await log.check(index, len(log.segments))
+
+    asyncio.run(main())
+    assert [number for number, _ in log.fetched] == [1, 1, 41]
+
+
+def test_a_twin_outlives_the_file_with_its_collected_holder(tmp_path, small):
+    log = ModelLog(0)
+    for _ in range(10):
+        log.append(20)
+    for number in range(1, 11):
+        log.repeat(number)
+
+    async def main():
+        await log.check(Shard(tmp_path, log), 20)
+        await settled()
+        log.gone.update(range(1, 11))
+        (tmp_path / run.name_of(1, 10, slots.ALL)).unlink()
+        assert [each.size for each in saved(tmp_path)] == [0]
+        await log.check(Shard(tmp_path, log), 20)
+        await settled()
+
+    asyncio.run(main())
+
+
+def test_a_shard_reads_only_the_slots_that_it_gains(tmp_path, small):
+    log = ModelLog(0)
+    for _ in range(100):
+        log.append(20)
+
+    async def read_by(held):
+        log.fetched.clear()
+        await log.check(Shard(tmp_path, log, held), 100)
+        await settled()
+        return {each for _, each in log.fetched}
+
+    assert [asyncio.run(read_by(held)) for held in (0xFF, 0x0F, 0xF0F, 0xF0F)] == [
+        {0xFF},
+        set(),
+        {0xF00},
+        set(),
+    ]
+
+
+def test_a_machine_takes_an_even_share_and_moves_no_other_slot():
+    for before, after in pairwise(map(slots.deal, range(1, SLOTS + 1))):
+        assert after[:-1] == [share & ~after[-1] for share in before]
+        assert sum(after) == slots.ALL
+        counts = [share.bit_count() for share in after]
+        assert sum(counts) == SLOTS
+        assert max(counts) - min(counts) <= 1
 
 
 def test_overlapping_files_give_each_claim_once(tmp_path):
@@ -145,8 +278,8 @@ def test_overlapping_files_give_each_claim_once(tmp_path):
         for _ in range(30):
             log.append(1000)
         for first, last in (1, 10), (1, 4), (6, 20), (15, 18), (20, 26), (29, 30):
-            run.write([log.table(first, last)], tmp_path / "scratch", durable=False)
-        index = Shard(tmp_path, log.read)
+            log.save(tmp_path, first, last)
+        index = Shard(tmp_path, log, anchored=False)
         assert index.position == 26
         await log.check(index, 30)
         await settled()
@@ -154,67 +287,74 @@ def test_overlapping_files_give_each_claim_once(tmp_path):
     asyncio.run(main())
 
 
-def test_a_merge_of_files_leaves_out_the_claims_of_collected_segments(tmp_path):
+def test_merges_leave_out_the_claims_of_collected_segments(tmp_path, small):
     log = ModelLog(0)
-    for _ in range(4):
-        log.append(500)
-    chain = [log.table(number, number) for number in range(1, 5)]
-    whole_bytes = run.write(chain, tmp_path / "merge.tmp", durable=True).path.stat().st_size
-    merged = run.write(chain, tmp_path / "merge.tmp", durable=True, dropped=bytes([0, 1, 0, 1]))
-    details = np.concatenate(log.segments[1::2])["detail"]
-    assert merged.path.stat().st_size == whole_bytes - np.where(np.bitwise_count(details) == 1, 11, 19).sum()
-    log.segments[1] = log.segments[3] = np.zeros(0, CLAIM)
-
-    async def check():
-        await log.check(Shard(tmp_path, log.read), 4)
-
-    asyncio.run(check())
-
-
-def test_files_of_the_released_layout_are_deleted_and_never_read(tmp_path):
-    log = ModelLog(0)
-    log.append(100)
-    empty_run = bytes(16) + bytes(range(32))
-    (tmp_path / "1-1.run").write_bytes(empty_run)
+    for _ in range(30):
+        log.append(20)
 
     async def main():
-        index = Shard(tmp_path, log.read)
+        index = Shard(tmp_path, log)
+        await log.check(index, 10)
+        log.gone.update(range(1, 11, 2))
+        await log.check(index, 30)
+        await settled()
+        await log.check(index, 30)
+
+    asyncio.run(main())
+    assert [each.size for each in saved(tmp_path)] == [25 * 20]
+
+
+def test_a_large_merge_makes_a_file_for_each_slot(tmp_path, small, monkeypatch):
+    monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 100)
+    log = ModelLog(0)
+    for _ in range(12):
+        log.append(100)
+
+    async def main():
+        index = Shard(tmp_path, log)
+        await log.check(index, 12)
+        await settled()
+        await log.check(index, 12)
+
+    asyncio.run(main())
+    assert sorted(each.slots for each in saved(tmp_path)) == [1 << slot for slot in range(SLOTS)]
+
+
+@pytest.mark.parametrize("suffix", run.OLD_SUFFIXES)
+def test_files_of_the_released_layouts_are_deleted_and_never_read(tmp_path, suffix):
+    log = ModelLog(0)
+    log.append(100)
+    (tmp_path / f"1-1{suffix}").write_bytes(bytes(16) + bytes(range(32)))
+
+    async def main():
+        index = Shard(tmp_path, log, anchored=False)
         assert index.position == 0
         await log.check(index, 1)
 
     asyncio.run(main())
-    assert not (tmp_path / "1-1.run").exists()
+    assert not (tmp_path / f"1-1{suffix}").exists()
 
 
-def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, monkeypatch):
-    monkeypatch.setattr(table, "FULL_SEGMENTS", 10)
-    log, asked = ModelLog(0), []
+@pytest.mark.parametrize("kept_bytes", [0, 320])
+def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, kept_bytes):
+    log = ModelLog(0)
     for _ in range(40):
         log.append(100)
-    runs = [run.write([log.table(at, at + 9)], tmp_path / "scratch", durable=False) for at in (1, 11, 21, 31)]
-    runs[1].path.write_bytes(bytes(runs[1].path.stat().st_size))
-
-    async def read(first, upto):
-        if first > len(log.segments):  # The files may be adopted just before this read begins.
-            return []
-        asked.append(first)
-        await asyncio.gather(*set(index._jobs.values()) - {asyncio.current_task()})
-        return [log.segments[first - 1].tobytes()]
+    path = [log.save(tmp_path, at, at + 9) for at in (1, 11, 21, 31)][1].path
+    whole = path.read_bytes()
+    path.write_bytes(whole[:kept_bytes].ljust(len(whole) - 16, b"\0") + whole[-16:])
 
     async def main():
-        nonlocal index
-        index = Shard(tmp_path, read)
-        await log.check(index, 40)
+        await log.check(Shard(tmp_path, log, anchored=False), 40)
         await settled()
 
-    index = None
     asyncio.run(main())
-    assert set(range(11, 21)) <= set(asked) <= set(range(11, 22))
+    assert sorted(number for number, _ in log.fetched) == list(range(11, 21))
 
 
 def test_a_backlog_of_runs_is_merged_from_its_start():
-    sizes = [1 << 20] * 500
-    while merged := sizes[due := due_to_merge(sizes)]:
+    sizes = [1 << 20] * 900
+    while merged := sizes[due := cover.due_to_merge(sizes)]:
         sizes[due] = [sum(merged)]
-    assert len(sizes) == 7
-    assert max(sizes) <= shard.MAX_RUN_CLAIMS
+    assert len(sizes) == 5
+    assert max(sizes) <= cover.MOST_RUN_CLAIMS

@@ -21,7 +21,7 @@ from hedgerow.engine import batch, log, tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import SLOTS
+from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.service.registry import serve
 from hedgerow.storage.objects import Absent, Damaged, epoch_of, matches
@@ -247,7 +247,7 @@ class World:
             return _AnyHome(self, local)
 
         def index(_, log):
-            return Shard(self._folder, partial(log.claims, range(SLOTS)), log.collected)
+            return Shard(self._folder, Feed(log), anchored=False)
 
         while True:
             with suppress(Unavailable):

@@ -1,7 +1,6 @@
 """Opening a store's folder, and noticing when it is no longer what was opened."""
 
 import shutil
-from functools import partial
 from pathlib import Path
 from time import monotonic
 
@@ -16,8 +15,7 @@ from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.enrich.folder import FolderCoordinator
 from hedgerow.errors import InvalidInput, Unavailable, WrongStore
 from hedgerow.format import records
-from hedgerow.format.claims import SLOTS
-from hedgerow.index.anchors import Anchors
+from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.mounts import may_write, working_folder
@@ -55,7 +53,7 @@ class OpenFolder:
             if may_write(path):
                 _index_folder(path, found).mkdir(parents=True, exist_ok=True)
             files = _index_folder(working_folder(path), found)
-            return Shard(files, partial(log.claims, range(SLOTS)), log.collected, Anchors(files, log.read))
+            return Shard(files, Feed(log))
 
         refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
         try:

@@ -147,6 +147,6 @@ class Engine:
         if not len(matches.addresses):
             return {}
         found = await self.segments.take(
-            np.unique(matches.addresses), {"key": pa.string(), "value": pa.binary()}
+            np.unique(matches.spread().addresses), {"key": pa.string(), "value": pa.binary()}
         )
         return dict(zip(found["key"].to_pylist(), found["value"].to_pylist(), strict=True))

@@ -7,14 +7,14 @@ import numpy as np
 
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, POSITION_BITS, Claims
-from hedgerow.format.records import ARCHIVE_PRODUCER
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.tasks import map_limited
 
 SAMPLED_CLAIMS = 256
 """Of each segment, which is several for each slot. A run's checksums find damage; this finds the wrong segment."""
+_NUMBER_BITS = 32
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +29,6 @@ async def mend(
 
     async def sample(number: int) -> tuple[Claims, I64]:
         claims = await engine.segments.claims(segments[number])
-        if segments[number].producer == ARCHIVE_PRODUCER:
-            claims = claims._replace(exact=True)
         step = slice(None, None, 1 + len(claims.keys) // SAMPLED_CLAIMS)
         return claims.take(step), claims.positions()[step] + (number << POSITION_BITS)
 
@@ -61,6 +59,10 @@ async def _misplaced(index: Index, samples: list[tuple[Claims, I64]]) -> int:
     found = await index.probe(
         Claims(keys, details, samples[0][0].exact), int(addresses.max() >> POSITION_BITS)
     )
-    right = (found.addresses == addresses[found.queries]) & (found.details == details[found.queries])
+    expected = addresses[found.queries]
+    pairs = found.numbers() << _NUMBER_BITS | expected >> POSITION_BITS
+    are_twins = np.isin(pairs, found.twins[0] << _NUMBER_BITS | found.twins[1])
+    differences = (found.addresses ^ expected) & np.where(are_twins, POSITION_MASK, -1)
+    right = (differences == 0) & (found.details == details[found.queries])
     lacking = np.delete(addresses, found.queries[right])
     return int(lacking[0] >> POSITION_BITS) if len(lacking) else 0

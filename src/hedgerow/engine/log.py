@@ -12,8 +12,8 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims
 from hedgerow.format.records import LogPart, Store, decode, encode, log_key
-from hedgerow.format.segment import CLAIM, Segment
-from hedgerow.storage.objects import Bytes, Objects, matches
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import Batcher, Cache, Waiting, map_limited
 
@@ -22,7 +22,6 @@ BLOCK = 512
 _ENTRY_BYTES = 600
 _LEAST_CACHE_BYTES = 64 * BLOCK * _ENTRY_BYTES
 _BATCH_BYTES = 512 << 10
-_FOLLOW_BYTES = 16 << 20
 _OWN_ENTRIES = 256
 _RECENT_ENTRIES = 4096
 
@@ -109,37 +108,6 @@ class Log:
             found.update((number, fact(entry)) for number, entry in entries if entry)
 
         await map_limited(fill, {number // BLOCK: number for number in sorted(numbers)}.values(), 8)
-        return found
-
-    async def claims(
-        self, slots: range, first: int, upto: int, at_hand: Callable[[str], Bytes | None] = lambda _: None
-    ) -> list[Bytes]:
-        """The packed claims, in these slots, of the next segments from `first`. The log is known to reach `upto`.
-
-        `at_hand` may have those of an object, which are then checked and not fetched.
-        """
-        found: list[Bytes] = []
-        lacking: dict[int, Segment] = {}
-        room = _FOLLOW_BYTES
-        for entry in await self.follow(first, upto):
-            found.append(b"")
-            if entry and (span := entry.claims_span(slots)).length:
-                if (data := at_hand(entry.object)) and matches(entry.object, span, data):
-                    found[-1] = data
-                else:
-                    lacking[len(found) - 1] = entry
-                is_derived = len(found) - 1 in lacking and not entry.stores_claims
-                if (room := room - (entry.claim_count * CLAIM.itemsize if is_derived else span.length)) < 0:
-                    break
-
-        async def fetch(at: int) -> None:
-            try:
-                found[at] = await self.packed_claims(lacking[at], slots)
-            except Unavailable:
-                if (await self.read(first + at, 1))[0]:  # Otherwise it was collected after we read its entry.
-                    raise
-
-        await map_limited(fetch, lacking, BLOCK // 2)
         return found
 
     async def packed_claims(self, segment: Segment, slots: range) -> Bytes:

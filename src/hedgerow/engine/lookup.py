@@ -1,6 +1,6 @@
 """Finding what a version holds for an id or an address. The index proposes; what the version holds decides."""
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ from hedgerow import values
 from hedgerow.engine.core import Engine
 from hedgerow.engine.rowset import RowSet, Runs, ranges
 from hedgerow.engine.version import Version
-from hedgerow.errors import NotFound
+from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_ids, distinct
 from hedgerow.format.states import LIVE, MASKED, ROWS
 
@@ -30,7 +30,7 @@ class Found(NamedTuple):
 async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
     """Every claim that could be live in the version and matches one of these."""
     if not len(claims.keys) or not version.manifest.last:
-        return Matches.decode(b"")
+        return Matches.unpack(b"")
     return await engine.index.probe(claims, version.manifest.last)
 
 
@@ -42,18 +42,34 @@ async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims])
     matches = await probe(engine, version, Claims(keys, details, exact=False))
     owners = (matches.queries // count).astype(np.uint16)
     order = np.argsort(owners, kind="stable")
-    matches = Matches((matches.queries % count)[order], matches.details[order], matches.addresses[order])
+    matches = matches._replace(queries=matches.queries % count).take(order)
     bounds = [0, *np.cumsum(np.bincount(owners, minlength=len(claims))).tolist()]
     return [matches.take(slice(start, stop)) for start, stop in pairwise(bounds)]
 
 
 def met(matches: Matches) -> I64:
     """The segments that these matches lie in, in order."""
-    return distinct(matches.numbers())
+    return matches.segments()
 
 
-async def live(version: Version, matches: Matches) -> tuple[Matches, I64]:
-    """The matches in segments that are live, and the states of those."""
+async def _live(
+    version: Version, matches: Matches, kinds: Callable[[I64, I64], Awaitable[I64]]
+) -> tuple[Matches, I64]:
+    """The matches in segments that are live, and the states of those.
+
+    Twins that cannot count are left out. Given some with their states, `kinds` says which overlay each other, and
+    gives -1 for one that is of no interest.
+    """
+    if matches.twins.size:
+        families = matches.families()
+        states = await version.states(families[1])
+        at = np.flatnonzero(states & LIVE)
+        labels = await kinds(families[1, at], states[at])
+        at, labels = at[labels >= 0], labels[labels >= 0]
+        _, groups = np.unique(families[0, at] * (labels.max(initial=0) + 1) + labels, return_inverse=True)
+        highest_whole = np.zeros(len(at), np.int64)
+        np.maximum.at(highest_whole, groups, families[1, at] * (states[at] & MASKED == 0))
+        matches = matches.spread(families, at[families[1, at] >= highest_whole[groups]])
     states = await version.states(matches.numbers())
     is_live = states & LIVE != 0
     return (matches, states) if is_live.all() else (matches.take(is_live), states[is_live])
@@ -61,7 +77,11 @@ async def live(version: Version, matches: Matches) -> tuple[Matches, I64]:
 
 async def find(version: Version, matches: Matches, count: int) -> Found:
     """What the version has for each of `count` probed ids."""
-    matches, states = await live(version, matches)
+
+    async def are_rows(_: I64, states: I64) -> I64:
+        return np.where(states & ROWS, 1, 0)
+
+    matches, states = await _live(version, matches, are_rows)
     held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
     found = Found(*np.zeros((2, count), np.int64))
     found.rows[matches.queries[held & is_row]] = matches.addresses[held & is_row]
@@ -77,6 +97,16 @@ async def find_rows(version: Version, matches: Matches, count: int) -> I64:
 
 async def ids_at(engine: Engine, rows: I64) -> pa.StringArray:
     return values.canonical((await engine.segments.take(rows, {"id": pa.string()}))["id"])
+
+
+async def confirm(engine: Engine, rows: I64, claims: Claims) -> None:
+    """Refuse unless these rows have the ids that make these claims. The index keeps only a part of each hash."""
+    ids = await ids_at(engine, rows)
+    if len(mistaken := np.flatnonzero(claim_ids(engine.store.secret, ids).details != claims.details)):
+        raise InvalidInput(
+            f"the index takes one of these ids for {ids[int(mistaken[0])].as_py()!r}. Run `hedgerow check`."
+            " If that finds nothing wrong, their hashes collide, and that sample needs another id"
+        )
 
 
 async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Claims, list[Found]]:
@@ -145,7 +175,15 @@ async def find_runs(
         matches = await probe(engine, version, rows.claims(producer))
     if not len(matches.queries):
         return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
-    matches, states = await live(version, matches)
+
+    async def wanted_kinds(numbers: I64, _: I64) -> I64:
+        found = await engine.segments.kinds.get(numbers)
+        others = [
+            kind for kind in distinct(found).tolist() if engine.segments.kind(kind).keys.isdisjoint(keys)
+        ]
+        return np.where(np.isin(found, others), -1, found)
+
+    matches, states = await _live(version, matches, wanted_kinds)
     kinds = await engine.segments.kinds.get(matches.numbers())
     met = {kind: engine.segments.kind(kind) for kind in np.flatnonzero(np.bincount(kinds)).tolist()}
     groups: dict[tuple[int, ...], list[str]] = {}

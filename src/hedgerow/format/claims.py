@@ -6,7 +6,7 @@ producer and the word, the detail has a bit for each address, and the position i
 """
 
 from itertools import pairwise
-from typing import NamedTuple, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -25,6 +25,9 @@ POSITION_MASK = (1 << POSITION_BITS) - 1
 SLOTS = 32
 """The low bits of a claim's key are its slot. The index is divided among machines by slot."""
 
+NO_TWINS = np.zeros((2, 0), np.int64)
+
+_SIDES: tuple[Literal["left", "right"], ...] = "left", "right"
 _MIX = 0x9E3779B97F4A7C15
 _UNMIX = pow(_MIX, -1, 2**64)
 
@@ -55,17 +58,57 @@ class Matches(NamedTuple):
     queries: I64
     details: U64
     addresses: I64
+    twins: I64 = NO_TWINS
+    """Two rows of segments' numbers. A match in one of the first row is also one in that below it, at its position."""
 
     @classmethod
-    def decode(cls, data: bytes) -> "Matches":
+    def unpack(cls, data: bytes | memoryview, twins: I64 = NO_TWINS) -> "Matches":
+        """From the query, detail and address of each in turn."""
         table = np.frombuffer(data, np.int64).reshape(-1, 3)
-        return cls(table[:, 0], table[:, 1].view(np.uint64), table[:, 2])
+        return cls(table[:, 0], table[:, 1].view(np.uint64), table[:, 2], twins)
 
     def take(self, which: I64 | Mask | slice) -> "Matches":
-        return Matches(self.queries[which], self.details[which], self.addresses[which])
+        return Matches(self.queries[which], self.details[which], self.addresses[which], self.twins)
 
     def numbers(self) -> I64:
         return self.addresses >> POSITION_BITS
+
+    def holders(self) -> I64:
+        """The segments that the addresses lie in, in order."""
+        numbers = self.numbers()
+        return numbers[:1] if (numbers == numbers[:1]).all() else distinct(numbers)
+
+    def segments(self) -> I64:
+        """All the segments that have a match, in order."""
+        holders = self.holders()
+        if not self.twins.size:
+            return holders
+        return distinct(np.append(holders, self.twins[1, np.isin(self.twins[0], holders)]))
+
+    def families(self) -> I64:
+        """The twins that matter to these matches, and each segment among them as its own twin."""
+        holders = self.holders()
+        twins = self.twins[:, np.isin(self.twins[0], holders)]
+        return np.hstack([np.tile(holders[np.isin(holders, twins)], (2, 1)), twins])
+
+    def spread(self, families: I64 | None = None, wanted: I64 | slice = slice(None)) -> "Matches":
+        """Without twins: each match in a family is given in each `wanted` one of its `families()`."""
+        if not self.twins.size:
+            return self
+        families = self.families() if families is None else families
+        holders, twins = families[:, wanted]
+        order, numbers = np.argsort(holders, kind="stable"), self.numbers()
+        starts, stops = (holders[order].searchsorted(numbers, side) for side in _SIDES)
+        alone = np.flatnonzero(~np.isin(numbers, families[0]))
+        which = np.repeat(np.arange(len(numbers)), stops - starts)
+        places = np.arange(len(which)) + (stops - np.cumsum(stops - starts))[which]
+        moved = twins[order][places] << POSITION_BITS | self.addresses[which] & POSITION_MASK
+        which = np.append(alone, which)
+        found = Matches(self.queries[which], self.details[which], np.append(self.addresses[alone], moved))
+        if len(distinct(twins)) == len(twins):
+            return found
+        # Slots need not agree on which segment of a family holds its claims.
+        return found.take(np.unique(np.stack([found.queries, found.addresses]), return_index=True, axis=1)[1])
 
 
 def claim_ids(secret: bytes, ids: pa.StringArray) -> Claims:

@@ -85,11 +85,14 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         length = self.header_offset - self.claims_offset
         return Span(self.claims_offset, length, lambda data: _sum(data) == self.words_checksum)
 
+    def slot_bounds(self) -> list[int]:
+        """Where each slot starts in its packed claims, and where the last ends."""
+        return [0, *_SLOTS.unpack(self.slots)[::2]]
+
     def claims_span(self, slots: range) -> Span:
         """Where these slots lie in its packed claims. That is not a place in its object."""
-        table = _SLOTS.unpack(self.slots)
-        bounds = [0, *table[::2]][slots.start : slots.stop + 1]
-        sums = list(table[1::2][slots.start : slots.stop])
+        bounds = self.slot_bounds()[slots.start : slots.stop + 1]
+        sums = list(_SLOTS.unpack(self.slots)[1::2][slots.start : slots.stop])
 
         def verify(data: Bytes) -> bool:
             return [_sum(part) & 0xFFFFFFFF for part in _split(data, bounds)] == sums

@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 
-from hedgerow.format.claims import Claims, Matches, distinct
+from hedgerow.format.claims import Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes
 
@@ -23,7 +23,7 @@ class Index(ABC):
 
     async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
         """The numbers of the segments that a probe for all of this one's claims would meet."""
-        numbers: list[int] = distinct((await self.probe(claims, upto)).numbers()).tolist()
+        numbers: list[int] = (await self.probe(claims, upto)).segments().tolist()
         return numbers
 
     def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027

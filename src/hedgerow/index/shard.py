@@ -3,94 +3,89 @@
 import asyncio
 import fcntl
 import logging
-from bisect import bisect
+import resource
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import accumulate
 from pathlib import Path
 from time import monotonic
 
+import numpy as np
+
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import Claims, Matches
-from hedgerow.index import run
+from hedgerow.format.claims import I64, Claims, Matches
+from hedgerow.format.segment import Segment
+from hedgerow.index import chain, cover, run, table
 from hedgerow.index.anchors import Anchors
+from hedgerow.index.chain import NO_SEGMENTS, Piece
+from hedgerow.index.cover import Cover, Merge
+from hedgerow.index.feed import Feed
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Run
+from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Table
-from hedgerow.storage.objects import Bytes
-from hedgerow.tasks import spawn
+from hedgerow.index.twins import Families, signature
+from hedgerow.tasks import Cache, spawn
 
-FAN_IN = 8
-LARGE_RUN_CLAIMS = 1 << 22
-"""Runs of this size are merged by a job of their own, so that small ones do not pile up meanwhile."""
-MAX_RUN_CLAIMS = 5 << 24
-"""Larger merges would need too much spare disk and memory."""
-_WAITING_TABLES = 4
-_FILTER_SHARE = 0.25
-"""A file's filter and directory, which probes need most, lie within this much of its start."""
-_INLINE_LOOKUPS = 8192
-"""A probe of more claims times runs goes to a thread, so that a shard can use several cores."""
+_TABLE_SHARE = 32
+"""Where tables may grow, one holds at most this share of the claims. So a large index has no more runs than a small."""
+_WAITING_TABLES = 2
+_ROUND_CLAIMS = 1 << 21
+_UNSYNCED_CLAIMS = 1 << 21
+_INLINE_CLAIMS = 1 << 15
+"""A larger probe goes to a thread. For a smaller one, that would cost more than it frees."""
 _SLOW_SECONDS = 0.02
 _THREADED_SECONDS = 10
-"""After a slow probe, which may have waited for the disk, all probes run in threads for this long."""
+"""After a slow probe that may have waited for the disk, all probes run in threads for this long."""
 
 logger = logging.getLogger(__name__)
 
 
 class Shard(Index):
-    """A chain of runs in files, and then of tables in memory, covers an unbroken start of the log.
+    """For each slot, a chain of runs in files and of tables in memory covers an unbroken start of the log.
 
     A file is a fact about the log, whoever wrote it and however old it is, so processes can share the folder.
     Its anchors say which log.
     """
 
     def __init__(
-        self,
-        folder: Path,
-        read_claims: Callable[[int, int], Awaitable[Sequence[Bytes]]],
-        collected: Callable[[int, int], Awaitable[bytes]] | None = None,
-        anchors: Anchors | None = None,
+        self, folder: Path, feed: Feed, slots: Slots = ALL, *, anchored: bool = True, most_scale: int = 1
     ) -> None:
-        """`read_claims` is `Log.claims` for the shard's slots, and `collected` is `Log.collected`."""
+        """Each process that starts must fill a table again, so only a lasting one should give it a larger scale."""
         self._folder = folder
-        self._read_claims = read_claims
-        self._collected = collected
-        self._anchors = anchors
-        self._is_tied = anchors is None
+        self._feed = feed
+        self._slots = slots
+        self._most_scale = most_scale
+        self._anchors = Anchors(folder, feed.log.read) if anchored else None
+        self._is_tied = not anchored
         self._unremovable: set[Path] = set()
-        self._wanted = 0
+        self._wanted = self._blocks_read = 0
         self._threaded_until = 0.0
-        self._saved: list[Run] = []
-        self._fresh: list[Table] = []
+        self._runs: dict[Path, Run] = {}
+        self._cover = Cover(slots, [])
+        self._families = Families()
+        self._collected: Cache[I64] = Cache(4)
+        """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
         folder.mkdir(parents=True, exist_ok=True)
-        for outdated in folder.glob(f"*{run.OLD_SUFFIX}"):
-            outdated.unlink(missing_ok=True)
+        for outdated in [path for suffix in run.OLD_SUFFIXES for path in folder.glob(f"*{suffix}")]:
+            self._unlink(outdated)
         if self._is_tied:
             self._adopt_files()
 
     @property
     def position(self) -> int:
-        chain = self._fresh or self._saved
-        return chain[-1].last if chain else 0
+        return self._cover.position
 
     async def probe(self, claims: Claims, upto: int) -> Matches:
-        return Matches.decode(await self.probe_encoded(claims, upto))
-
-    async def probe_encoded(self, claims: Claims, upto: int) -> bytes:
+        """The claims must be in the shard's slots."""
         self._wanted = max(self._wanted, upto)
         while True:
             while self.position < upto:
                 await self.advance()
             try:
-                chain: list[Run | Table] = [*self._saved, *self._fresh]
-                began = monotonic()
-                if len(claims.keys) * len(chain) > _INLINE_LOOKUPS or began < self._threaded_until:
-                    return await asyncio.to_thread(run.probe, chain, claims)
-                found = run.probe(chain, claims)
-                if monotonic() - began > _SLOW_SECONDS:
-                    self._threaded_until = began + _THREADED_SECONDS
-                return found
+                families = self._families
+                found = Matches.unpack(await self._search(claims))
+                return found._replace(twins=families.of(found.holders())) if families else found
             except Damaged as damage:
                 self._drop(damage)
 
@@ -102,19 +97,31 @@ class Shard(Index):
     async def warm(self) -> None:
         """Read the files through, which fills the page cache far sooner than probes would."""
 
-        def read(path: Path, share: float) -> None:
+        def read(path: Path, start: int, end: int) -> None:
             with suppress(OSError), path.open("rb", buffering=0) as file:
-                end = path.stat().st_size * share
+                file.seek(start)
                 while file.tell() < end and file.read(1 << 20):
                     pass
 
-        for share in _FILTER_SHARE, 1:
-            for path in [each.path for each in self._saved]:
-                await asyncio.to_thread(read, path, share)
+        spans = [(path, *span) for path, each in self._runs.items() for span in each.hot_spans]
+        # What every probe needs is read again last, in case the rest has pushed it out.
+        for span in (*spans, *((path, 0, 1 << 62) for path in self._runs), *spans):
+            await asyncio.to_thread(read, *span)
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
         await asyncio.shield(self._start(self._ingest))
+
+    async def _search(self, claims: Claims) -> bytes:
+        began = monotonic()
+        if len(claims.keys) > _INLINE_CLAIMS or began < self._threaded_until:
+            return await asyncio.to_thread(self._cover.sources.probe, claims)
+        found = self._cover.sources.probe(claims)
+        if monotonic() - began > _SLOW_SECONDS:
+            before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+            if self._blocks_read > before:
+                self._threaded_until = began + _THREADED_SECONDS
+        return found
 
     def _start(self, job: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         """Run each kind of job once at a time."""
@@ -133,103 +140,148 @@ class Shard(Index):
             task = self._jobs[job.__name__] = spawn(guarded())
         return task
 
-    def _files(self) -> list[Path]:
-        return list(set(self._folder.glob(f"*{run.SUFFIX}")) - self._unremovable)
-
-    def _discard(self, files: list[Path], trusted: int) -> None:
-        """Start again from those files that end by this segment."""
-        for path in files:
-            if run.span_of(path)[1] > trusted:
-                try:
-                    path.unlink(missing_ok=True)
-                except PermissionError:  # Another user made the folder.
-                    self._unremovable.add(path)
-        if self._anchors:
-            self._anchors.cut(trusted)
-        self._saved, self._fresh = [], []
-        self._adopt_files()
-
     async def _ingest(self) -> None:
         if self._anchors and not self._is_tied:
             files = self._files()  # First, since a file follows its anchor.
             self._discard(files, await self._anchors.trusted())
             self._is_tied = True
             return
-        if len(self._fresh) > _WAITING_TABLES:
+        if len(self._cover.closed_tables()) >= _WAITING_TABLES:
             await self._start(self._save)
-        first = self.position + 1
-        for number, claims in enumerate(await self._read_claims(first, self._wanted), first):
-            if number == self.position + 1:  # The chain may have changed during the read.
-                if not self._fresh or self._fresh[-1].is_full:
-                    self._fresh.append(Table(number))
-                self._fresh[-1].add(claims)
+        first, slots = self.position + 1, self._cover.lagging
+        wanted = self._cover.limit and self._cover.limit + 1 - first
+        entries = (await self._feed.entries(first, self._wanted))[: wanted or None]
+        claims = await self._feed.all_claims(self._lacking(first, entries), slots)
+        for number, entry in enumerate(entries, first):
+            if (number, slots) != (self.position + 1, self._cover.lagging):
+                break  # The cover has changed during the reads.
+            holder = self._cover.holder(signature(entry)) if entry else 0
+            if entry and not holder and number not in claims:
+                break
+            filling = self._cover.open_table or self._new_table()
+            if holder:
+                filling.add_twin(holder)
+                self._families.note(np.array([[holder], [number]]))
+            elif entry and (stored := claims[number]) is not None:
+                filling.add(stored, entry.claims_ids, signature(entry))
+            else:
+                filling.add()
+            if filling is not self._cover.open_table or filling.is_full or number == self._cover.limit:
+                self._arrange(filling)
         if self._due_to_save():
             self._start(self._save)
 
-    def _due_to_save(self) -> bool:
-        return bool(self._fresh) and self._fresh[0].is_full
+    def _lacking(self, first: int, entries: Sequence[Segment | None]) -> dict[int, Segment]:
+        """The segments whose claims must be read, as far as one round goes."""
+        lacking, coming = {}, set()
+        room = _ROUND_CLAIMS
+        for number, entry in enumerate(entries, first):
+            if entry and not ((signed := signature(entry)) in coming or self._cover.holder(signed)):
+                lacking[number] = entry
+                coming.add(signed or None)
+                if (room := room - entry.claim_count) < 0:
+                    break
+        return lacking
+
+    def _new_table(self) -> Table:
+        scale = min(self._cover.size() // _TABLE_SHARE // table.FULL_CLAIMS, self._most_scale)
+        return Table(self.position + 1, self._cover.lagging, 1 << max(scale.bit_length() - 1, 0))
+
+    def _due_to_save(self) -> Table | None:
+        return min(self._cover.closed_tables(), key=lambda each: each.first, default=None)
 
     async def _save(self) -> None:
-        """These runs are not synced. Most are merged away before they reach the disk, and any can be made again."""
+        """Small runs are not synced. Most are merged away before they reach the disk, and any can be made again."""
         with self._scratch("save") as scratch:
             self._adopt_files()
-            while scratch and self._due_to_save():
-                oldest = self._fresh[:1]
+            while scratch and (oldest := self._due_to_save()):
+                oldest.is_sealed = True
                 if self._anchors:
                     with suppress(Unavailable):  # The next anchor covers this run too.
-                        await self._anchors.add(oldest[0].last)
-                self._adopt_files(await asyncio.to_thread(run.write, oldest, scratch, durable=False))
-                self._start(self._merge_small)
+                        await self._anchors.add(oldest.last)
+                durable = oldest.size > _UNSYNCED_CLAIMS
+                self._adopt_files(
+                    await asyncio.to_thread(chain.write, [oldest], oldest.slots, scratch, durable=durable)
+                )
+                self._start(self._merge)
 
-    async def _merge_small(self) -> None:
-        with self._scratch("merge-small") as scratch:
-            while scratch and await self._merge(self._saved[self._end_of_large() :], scratch):
-                self._start(self._merge_large)
-
-    async def _merge_large(self) -> None:
+    async def _merge(self) -> None:
         with self._scratch("merge") as scratch:
-            while scratch and await self._merge(self._saved[: self._end_of_large()], scratch):
-                pass
+            while scratch and (merge := self._cover.next_merge()):
+                collected = await self._collected_in(merge)
+                needed = self._cover.needed_after(merge)
+                self._adopt_files(
+                    await asyncio.to_thread(
+                        chain.write, *merge, scratch, durable=True, collected=collected, needed=needed
+                    )
+                )
+                self._families.forget(collected)
 
-    def _end_of_large(self) -> int:
-        return max(
-            (end for end, each in enumerate(self._saved, 1) if each.size >= LARGE_RUN_CLAIMS), default=0
-        )
+    async def _collected_in(self, merge: Merge) -> I64:
+        first, last = merge.runs[0].first, merge.runs[-1].last
 
-    async def _merge(self, chain: list[Run], scratch: Path) -> bool:
-        """Make one merge, if any is due."""
-        if not (group := chain[due_to_merge([each.size for each in chain])]):
-            return False
-        dropped = b""
-        with suppress(Unavailable):  # Their claims only take room.
-            dropped = await self._collected(group[0].first, group[-1].last) if self._collected else b""
-        self._adopt_files(await asyncio.to_thread(run.write, group, scratch, durable=True, dropped=dropped))
-        return True
+        async def read() -> tuple[I64, int]:
+            flags = np.frombuffer(await self._feed.log.collected(first, last), np.uint8)
+            return first + np.flatnonzero(flags), 1
+
+        try:
+            return await self._collected.load((first, last), read)
+        except Unavailable:  # Their claims only take room.
+            return NO_SEGMENTS
+
+    def _files(self) -> set[Path]:
+        return set(self._folder.glob(f"*{run.SUFFIX}")) - self._unremovable
 
     def _adopt_files(self, *written: Run) -> None:
-        """Use the shortest chain of the folder's files, and delete those that it makes redundant."""
-        known = {each.path: each for each in (*self._saved, *written)}
-        spans = {path: run.span_of(path) for path in {*self._files(), *known}}
-        chain: list[Run] = []
-        reach = 0
-        for path, (first, last) in sorted(spans.items(), key=lambda item: (item[1][0], -item[1][1])):
-            if last <= reach:
-                asyncio.get_running_loop().run_in_executor(None, _remove, path, known.get(path))
-            elif first <= reach + 1:
-                with suppress(FileNotFoundError):  # Another process has just merged it.
-                    chain.append(known.get(path) or Run(path))
-                    reach = last
-        self._saved = chain
-        self._fresh = [each for each in self._fresh if each.last > reach]
-        if self._fresh and self._fresh[0].first > reach + 1:
-            self._fresh = []
+        """Use the folder's files, and delete those that others make redundant."""
+        opened = list(written)
+        for path in self._files() - self._runs.keys() - {each.path for each in written}:
+            try:
+                opened.append(Run(path))
+            except FileNotFoundError:  # Another process has just merged it.
+                continue
+            except Damaged as damage:
+                logger.warning("%s; rebuilding it from the log", damage)
+                self._unlink(path)
+        for each in opened:
+            self._runs[each.path] = each
+            self._families.note(each.roster.twins)
+        useless = [self._runs.pop(each.path) for each in cover.redundant(self._slots, self._runs.values())]
+        self._arrange()
+        for each in useless:
+            self._unlink(each.path)  # That is quick while the file is open.
+
+    def _arrange(self, *new: Table) -> None:
+        tables = [piece for piece in self._cover.pieces if isinstance(piece, Table)]
+        pieces: dict[Piece, None] = dict.fromkeys([*self._runs.values(), *tables, *new])
+        while orphan := (arranged := Cover(self._slots, pieces)).orphan():
+            del pieces[orphan]
+            if isinstance(orphan, Run):
+                self._unlink(self._runs.pop(orphan.path).path)
+        self._cover = arranged
 
     def _drop(self, damage: Damaged) -> None:
         """Go back to before a damaged run. Its segments are read again, and the files after it are reused."""
         logger.warning("%s; rebuilding it from the log", damage)
-        damage.run.path.unlink(missing_ok=True)
-        self._saved = [each for each in self._saved if each.last < damage.run.last]
-        self._fresh = []
+        self._unlink(damage.path)
+        self._runs.pop(damage.path, None)
+        self._arrange()
+
+    def _discard(self, files: set[Path], trusted: int) -> None:
+        """Start again from those files that end by this segment."""
+        for path in files:
+            if run.last_of(path) > trusted:
+                self._unlink(path)
+        if self._anchors:
+            self._anchors.cut(trusted)
+        self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
+        self._adopt_files()
+
+    def _unlink(self, path: Path) -> None:
+        try:
+            path.unlink(missing_ok=True)
+        except PermissionError:  # Another user made the folder.
+            self._unremovable.add(path)
 
     @contextmanager
     def _scratch(self, job: str) -> Iterator[Path | None]:
@@ -244,19 +296,3 @@ class Shard(Index):
                 yield self._folder / f"{job}.tmp"
             finally:
                 fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep it past our close.
-
-
-def _remove(path: Path, mapped: Run | None) -> None:
-    """Unlinking and unmapping gigabytes takes long, so both happen in the thread that runs this."""
-    path.unlink(missing_ok=True)
-
-
-def due_to_merge(sizes: list[int]) -> slice:
-    """The first stretch of a chain whose oldest run is small beside the rest. It is empty if there is none."""
-    sums = [0, *accumulate(sizes)]
-    for start, size in enumerate(sizes):
-        stop = bisect(sums, sums[start] + MAX_RUN_CLAIMS) - 1
-        newer = sums[stop] - sums[start + 1]
-        if size * (FAN_IN - 1) <= newer or (stop - start >= FAN_IN and size * 2 <= newer):
-            return slice(start, stop)
-    return slice(0, 0)

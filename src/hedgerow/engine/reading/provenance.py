@@ -137,13 +137,13 @@ async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims
     (end,) = await engine.refs.get(records.LOG_END)
     assert end
     upto = records.decode(end.value, type=int)
-    rows = np.unique((await engine.index.probe(claims, upto)).addresses)
+    rows = np.unique((await engine.index.probe(claims, upto)).spread().addresses)
     producers = sorted(version.keys_by_producer())
     if not (producers and len(rows)):
         return rows, rows
     asked = [claim_addresses(producer, rows) for producer in producers]
     keys, bits = np.concatenate([c.keys for c in asked]), np.concatenate([c.details for c in asked])
-    matches = await engine.index.probe(Claims(keys, bits, exact=False), upto)
+    matches = (await engine.index.probe(Claims(keys, bits, exact=False), upto)).spread()
     segments = await engine.log.get(matches.numbers().tolist())
     meant = [
         number in segments and segments[number].producer == producers[query // len(rows)]

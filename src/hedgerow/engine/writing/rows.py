@@ -73,6 +73,8 @@ async def _compare(draft: Draft, offer: Offer, ours: I64, at: I64, refuses: bool
             }
             unequal = {name: mask for name, pair in pairs.items() if (mask := values.differ(*pair)).any()}
             equal[which] = ~np.logical_or.reduce(list(unequal.values())) if unequal else True
+            if "id" in unequal:
+                await lookup.confirm(draft.engine, ours[at[which]], offer.claims.take(at[which]))
             if unequal and refuses:
                 differing = np.flatnonzero(~equal[which])
                 sides = {name: pairs[name] for name in unequal}
@@ -129,6 +131,8 @@ class _Decision(NamedTuple):
 async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _Decision:
     segments = draft.engine.segments
     here = await row_revisions.read(segments, ours)
+    known = np.array([min(anchors.values(), default=0) for anchors in here.anchors], np.int64)
+    await lookup.confirm(draft.engine, known[known != 0], offer.claims.take(known != 0))
     if offer.table is None:
         there = await row_revisions.read(segments, offer.stored)
     else:

@@ -7,32 +7,46 @@
 #include <string.h>
 
 typedef uint8_t u8;
+typedef uint16_t u16;
 typedef uint32_t u32;
 typedef uint64_t u64;
 
-#define POSITION_BITS 16 /* As in format/claims.py. */
-#define PART_BITS 8      /* Tables and runs are both divided by at least this many top bits of the key. */
+#define POSITION_BITS 16 /* These two are as in format/claims.py. */
+#define SLOT_BITS 5
+#define SLOTS (1 << SLOT_BITS)
 #define ODD 0x9e3779b97f4a7c15
+#define LOOKAHEAD 24 /* The time goes on cache misses, so each loop asks for its memory this many steps early. */
+
+enum { VALUES, IDS, KINDS };
+
+/* Here a key is turned so that its slot is on top. Everything lies in the order of keys, and so by slot. */
+static inline u64 turned(u64 key) { return key << (64 - SLOT_BITS) | key >> SLOT_BITS; }
+static inline u32 slot_of(u64 key) { return key >> (64 - SLOT_BITS); }
 
 typedef struct { u64 key, detail, address; } Claim;
 typedef struct { u64 key, detail, position; } Query;
-typedef struct { const Query *first, *end; int exact; } Queries;
+typedef struct { const Query *first, *end; int kind; } Queries;
 
-/* Where things lie in a run's file: see run.h. */
-typedef struct { u64 seed, bits, chunk_bits, lines, tail_bytes, buckets_at, claims_at; } Shape;
-
-/* A table or a run, with the claims of the segments from `first` to `last`. */
+/* What a table or a run holds. */
 typedef struct {
-    Py_buffer view;
-    int file; /* A run's descriptor, or -1 for a table. */
-    u64 first, last;
-    u64 floor; /* Claims with a lower address are ignored, because the source before has them. */
-    u64 count, claims_bytes;
-    Shape shape;
-} Source;
+    u32 slots;     /* A bit for each. */
+    u32 positions; /* Has every bit that the position of an id has. */
+    u32 counts[KINDS][SLOTS];
+} Contents;
 
-/* An outcome is one of these, or the position of a damaged source. FAILED comes with `errno`. */
-enum { DONE = -1, FAILED = -2 };
+/* An outcome is one of these. FAILED comes with `errno`. */
+enum { DONE, FAILED, DAMAGED };
+
+static inline u64 mix(u64 a, u64 b) {
+    __uint128_t product = (__uint128_t)a * b;
+    return (u64)product ^ (u64)(product >> 64);
+}
+
+static inline u64 scaled(u64 fraction, u64 count) { return (__uint128_t)fraction * count >> 64; }
+static inline u64 bit_length(u64 value) { return value ? 64 - __builtin_clzll(value) : 0; }
+static inline u64 low_bits(u64 value, u64 bits) { return value & ((1ULL << bits) - 1); }
+static inline u64 load(const void *at) { u64 word; memcpy(&word, at, 8); return word; }
+static inline void store(void *at, u64 word) { memcpy(at, &word, 8); }
 
 /* Memory that grows, and needs no interpreter lock. */
 typedef struct { u8 *bytes; size_t used, room; } Buffer;
@@ -48,32 +62,54 @@ static inline void *reserve(Buffer *buffer, size_t more) {
     return buffer->bytes + buffer->used;
 }
 
-/* Puts a claim at `out`, with its query's position in place of its key, and moves on if it is a match. */
-static inline Claim *keep_match(Claim *out, Claim claim, const Query *query, int exact, u64 floor) {
-    *out = (Claim){query->position, claim.detail, claim.address};
-    int agrees = exact ? claim.detail == query->detail : (claim.detail & query->detail) != 0;
-    return out + ((claim.key == query->key) & agrees & (claim.address >= floor));
+static inline void *extend(Buffer *buffer, size_t more) {
+    void *start = reserve(buffer, more);
+    if (start) buffer->used += more;
+    return start;
 }
+
+static inline void end_at(Buffer *buffer, const void *end) { buffer->used = (const u8 *)end - buffer->bytes; }
 
 /* The key of a later query, whose memory can be asked for now. */
 static inline u64 key_ahead(const Queries *queries, const Query *query, ptrdiff_t steps) {
     return query[Py_MIN(steps, queries->end - query - 1)].key;
 }
 
-/* table.c */
-#define TABLE_CLAIMS ((1 << 20) + (1 << POSITION_BITS))
-#define STORED_CLAIM_BYTES 18 /* As in format/segment.py. */
-extern const size_t TABLE_BYTES;
-void table_clear(void *table);
-u64 table_count(const void *table);
-void table_add(void *table, u32 segment, const u8 *stored, size_t count);
-int table_gather(const Source *table, u64 part, Buffer *claims);
-int table_probe(const Source *table, const Queries *queries, Buffer *found);
+/* Puts a match at `out`, with its query's position in place of its key, and moves on if it is one. */
+static inline Claim *keep_match(Claim *out, Claim claim, const Query *query, int kind, u64 floor) {
+    *out = (Claim){query->position, claim.detail, claim.address};
+    int agrees = kind == IDS ? claim.detail == query->detail : (claim.detail & query->detail) != 0;
+    return out + ((claim.key == query->key) & agrees & (claim.address >= floor));
+}
 
-/* probe.c */
-int run_open(Source *run);
-int chain_probe(const Source *sources, int count, const u64 *keys, const u64 *details, size_t asked, int exact,
-                Buffer *found);
+typedef struct Table Table;
+typedef struct Run Run;
+
+/* A table or a run, as a link of the chain of some slots. */
+typedef struct {
+    Table *table;
+    Run *run;
+    u64 first, last; /* Its segments. */
+    u32 slots;
+    u64 floor; /* Claims with a lower address are ignored, because the link before has them. */
+} Source;
+
+/* table.c */
+Table *table_new(u32 capacity_bits);
+void table_free(Table *table);
+void table_clear(Table *table, u32 slots);
+const Contents *table_contents(const Table *table);
+u32 table_part_bits(const Table *table);
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes);
+int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims);
+int table_probe(const Source *source, const Queries *queries, Buffer *found);
+
+/* run.c. On DAMAGED, `culprit` is the position of the source. */
+int run_open(int file, u64 first, u64 last, u32 slots, Run **run);
+void run_close(Run *run);
+const Contents *contents_of(const Source *source);
+int chain_probe(const Source *sources, int count, const u64 *keys, const u64 *details, size_t asked, int kind,
+                Buffer *found, int *culprit);
 
 /* write.c. `dropped` has a byte for each segment, which is set if its claims are to be left out. */
-int run_write(const Source *sources, int count, const Py_buffer *dropped, int file, int paced);
+int run_write(const Source *sources, int count, const Py_buffer *dropped, u64 seed, int file, int paced, int *culprit);

@@ -1,131 +1,105 @@
-/* The file of a run: a header, a Bloom filter, a directory of buckets, and the buckets' packed claims.
+/* The file of a run: a header, its ids (ids.c), its values (values.c), and then a roster that Python adds.
  *
- * All are in the order of the keys' top bits. The filter is an eighth of the file, and is nearly all that probes
- * for absent keys read. A file may be damaged at any time, so the header, each line of the filter and each bucket
- * has a check, which depends on its place and is tested on every use.
+ * A file may be damaged at any time. So its header is checked and copied when it is opened, and every other part has a
+ * check, which depends on its place and on the file's random seed and is tested on every use.
  */
 #pragma once
 #include "index.h"
 
-#define LINE_CLAIMS 28
-#define BUCKET_CLAIMS 12 /* On average, from half this to this. */
-#define CHUNK_BUCKET_BITS 9 /* A run is written 512 buckets at a time, which stay in cache. */
-#define TAG_BITS 7
-#define WHOLE_DETAIL 64
-#define PADDING_BYTES 32 /* After the claims, which are read in whole words. */
+#define LINE_BYTES 64
+#define CHUNK_CLAIMS 4096 /* A run is written about this many at a time, which stay in cache. */
 
-typedef struct { u64 planned, count, claims_bytes, check, unused[4]; } Header;
-typedef struct { u64 words[7], check; } Line;
-typedef struct { u32 start, check; } Bucket; /* One more after the last gives its end. */
+typedef struct {
+    u64 seed;
+    u64 planned[KINDS]; /* The shapes follow from these. It may hold fewer. */
+    u64 spilled_lines, packed_bytes;
+    Contents contents;
+    u64 check, unused;
+} Header;
+_Static_assert(sizeof(Header) % LINE_BYTES == 0, "lines must be aligned");
 
-static inline u64 mix(u64 a, u64 b) {
-    __uint128_t product = (__uint128_t)a * b;
-    return (u64)product ^ (u64)(product >> 64);
+/* In both shapes, `lines` are those of one slot, and a chunk is the keys that share `chunk_bits` top bits. */
+typedef struct { u64 chunk_bits, lines, step, key_bits, position_bits, entry_bytes, line_entries, reciprocal;
+                 u64 tags_at, entries_at, spilled_at, end; } IdShape;
+typedef struct { u64 chunk_bits, lines, bits, tail_bytes; u64 lines_at, buckets_at, packed_at, end; } ValueShape;
+
+struct Run {
+    int file;
+    const u8 *mapping;
+    u64 first, last;
+    Header header;
+    u8 ranks[SLOTS]; /* How many of its slots lie before each. */
+    IdShape ids;
+    ValueShape values;
+};
+
+/* The check of a line, whose last four bytes hold it. */
+static inline u32 line_check(u64 seed, u64 offset, const void *line) {
+    const u8 *at = line;
+    u64 salt = seed + offset * ODD, last = 0;
+    memcpy(&last, at + 56, 4);
+    return mix(load(at) ^ salt, load(at + 8) + salt) + mix(load(at + 16) ^ salt, load(at + 24) - salt)
+           + mix(load(at + 32) ^ ~salt, load(at + 40) + salt) + mix(load(at + 48) ^ ~salt, last - salt);
 }
 
-static inline u64 bit_length(u64 value) { return value ? 64 - __builtin_clzll(value) : 0; }
-static inline u64 load(const u8 *at) { u64 word; memcpy(&word, at, 8); return word; }
-static inline void store(u8 *at, u64 word) { memcpy(at, &word, 8); }
-
-/* The shape of a run that was planned for this many claims. It may hold fewer. */
-static inline Shape shape_of(u64 first, u64 last, u64 planned) {
-    Shape shape = {.seed = mix(mix(first ^ 0xbf58476d1ce4e5b9, last ^ 0x94d049bb133111eb), planned ^ ODD)};
-    shape.bits = Py_MAX(PART_BITS, bit_length(planned / BUCKET_CLAIMS));
-    shape.chunk_bits = Py_MAX(PART_BITS + CHUNK_BUCKET_BITS, shape.bits) - CHUNK_BUCKET_BITS;
-    shape.lines = ((planned >> shape.chunk_bits) / LINE_CLAIMS + 1) << shape.chunk_bits;
-    shape.tail_bytes = (Py_MAX(shape.bits, bit_length(last - first) + POSITION_BITS + TAG_BITS) - shape.bits + 7) / 8;
-    shape.buckets_at = sizeof(Header) + shape.lines * sizeof(Line);
-    shape.claims_at = shape.buckets_at + ((1ULL << shape.bits) + 1) * sizeof(Bucket);
-    return shape;
+static inline int is_sound(u64 seed, u64 offset, const void *line) {
+    u32 check;
+    memcpy(&check, (const u8 *)line + 60, 4);
+    return check == line_check(seed, offset, line);
 }
 
-static inline u64 header_check(const Shape *shape, const Header *header) {
-    return mix(shape->seed ^ header->count, ODD ^ header->claims_bytes);
+static inline void seal(u64 seed, u64 offset, void *line) {
+    u32 check = line_check(seed, offset, line);
+    memcpy((u8 *)line + 60, &check, 4);
 }
 
-/* ---- The filter ----
- *
- * A claim sets one bit in each word of one line. If its detail is a single bit, as a scattered value's is, the last
- * four words get that bit, turned. So a probe for one value is seldom let through by its 63 neighbours, which have the
- * same key, and one probe can still test for all 64.
- */
-#define KEY_WORDS 3
-#define OTHER_ODD 0xd6e8feb86659fd93
-
-static inline int is_one_bit(u64 detail) { return (detail ^ (detail - 1)) > detail - 1; }
-static inline u64 line_of(const Shape *shape, u64 key) { return (__uint128_t)key * shape->lines >> 64; }
-static inline unsigned turn_of(u64 hash, int word) { return hash >> (58 - 6 * word); }
-static inline u64 turn_left(u64 word, unsigned by) { return word << (by & 63) | word >> (-by & 63); }
-static inline u64 turn_right(u64 word, unsigned by) { return word >> (by & 63) | word << (-by & 63); }
-
-static inline void line_add(Line *line, Claim claim) {
-    u64 single = -(u64)is_one_bit(claim.detail), bit = 1 ^ ((claim.detail ^ 1) & single);
-    u64 hash = claim.key * (OTHER_ODD ^ ((ODD ^ OTHER_ODD) & single));
-    for (int i = 0; i < KEY_WORDS; i++) line->words[i] |= turn_left(1, turn_of(claim.key * ODD, i));
-    for (int i = KEY_WORDS; i < 7; i++) line->words[i] |= turn_left(bit, turn_of(hash, i));
+/* The line for a key, among `lines` for each slot. */
+static inline u64 line_of(const Run *run, u64 lines, u64 key) {
+    return run->ranks[slot_of(key)] * lines + scaled(key << SLOT_BITS, lines);
 }
 
-static inline u64 common_bits(const Line *line, u64 hash, int first, int end) {
-    u64 bits = -1;
-    for (int i = first; i < end; i++) bits &= turn_right(line->words[i], turn_of(hash, i));
-    return bits;
-}
+static inline u64 slot_count(const Run *run) { return __builtin_popcount(run->header.contents.slots); }
 
-static inline int line_admits(const Line *line, const Query *query, int exact) {
-    if (!(common_bits(line, query->key * ODD, 0, KEY_WORDS) & 1)) return 0;
-    u64 singles = common_bits(line, query->key * ODD, KEY_WORDS, 7) & query->detail;
-    u64 other = common_bits(line, query->key * OTHER_ODD, KEY_WORDS, 7) & 1;
-    return (exact ? is_one_bit(query->detail) ? singles : other : singles | other) != 0;
-}
+/* ---- Probing ---- */
 
-static inline u64 line_check(const Shape *shape, u64 number, const Line *line) {
-    const u64 *w = line->words, salt = shape->seed + number * ODD;
-    return mix(w[0] ^ salt, w[1] + salt) + mix(w[2] ^ salt, w[3] + salt) + mix(w[4] ^ salt, w[5] + salt)
-           + mix(w[6] ^ salt, salt);
-}
+/* What one probe keeps from run to run. */
+typedef struct {
+    Buffer *found, passes, spills;
+    int is_cold; /* The last batch of reads seems to have waited for the disk. */
+} Probe;
 
-/* ---- Buckets ----
- *
- * A claim's *place* is its address, counted from the run's first segment, and then a tag: the number of its
- * detail's one bit, or WHOLE_DETAIL. The bucket implies the key's top bits, so the place's low bits take their room.
- * Packed, a claim is the rest of the place (usually 2 bytes), that word, and the detail if the tag cannot give it.
- */
-static inline u64 bucket_of(const Shape *shape, u64 key) { return key >> (64 - shape->bits); }
+#define BATCH 256
 
-static inline u64 packed_bytes(const Shape *shape, u64 detail) { return shape->tail_bytes + 16 - 8 * is_one_bit(detail); }
+/* run.c */
+void run_lay_out(Run *run);
+u64 header_check(const Run *run);
+void read_ahead(const Run *run, u64 offset, u64 bytes);
+u64 nanoseconds(void);
+static inline size_t batch_size(const Probe *probe) { return probe->is_cold ? BATCH : BATCH / 4; }
+static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads; }
 
-/* A bucket's check is the sum of this and of its claims' checks. It is odd, so zeros do not pass for an empty bucket. */
-static inline u32 empty_check(const Shape *shape, u64 bucket) { return mix(shape->seed ^ bucket, ODD) | 1; }
+/* ---- Writing ---- */
 
-static inline u32 claim_check(const Shape *shape, Claim claim) {
-    return mix(claim.key ^ shape->seed, claim.detail + (claim.address ^ shape->seed) * ODD);
-}
+/* A region of the file. It is written in aligned pieces, which the kernel can cache in large pages. */
+typedef struct { u64 at; Buffer waiting; } Stream;
+static inline u64 end_of(const Stream *stream) { return stream->at + stream->waiting.used; }
 
-/* Writes exactly `packed_bytes`. Its stores overlap, in an order that needs no branch. */
-static inline void pack(const Shape *shape, u64 first, Claim claim, u8 *out) {
-    u64 whole = !is_one_bit(claim.detail), tag = __builtin_ctzll(claim.detail | whole) | whole * WHOLE_DETAIL;
-    u64 place = (claim.address - (first << POSITION_BITS)) << TAG_BITS | tag;
-    store(out + shape->tail_bytes + 8 * whole, claim.detail);
-    store(out, place >> shape->bits);
-    store(out + shape->tail_bytes, claim.key << shape->bits | (place & ((1ULL << shape->bits) - 1)));
-}
+typedef struct {
+    Run run;
+    int paced;
+    Stream streams[3];
+    Buffer claims, scratch[2];
+} Writer;
 
-/* The room that this many bytes of packed claims may need, unpacked. */
-static inline size_t unpacked_bytes(size_t packed) { return (packed / 8 + 1) * sizeof(Claim); }
+/* write.c. Reads into a scratch buffer. */
+int read_into(Buffer *buffer, const Run *run, u64 offset, u64 bytes);
 
-/* Unpacks a bucket, and returns the end of its claims, or NULL if it is damaged. */
-static inline Claim *unpack(const Source *run, u64 bucket, u32 check, const u8 *at, const u8 *end, Claim *out) {
-    const Shape shape = run->shape;
-    u64 top = bucket << (64 - shape.bits), base = run->first << POSITION_BITS;
-    u64 low_mask = (1ULL << shape.bits) - 1, tail_mask = (1ULL << 8 * shape.tail_bytes) - 1;
-    while (at < end) {
-        u64 word = load(at + shape.tail_bytes), place = (load(at) & tail_mask) << shape.bits | (word & low_mask);
-        u64 whole = word / WHOLE_DETAIL & 1;
-        u64 detail = (load(at + shape.tail_bytes + 8) & -whole) | (whole ^ 1) << (word & 63);
-        Claim claim = {top | word >> shape.bits, detail, base + (place >> TAG_BITS)};
-        check -= claim_check(&shape, claim);
-        *out++ = claim;
-        at += shape.tail_bytes + 8 + 8 * whole;
-    }
-    return at == end && check == empty_check(&shape, bucket) ? out : NULL;
-}
+/* ids.c and values.c. `gather` appends the claims with keys from `low` to `high`, which are in one slot, and
+ * `append` writes the gathered claims as all those with such keys. */
+void ids_lay_out(Run *run), values_lay_out(Run *run);
+int ids_probe(const Source *source, const Queries *queries, Probe *probe);
+int values_probe(const Source *source, const Queries *queries, Probe *probe);
+int ids_gather(Writer *writer, const Run *run, u64 low, u64 high);
+int values_gather(Writer *writer, const Run *run, u64 low, u64 high);
+int ids_append(Writer *writer, u64 low, u64 high), values_append(Writer *writer, u64 low, u64 high);
+int values_finish(Writer *writer);

@@ -1,31 +1,33 @@
 /* A table: the newest claims, hashed in memory. One thread may add while others probe.
  *
- * Claims never move. They lie in blocks, each of which serves one part of the key space, so that a run can be
- * written from the table a part at a time, within the processor's cache.
+ * Claims never move. They lie in blocks, each of which serves one kind and one part of the key space, so that a run can
+ * be written from the table a part at a time, within the processor's cache.
  */
 #include "index.h"
+#include <sys/mman.h>
 
-#define HEAD_BITS 19
-#define LINK_BITS 24 /* A head is a link to its newest cell, below a small Bloom filter of all its cells. */
+#define LINK_BITS 25 /* A head is a link to its newest cell, below a small Bloom filter of all its cells. */
 #define LINK_MASK ((1 << LINK_BITS) - 1)
+#define PART_BITS 8 /* The keys of the table's slots are divided into at most this many. */
 #define BLOCK_CELLS 128
-#define BLOCKS (1 + TABLE_CLAIMS / BLOCK_CELLS + (1 << PART_BITS)) /* The first is unused: link 0 ends a chain. */
-#define LOOKAHEAD 24
 #define BATCH 512
+#define HUGE_PAGE (2 << 20)
 
-typedef struct { u64 key, detail; u32 address, older; } Cell; /* The address counts from the first segment. */
+/* The address counts from the first segment, and the kind lies above the link. */
+typedef struct { u64 key, detail; u32 address, older; } Cell;
+typedef struct __attribute__((packed)) { u64 key, detail; u16 position; } Stored; /* As in format/segment.py. */
 
-typedef struct {
-    u64 count, blocks;
-    u32 next[1 << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
-    u64 heads[1 << HEAD_BITS];
-    u8 parts[BLOCKS];
-    Cell cells[BLOCKS * BLOCK_CELLS];
-} Table;
+struct Table {
+    Contents contents;
+    u32 head_bits, part_bits, count, capacity, blocks;
+    size_t bytes;
+    u64 *heads;
+    Cell *cells; /* The first block is unused: link 0 ends a chain. */
+    u32 *older_blocks;
+    u32 next[KINDS][SLOTS << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
+};
 
-const size_t TABLE_BYTES = sizeof(Table);
-
-static inline u64 head_of(u64 key) { return key >> (64 - HEAD_BITS); }
+static inline u64 *head_of(const Table *table, u64 key) { return table->heads + (key << SLOT_BITS >> (64 - table->head_bits)); }
 
 static inline u64 filter_of(u64 key) {
     u64 mixed = key * ODD, bits = 0;
@@ -37,60 +39,98 @@ static inline Claim claim_of(const Source *source, const Cell *cell) {
     return (Claim){cell->key, cell->detail, cell->address + (source->first << POSITION_BITS)};
 }
 
-void table_clear(void *table) {
-    if (table_count(table)) memset(table, 0, offsetof(Table, parts));
+/* It takes segments until it has 2 ^ `capacity_bits` claims. Its pages cost nothing until they are used. */
+Table *table_new(u32 capacity_bits) {
+    if (capacity_bits < 2 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
+    u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + (KINDS << PART_BITS);
+    size_t heads_bytes = sizeof(u64) << (capacity_bits - 1), cells_bytes = (size_t)blocks * BLOCK_CELLS * sizeof(Cell);
+    size_t bytes = (heads_bytes + cells_bytes + HUGE_PAGE - 1) / HUGE_PAGE * HUGE_PAGE;
+    Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
+    u8 *memory = table ? mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) : MAP_FAILED;
+    if (memory == MAP_FAILED) return free(table), NULL;
+#ifdef MADV_HUGEPAGE
+    madvise(memory, bytes, MADV_HUGEPAGE);
+#endif
+    table->head_bits = capacity_bits - 1; table->capacity = capacity; table->bytes = bytes;
+    table->heads = (u64 *)memory; table->cells = (Cell *)(memory + heads_bytes); table->older_blocks = (u32 *)(table + 1);
+    return table;
 }
 
-u64 table_count(const void *table) { return ((const Table *)table)->count; }
+void table_free(Table *table) {
+    munmap(table->heads, table->bytes);
+    free(table);
+}
 
-void table_add(void *memory, u32 segment, const u8 *stored, size_t count) {
-    typedef struct __attribute__((packed)) { u64 key, detail; uint16_t position; } Stored;
+void table_clear(Table *table, u32 slots) {
+    if (table->count) {
+        memset(table->heads, 0, sizeof(u64) << table->head_bits);
+        memset(table->next, 0, sizeof table->next);
+    }
+    table->contents = (Contents){slots};
+    table->count = table->blocks = 0;
+    table->part_bits = SLOT_BITS + PART_BITS - bit_length(__builtin_popcount(slots) - 1);
+}
+
+const Contents *table_contents(const Table *table) { return &table->contents; }
+u32 table_part_bits(const Table *table) { return table->part_bits; }
+
+/* Returns how many of the claims are in its slots, or -1 if it is full. */
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes) {
     const Stored *claims = (const Stored *)stored;
-    Table *table = memory;
+    size_t count = bytes / sizeof(Stored), added = 0;
+    if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
+    u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
-        __builtin_prefetch(table->heads + head_of(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key), 1);
-        u64 key = claims[i].key, part = key >> (64 - PART_BITS), *head = table->heads + head_of(key);
-        u32 at = table->next[part];
+        __builtin_prefetch(head_of(table, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
+        u64 key = turned(claims[i].key), *head = head_of(table, key);
+        if (!(slots >> slot_of(key) & 1)) continue;
+        u32 at = next[key >> part_shift];
         if (at % BLOCK_CELLS == 0) {
-            table->parts[++table->blocks] = part;
+            table->older_blocks[++table->blocks] = at ? at / BLOCK_CELLS - 1 : 0;
             at = table->blocks * BLOCK_CELLS;
         }
-        table->next[part] = at + 1;
+        next[key >> part_shift] = at + 1;
         __builtin_prefetch(table->cells + at + 4, 1);
-        table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, *head & LINK_MASK};
+        u32 older = (*head & LINK_MASK) | kind << LINK_BITS;
+        table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, older};
         __atomic_store_n(head, (*head & ~LINK_MASK) | filter_of(key) | at, __ATOMIC_RELEASE);
+        table->contents.counts[kind][slot_of(key)]++;
+        positions |= claims[i].position;
+        added++;
     }
-    table->count += count;
+    if (kind == IDS) table->contents.positions |= positions;
+    table->count += added;
+    return added;
 }
 
-/* Appends the claims of one part. Nothing may be added meanwhile. */
-int table_gather(const Source *source, u64 part, Buffer *claims) {
-    const Table *table = source->view.buf;
-    const u8 *end = table->parts + table->blocks + 1;
-    for (const u8 *block = memchr(table->parts + 1, part, table->blocks), *next; block; block = next) {
-        next = memchr(block + 1, part, end - block - 1);
-        const Cell *coming = table->cells + ((next ? next : block) - table->parts) * BLOCK_CELLS;
-        u32 first = (block - table->parts) * BLOCK_CELLS, count = Py_MIN(BLOCK_CELLS, table->next[part] - first);
-        Claim *out = reserve(claims, count * sizeof(Claim));
-        if (!out) return FAILED;
-        for (u32 i = 0; i < count; i++) {
-            __builtin_prefetch(coming + i);
-            out[i] = claim_of(source, table->cells + first + i);
+/* Appends the claims with keys from `low` to `high`, which are whole parts. Nothing may be added meanwhile. */
+int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims) {
+    const Table *table = source->table;
+    for (u64 part = low >> (64 - table->part_bits); part <= high >> (64 - table->part_bits); part++) {
+        u32 end = table->next[kind][part];
+        for (u32 block = end ? (end - 1) / BLOCK_CELLS : 0; block; block = table->older_blocks[block]) {
+            const Cell *coming = table->cells + table->older_blocks[block] * BLOCK_CELLS;
+            u32 first = block * BLOCK_CELLS, count = Py_MIN(BLOCK_CELLS, end - first);
+            Claim *out = extend(claims, count * sizeof(Claim));
+            if (!out) return FAILED;
+            for (u32 i = 0; i < count; i++) {
+                __builtin_prefetch(coming + i);
+                out[i] = claim_of(source, table->cells + first + i);
+            }
         }
-        claims->used += count * sizeof(Claim);
     }
     return DONE;
 }
 
 /* A batch's chains are walked in step, so that their cache misses overlap. */
 int table_probe(const Source *source, const Queries *queries, Buffer *found) {
-    const Table *table = source->view.buf;
+    const Table *table = source->table;
     struct { const Query *query; u32 link; } walks[BATCH];
     for (const Query *query = queries->first; query < queries->end;) {
         size_t count = 0;
         for (; query < queries->end && count < BATCH; query++) {
-            __builtin_prefetch(table->heads + head_of(key_ahead(queries, query, LOOKAHEAD)));
-            u64 head = __atomic_load_n(table->heads + head_of(query->key), __ATOMIC_ACQUIRE);
+            __builtin_prefetch(head_of(table, key_ahead(queries, query, LOOKAHEAD)));
+            u64 head = __atomic_load_n(head_of(table, query->key), __ATOMIC_ACQUIRE);
             if (filter_of(query->key) & ~head) continue;
             walks[count].query = query;
             __builtin_prefetch(table->cells + (walks[count++].link = head & LINK_MASK));
@@ -100,12 +140,13 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
                 const Cell *cell = table->cells + walks[i].link;
-                out = keep_match(out, claim_of(source, cell), walks[i].query, queries->exact, source->floor);
+                u64 floor = (int)(cell->older >> LINK_BITS) == queries->kind ? source->floor : UINT64_MAX;
+                out = keep_match(out, claim_of(source, cell), walks[i].query, queries->kind, floor);
                 walks[left].query = walks[i].query;
-                __builtin_prefetch(table->cells + (walks[left].link = cell->older));
-                left += cell->older != 0;
+                __builtin_prefetch(table->cells + (walks[left].link = cell->older & LINK_MASK));
+                left += walks[left].link != 0;
             }
-            found->used = (u8 *)out - found->bytes;
+            end_at(found, out);
         }
     }
     return DONE;

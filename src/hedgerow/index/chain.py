@@ -1,0 +1,128 @@
+"""A chain: runs and tables that cover an unbroken stretch of the log, for some slots."""
+
+import os
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple, TypeAlias, TypeVar
+
+import numpy as np
+
+from hedgerow.format.claims import I64, Claims
+from hedgerow.index import _native, run
+from hedgerow.index.run import Damaged, Run
+from hedgerow.index.slots import Slots
+from hedgerow.index.table import Table
+from hedgerow.index.twins import Roster
+
+Piece: TypeAlias = Run | Table
+T = TypeVar("T")
+
+NO_SEGMENTS = np.zeros(0, np.int64)
+
+
+class Link(NamedTuple):
+    piece: Piece
+    floor: int
+    """Neighbours may overlap. A piece is used only from this segment, which is the first that the one before lacks."""
+
+
+Chain: TypeAlias = Sequence[Link]
+
+
+def shortest(pieces: Iterable[Piece]) -> list[Link]:
+    """A chain from the log's start, as far as these pieces reach."""
+    chain, reach = list[Link](), 0
+    for piece in sorted(pieces, key=lambda each: (each.first, -each.last, isinstance(each, Table))):
+        if piece.first <= reach + 1 <= piece.last:
+            chain.append(Link(piece, reach + 1))
+            reach = piece.last
+    return chain
+
+
+def reach(chain: Chain) -> int:
+    return chain[-1].piece.last if chain else 0
+
+
+def holder(chain: Chain, signature: bytes) -> int:
+    """The last segment with this signature whose claims the chain has, or 0."""
+    for piece, floor in reversed(chain):
+        if (number := piece.holder(signature)) >= floor:
+            return number
+    return 0
+
+
+def has_holders(chain: Chain) -> bool:
+    """Whether the chain has the claims on which the twins of its last piece rely.
+
+    Its pieces may have been made by different processes, before and after a holder was collected.
+    """
+    needed = chain[-1].piece.roster.needed
+    return not len(needed) or all(
+        piece.roster.has_all(wanted)
+        for piece, floor in chain
+        if len(wanted := needed[slice(*needed.searchsorted((floor, piece.last + 1)))])
+    )
+
+
+class Sources:
+    """The links of several chains, ready for probing."""
+
+    def __init__(self, links: Iterable[tuple[Link, Slots]]) -> None:
+        used: dict[Link, Slots] = {}
+        for link, slots in links:
+            used[link] = used.get(link, 0) | slots
+        self._pieces = [link.piece for link in used]
+        self._native = tuple((p.native, p.first, p.last, slots, floor) for (p, floor), slots in used.items())
+
+    def probe(self, claims: Claims) -> bytes:
+        """The query, detail and address of each match."""
+        keys, details = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
+        return self.call(_native.probe, keys, details, claims.exact)
+
+    def call(self, function: Callable[..., T], *args: Any) -> T:
+        try:
+            return function(self._native, *args)
+        except _native.Damaged as error:
+            damaged = self._pieces[int(str(error))]
+            assert isinstance(damaged, Run)
+            raise Damaged(damaged.path) from None
+
+
+def write(
+    pieces: Sequence[Piece],
+    slots: Slots,
+    scratch: Path,
+    *,
+    durable: bool,
+    collected: I64 = NO_SEGMENTS,
+    needed: I64 = NO_SEGMENTS,
+) -> Run:
+    """Join neighbours into one run of these slots, through the file `scratch` into a file beside it.
+
+    It leaves out the `collected` segments, except the holders of its own twins and those `needed` by later ones.
+    """
+    first, last = pieces[0].first, pieces[-1].last
+    chain = list(map(Link, pieces, [first, *(piece.last + 1 for piece in pieces)]))
+    roster = Roster.join([(piece.roster, floor) for piece, floor in chain])
+    dropped = b""
+    if len(collected):
+        collected = np.setdiff1d(collected, np.append(roster.without(collected).needed, needed))
+        roster, dropped = roster.without(collected), np.bincount(collected - first).astype(bool).tobytes()
+    seed = int.from_bytes(os.urandom(8), "little")
+    scratch.unlink(missing_ok=True)  # ext4 writes a file out at once if it was truncated.
+    try:
+        with scratch.open("xb") as file:
+            Sources((link, slots) for link in chain).call(
+                _native.write, dropped, seed, file.fileno(), durable
+            )
+            file.seek(0, os.SEEK_END)
+            file.write(roster.encode(seed))
+            file.flush()
+            if durable:
+                os.fsync(file.fileno())
+        # Once it has its name, another process may merge it away.
+        written = Run(scratch.with_name(run.name_of(first, last, slots)), scratch)
+        scratch.rename(written.path)
+        return written
+    finally:
+        scratch.unlink(missing_ok=True)

@@ -1,0 +1,81 @@
+"""Where a shard gets the log's entries, and their claims."""
+
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from hedgerow.errors import Unavailable
+from hedgerow.format.segment import Segment
+from hedgerow.index.slots import ALL, Slots, stretches
+from hedgerow.storage.objects import Bytes, matches
+from hedgerow.tasks import map_eagerly
+
+_FETCHES_AT_ONCE = 256
+
+
+class Log(Protocol):
+    """What the index needs of `engine.log.Log`."""
+
+    async def read(self, first: int, count: int) -> Sequence[Segment | None]: ...
+
+    async def follow(self, first: int, upto: int) -> Sequence[Segment | None]: ...
+
+    async def packed_claims(self, segment: Segment, slots: range) -> Bytes: ...
+
+    async def collected(self, first: int, last: int) -> bytes: ...
+
+
+class Feed:
+    def __init__(self, log: Log) -> None:
+        self.log = log
+
+    async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
+        """The next entries from `first`. The log is known to reach `upto`."""
+        return await self.log.follow(first, upto)
+
+    async def claims(self, segment: Segment, slots: Slots) -> Bytes:
+        """A segment's packed claims in these slots. The index has no other source."""
+        slicer, held = Slicer(segment), stretches(slots)
+        if not slicer.spans(slots):
+            return b""
+        packed = await self.log.packed_claims(segment, range(held[0].start, held[-1].stop))
+        return packed if slots == ALL else b"".join(slicer.parts(packed, slots, held[0].start))
+
+    async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
+        """The claims of these segments, or None for one that has been collected since its entry was read."""
+
+        async def fetch(number: int) -> Bytes | None:
+            try:
+                return await self.claims(segments[number], slots)
+            except Unavailable:
+                if (await self.log.read(number, 1))[0]:
+                    raise
+                return None
+
+        return dict(zip(segments, await map_eagerly(fetch, list(segments), _FETCHES_AT_ONCE), strict=True))
+
+
+class Slicer:
+    """Divides a segment's packed claims by slot."""
+
+    def __init__(self, segment: Segment) -> None:
+        self._segment = segment
+        self._bounds = segment.slot_bounds()
+
+    def spans(self, slots: Slots) -> list[tuple[int, int]]:
+        """Where the claims in these slots start and stop, if there are any."""
+        spans = ((self._bounds[each.start], self._bounds[each.stop]) for each in stretches(slots))
+        return [(start, stop) for start, stop in spans if start < stop]
+
+    def parts(self, packed: Bytes, slots: Slots, first_slot: int = 0) -> list[memoryview]:
+        """Those in these slots, out of the claims from `first_slot` on."""
+        view, offset = memoryview(packed), self._bounds[first_slot]
+        return [view[start - offset : stop - offset] for start, stop in self.spans(slots)]
+
+    def is_part(self, data: Bytes, slots: Slots) -> bool:
+        """Whether this is the `parts` for these slots, joined."""
+        rest = memoryview(data)
+        for span in map(self._segment.claims_span, stretches(slots)):
+            if not matches(self._segment.object, span, rest[: span.length]):
+                return False
+            rest = rest[span.length :]
+        return not rest

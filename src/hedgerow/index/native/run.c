@@ -1,0 +1,118 @@
+/* Opening runs, and probing chains of runs and tables. */
+#include "run.h"
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <time.h>
+#include <unistd.h>
+
+#define MOST_SORTED_BITS 12
+#define LARGE_BYTES (8 << 20)
+
+static inline u64 run_bytes(const Run *run) { return run->values.end; }
+
+void run_lay_out(Run *run) {
+    for (int slot = 0; slot < SLOTS; slot++) run->ranks[slot] = __builtin_popcount(low_bits(run->header.contents.slots, slot));
+    ids_lay_out(run);
+    values_lay_out(run);
+}
+
+u64 header_check(const Run *run) {
+    u64 check = mix(run->first ^ 0xbf58476d1ce4e5b9, run->last ^ 0x94d049bb133111eb);
+    for (size_t at = 0; at < offsetof(Header, check); at += 8) {
+        check = (check ^ load((const u8 *)&run->header + at)) * ODD;
+        check ^= check >> 32;
+    }
+    return check;
+}
+
+/* Touching a mapping beyond the end of a file that was cut short would kill the process. */
+static int is_whole(const Run *run) {
+    struct stat status;
+    return !fstat(run->file, &status) && (u64)status.st_size >= run_bytes(run);
+}
+
+/* On DONE, the run owns the descriptor. */
+int run_open(int file, u64 first, u64 last, u32 slots, Run **opened) {
+    Run run = {file, NULL, first, last};
+    if (pread(file, &run.header, sizeof(Header), 0) != sizeof(Header) || run.header.check != header_check(&run)
+        || run.header.contents.slots != slots) return DAMAGED;
+    run_lay_out(&run);
+    if (!is_whole(&run)) return DAMAGED;
+    if (!(*opened = malloc(sizeof run))) return FAILED;
+    if ((run.mapping = mmap(NULL, run_bytes(&run), PROT_READ, MAP_SHARED, file, 0)) == MAP_FAILED) return free(*opened), FAILED;
+    madvise((void *)run.mapping, run_bytes(&run), MADV_RANDOM); /* Reading ahead would evict what other probes need. */
+    **opened = run;
+    return DONE;
+}
+
+static void *close_now(void *opened) {
+    Run *run = opened;
+    munmap((void *)run->mapping, run_bytes(run));
+    close(run->file);
+    free(run);
+    return NULL;
+}
+
+/* Letting go of a large file that has been deleted takes long, so a thread does it. */
+void run_close(Run *run) {
+    pthread_t thread;
+    if (run_bytes(run) < LARGE_BYTES || pthread_create(&thread, NULL, close_now, run)) close_now(run);
+    else pthread_detach(thread);
+}
+
+const Contents *contents_of(const Source *source) {
+    return source->table ? table_contents(source->table) : &source->run->header.contents;
+}
+
+u64 nanoseconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000000ULL + now.tv_nsec;
+}
+
+/* Starts reading from the disk, so that a batch's reads are in flight together. */
+void read_ahead(const Run *run, u64 offset, u64 bytes) {
+    u64 first_page = offset & -(u64)getpagesize();
+    if (offset + bytes <= run_bytes(run)) madvise((void *)(run->mapping + first_page), offset + bytes - first_page, MADV_WILLNEED);
+}
+
+/* Queries in the rough order of their keys go through each file once, so they share address translations. */
+static void sort_queries(const u64 *keys, const u64 *details, size_t count, Query *sorted, size_t slot_starts[SLOTS + 1]) {
+    u64 bits = Py_MAX(SLOT_BITS, Py_MIN(MOST_SORTED_BITS, bit_length(count / 4)));
+    size_t starts[1 << MOST_SORTED_BITS];
+    memset(starts, 0, sizeof *starts << bits);
+    for (size_t i = 0; i < count; i++) starts[turned(keys[i]) >> (64 - bits)]++;
+    for (size_t i = 1; i < 1ULL << bits; i++) starts[i] += starts[i - 1];
+    for (size_t i = 0; i < count; i++) sorted[--starts[turned(keys[i]) >> (64 - bits)]] = (Query){turned(keys[i]), details[i], i};
+    for (u64 slot = 0; slot < SLOTS; slot++) slot_starts[slot] = starts[slot << (bits - SLOT_BITS)];
+    slot_starts[SLOTS] = count;
+}
+
+/* Probes each stretch of neighbouring slots at once. */
+static int source_probe(const Source *source, const Query *sorted, const size_t *starts, int kind, Probe *probe) {
+    int outcome = DONE, is_checked = 0;
+    if (source->run && !source->run->header.planned[kind]) return DONE;
+    for (u64 left = source->slots, rest; outcome == DONE && left; left &= rest) {
+        rest = left + (left & -left);
+        Queries queries = {sorted + starts[__builtin_ctzll(left)], sorted + starts[__builtin_ctzll(rest)], kind};
+        if (queries.first == queries.end) continue;
+        if (source->table) outcome = table_probe(source, &queries, probe->found);
+        else if (!is_checked++ && !is_whole(source->run)) outcome = DAMAGED;
+        else outcome = (kind == IDS ? ids_probe : values_probe)(source, &queries, probe);
+    }
+    return outcome;
+}
+
+int chain_probe(const Source *sources, int count, const u64 *keys, const u64 *details, size_t asked, int kind,
+                Buffer *found, int *culprit) {
+    Query *sorted = malloc((asked + 1) * sizeof(Query));
+    if (!sorted) return FAILED;
+    size_t starts[SLOTS + 1];
+    sort_queries(keys, details, asked, sorted, starts);
+    Probe probe = {found};
+    int outcome = DONE;
+    for (int i = 0; outcome == DONE && i < count; i++) outcome = source_probe(sources + (*culprit = i), sorted, starts, kind, &probe);
+    free(sorted); free(probe.passes.bytes); free(probe.spills.bytes);
+    return outcome;
+}

@@ -1,0 +1,111 @@
+"""Twins: segments that make the same claims. The index keeps the claims of one, the holder, and the others' numbers."""
+
+from bisect import bisect
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from hedgerow.format.claims import I64, NO_TWINS, distinct
+from hedgerow.format.segment import Segment
+
+LEAST_SIZE = 16
+"""A smaller segment's claims cost no more than to remember it as a possible holder."""
+
+
+def signature(segment: Segment) -> bytes:
+    """What its twins have in common with it, or nothing if it is to have none."""
+    return segment.claims_hash if segment.size >= LEAST_SIZE else b""
+
+
+class Roster:
+    """Of the segments of one table or run: those that can be holders, and the twins."""
+
+    def __init__(self, holders: I64, twins: I64) -> None:
+        """`holders` has the two halves of each one's signature, and its number. `twins` is as in `Matches`."""
+        self._holders, self.twins = holders, twins
+        self._halves = holders[0].data
+
+    @classmethod
+    def of(cls, holders: Mapping[bytes, int], twins: Sequence[tuple[int, int]]) -> "Roster":
+        halves = np.frombuffer(b"".join(holders), np.int64).reshape(-1, 2).T
+        numbers = np.fromiter(holders.values(), np.int64)
+        return cls(_ordered(np.vstack([halves, numbers])), np.array(twins, np.int64).reshape(-1, 2).T)
+
+    @classmethod
+    def join(cls, parts: Sequence[tuple["Roster", int]]) -> "Roster":
+        """Each roster counts from the segment that is given with it."""
+        holders = [roster._holders[:, roster._holders[2] >= floor] for roster, floor in parts]
+        twins = [roster.twins[:, roster.twins[1] >= floor] for roster, floor in parts]
+        return cls(_ordered(np.hstack(holders)), np.hstack(twins))
+
+    @classmethod
+    def decode(cls, data: bytes, seed: int) -> "Roster | None":
+        if data[-8:] != xxh3_64_digest(memoryview(data)[:-8], seed):
+            return None
+        words = np.frombuffer(data, np.int64)
+        return cls(words[1 : 1 + words[0]].reshape(3, -1), words[1 + words[0] : -1].reshape(2, -1))
+
+    def encode(self, seed: int) -> bytes:
+        data = np.concatenate([[self._holders.size], self._holders.ravel(), self.twins.ravel()]).tobytes()
+        return data + xxh3_64_digest(data, seed)
+
+    def without(self, numbers: I64) -> "Roster":
+        holders, twins = ~np.isin(self._holders[2], numbers), ~np.isin(self.twins[1], numbers)
+        return Roster(np.ascontiguousarray(self._holders[:, holders]), self.twins[:, twins])
+
+    def holder(self, signature: bytes) -> int:
+        """The last holder with this signature, or 0."""
+        halves = memoryview(signature).cast("q")
+        at = bisect(self._halves, halves[0]) - 1
+        is_found = at >= 0 and self._halves[at] == halves[0] and self._holders[1, at] == halves[1]
+        return int(self._holders[2, at]) if is_found else 0
+
+    @cached_property
+    def needed(self) -> I64:
+        """The holders of its twins, in order."""
+        return distinct(self.twins[0])
+
+    def has_all(self, numbers: I64) -> bool:
+        return bool(np.isin(numbers, self._holders[2]).all())
+
+
+class Families:
+    """The twins of each holder, from all rosters. Twins stay twins, whatever happens to a file."""
+
+    def __init__(self) -> None:
+        self._twins: dict[int, list[int]] = {}
+        self._holder_of = np.zeros(0, np.int64)
+        """By number: the holder last noted, so that rosters which repeat each other cost little."""
+
+    def __bool__(self) -> bool:
+        return bool(self._twins)
+
+    def note(self, twins: I64) -> None:
+        if (lacking := int(twins.max(initial=0)) + 1 - len(self._holder_of)) > 0:
+            self._holder_of = np.pad(self._holder_of, (0, lacking + len(self._holder_of) // 2))
+        for holder, twin in twins[:, self._holder_of[twins[1]] != twins[0]].T.tolist():
+            family = self._twins.setdefault(holder, [])
+            if not self._holder_of[twin] or twin not in family:
+                family.append(twin)
+            self._holder_of[twin] = holder
+
+    def forget(self, collected: I64) -> None:
+        collected = collected[collected < len(self._holder_of)]
+        gone = set(collected.tolist())
+        for holder in self._twins.keys() & self._holder_of[collected].tolist():
+            self._twins[holder] = [twin for twin in self._twins[holder] if twin not in gone]
+            if not self._twins[holder]:
+                del self._twins[holder]
+
+    def of(self, numbers: I64) -> I64:
+        """The twins of these distinct segments, as `Matches` has them."""
+        if not (holders := sorted(self._twins.keys() & numbers.tolist())):
+            return NO_TWINS
+        families = [self._twins[holder] for holder in holders]
+        return np.stack([np.repeat(holders, list(map(len, families))), np.concatenate(families)])
+
+
+def _ordered(holders: I64) -> I64:
+    return np.ascontiguousarray(holders[:, np.lexsort((holders[2], holders[0]))])
