@@ -168,6 +168,7 @@ class EtcdMember:
                 f"--initial-cluster={','.join(f'{zone}={url}' for zone, url in generation.members)}",
                 f"--initial-advertise-peer-urls={_peer_url(self._me)}",
                 f"--listen-peer-urls={listen_url(self._me, self._me.ports['etcd_peer'])}",
+                threads=1,
             )
         except (InvalidInput, OSError) as error:
             self._process.last_words = str(error)

@@ -35,7 +35,7 @@ class EtcdProcess:
     def url(self) -> str:
         return f"https://{self._me.address('etcd')}"
 
-    async def start(self, program: Program, folder: Path, *flags: str) -> None:
+    async def start(self, program: Program, folder: Path, *flags: str, threads: int) -> None:
         """Serve clients on the node's `etcd` port. Clients and peers need the node certificate."""
         await self.stop()
         # A machine may send from any of its addresses.
@@ -61,7 +61,7 @@ class EtcdProcess:
             for name, value in os.environ.items()
             if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
         }
-        environment["GOMAXPROCS"] = "1"  # With more, each heartbeat wakes several threads.
+        environment["GOMAXPROCS"] = str(threads)
         self.last_words = ""
         self._process = await children.spawn(command, environment, stderr=PIPE)
         assert self._process.stderr

@@ -15,7 +15,8 @@ VERDICTS = (PREFIX + b"\xff", b"hedgerow-supervisor/\xff")
 TIMEOUT_S = 30.0
 _END = b"hedgerow0"
 _CHECKSUM_BYTES = 8
-_PAGE_KEYS = 2000
+_PAGE_KEYS = 10_000
+"""etcd walks all the remaining keys for each page."""
 
 
 class Dump(NamedTuple):

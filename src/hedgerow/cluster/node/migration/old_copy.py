@@ -6,7 +6,7 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.config import Node, available_cores
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.etcd_process import EtcdProcess
@@ -71,7 +71,7 @@ class OpenCopy:
             raise InvalidInput(f"only etcd 3.4 and 3.5 read it, and {program.path} is later")
         if not await asyncio.to_thread(self._make_copy, log):
             report.flaw = "its database is damaged"
-        await self._process.start(program, self._copy, *_FLAGS)
+        await self._process.start(program, self._copy, *_FLAGS, threads=available_cores())
         async with Client(self._secrets.client_context(), dump.TIMEOUT_S) as client:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_OPEN_S):
