@@ -143,3 +143,24 @@ def test_the_commands(store, address, n, pin, laptop):
     run("copy", n.run, "--to", laptop.session.target, "--as", "mine")
     run("copy", "mine", "--store", laptop.session.target, "--to", address[0], "--as", n.back)
     assert_same(store.snapshot(n.back), pin)
+
+
+def test_a_later_pin_sends_its_removals_and_corrections(store, n, pin, laptop):
+    main = store.branch(n.main)
+    store.copy(n.run, laptop)
+    main.remove(["d"])
+    main.detach("p", ["k"], ["b"])
+    main.import_rows({"id": ["c"], "payload": [b"other"]}, replace=True)
+    main.attach("p", {"id": ["c"], "k": [3]})
+    second = store.pin(n.main, n.second)
+    assert_same(copy_with_stops(store, n.second, laptop), second)
+    assert laptop.snapshot(n.run).id in {commit.id for commit in laptop.log(n.second)}
+
+
+def test_it_is_sent_whole_if_its_twin_keeps_a_column_that_the_pin_has_freed(store, n, pin, laptop):
+    store.copy(n.run, laptop)
+    store.branch(n.main).remove(["b"])
+    second = store.pin(n.main, n.second)
+    assert "tags" not in second.schema.names
+    assert_same(store.copy(n.second, laptop), second)
+    assert len(laptop.branches()) == 2

@@ -50,3 +50,38 @@ def test_a_value_that_merges_rewrote_is_credited_to_its_first_writer(store, n):
         (None, None, "current", job_rows.id, []),
         ("k", 2, "current", job_keys.id, []),
     ]
+
+
+def test_removals_corrections_and_reverts_are_listed_and_copies_keep_their_origin(store, n):
+    def steps():
+        return [
+            (o.key, o.value, o.is_removal, o.state, o.commit, o.rewritten_by)
+            for o in store.history(n.main, "a")
+        ]
+
+    main = store.create_branch(n.main)
+    row = main.import_rows({"id": ["a"], "lang": ["en"]})
+    keys = main.attach("p", {"id": ["a"], "j": [1], "k": [2]})
+    detach = main.detach("p", ["j"])
+    fix = main.import_rows({"id": ["a"], "lang": ["cy"]}, replace=True)
+    removal = main.remove(["a"])
+    older = [(None, None, False, "superseded", row, [])]
+    assert steps() == [
+        (None, None, True, "current", removal, []),
+        (None, None, False, "superseded", fix, []),
+        *older,
+        ("j", None, True, "removed", detach, []),
+        ("j", 1, False, "superseded", keys, []),
+        ("k", 2, False, "removed", keys, []),
+    ]
+    back, again = (store.revert(commit.id, n.main) for commit in (removal, detach))
+    assert steps() == [
+        (None, None, False, "current", back, []),
+        (None, None, True, "superseded", removal, []),
+        (None, None, False, "equal", fix, []),
+        *older,
+        ("j", 1, False, "current", again, []),
+        ("j", None, True, "superseded", detach, []),
+        ("j", 1, False, "equal", keys, []),
+        ("k", 2, False, "current", keys, []),
+    ]

@@ -174,3 +174,25 @@ def test_the_package_loads_arrow_only_when_it_is_used():
         "assert not hasattr(hedgerow, 'Session')"
     )
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_undoing(run, n, tmp_path):
+    (tmp_path / "rows.csv").write_text("id,text\na,helo\nb,hi\nc,ho\n")
+    (tmp_path / "fixed.csv").write_text("id,text\na,hello\nb,hi\n")
+    (tmp_path / "keys.csv").write_text("id,f0,f1\na,1,1\nb,2,2\nc,3,3\n")
+    (tmp_path / "ids.txt").write_bytes(b"\xef\xbb\xbfb\r\n\r\n")
+    (tmp_path / "none.txt").write_text("")
+    run("import", tmp_path / "rows.csv", "--into", n.main)
+    run("attach", tmp_path / "keys.csv", "--into", n.main, "--producer", "p")
+    run("import", tmp_path / "fixed.csv", "--into", n.twin)
+    assert "name the samples" in run("remove", "--from", n.main, status=2).stderr
+    [removal] = parsed(run("remove", "c", "--ids-file", tmp_path / "ids.txt", "--from", n.main, "--json"))
+    assert removal["removed"] == 6
+    assert "row removed  (current)" in run("history", "c", "--ref", n.main).stdout
+    assert "1 suppressed" in run("merge", n.twin, "--into", n.main, "--prefer", "into", "--dry-run").stdout
+    assert "was removed" in run("import", tmp_path / "fixed.csv", "--into", n.main, status=1).stderr
+    assert "4 added" in run("import", tmp_path / "fixed.csv", "--into", n.main, "--replace").stdout
+    assert "3 added, 1 unchanged" in run("revert", removal["id"], "--on", n.main).stdout
+    assert "removed" not in run("detach", "p", "--ids-file", tmp_path / "none.txt", "--from", n.main).stdout
+    assert "1 removed" in run("detach", "p", "f0", "--id", "a", "--from", n.main).stdout
+    assert "5 removed" in run("detach", "p", "--from", n.main).stdout

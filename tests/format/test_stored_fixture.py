@@ -77,3 +77,30 @@ def test_new_work_builds_on_the_stored_history(old, then):
     }
     assert digests(old) == then["digests"]
     assert old.check().findings == []
+
+
+def test_each_stored_commit_can_be_reverted_and_brought_back(old, then):
+    for commit in list(old.log("main"))[:-1]:
+        name = old.create_branch(f"undo/{commit.op_id}", commit.id).name
+        revert = old.revert(commit.id, name)
+        assert old.diff(commit.parents[0], name).read_all().num_rows == 0
+        assert old.snapshot(name).keys() == old.snapshot(commit.parents[0]).keys()
+        old.revert(revert.id, name)
+        assert old.snapshot(name).digest() == old.snapshot(commit.id).digest()
+    assert digests(old) == then["digests"]
+
+
+def test_a_stored_column_is_freed_with_its_last_row(old):
+    main, rows = old.branch("main"), old.snapshot("main").scan(["id", "lang"]).read_all()
+    main.import_rows({"id": ["plain"]})
+    first, *others = rows.drop_null()["id"].to_pylist()
+    main.remove(others)
+    assert "lang" in old.snapshot("main").schema.names
+    removal = main.remove(rows["id"])
+    assert old.snapshot("main").schema.names == ["id"]
+    assert old.merge("right", "main").added == 0
+    old.revert(removal.id, "main")
+    assert {o.state for o in old.history("main", first) if not o.producer} >= {"current", "superseded"}
+    assert old.snapshot("main").get([first], ["lang"])[0].null_count == 0
+    old.gc()
+    assert old.check().findings == []

@@ -6,13 +6,13 @@ HEDGEROW_SEEDS=1000 tries more seeds.
 import pyarrow as pa
 import pytest
 from history import PATIENT, History
+from msgspec.structs import replace
 from plain_model import Content
 from test_random_histories import SEEDS, Story, assert_no_surprises
 from world import simulate
 
 from hedgerow.engine import batch
 from hedgerow.engine.writing.draft import Draft
-from hedgerow.format.change import Premises
 from hedgerow.service import messages
 
 SHORT_TAILS = [(batch, "SHARED_TAIL", 4), (batch, "PRIVATE_TAIL", 4)]
@@ -108,8 +108,7 @@ def test_promises_hold(seed, caplog):
 
 def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):
     def careless(self, premises=Draft.premises):
-        found = premises(self)
-        return Premises(found.states, found.removals, found.absent)
+        return replace(premises(self), attaches=None)
 
     monkeypatch.setattr(Draft, "premises", careless)
     with pytest.raises(AssertionError):

@@ -33,6 +33,7 @@ class _Claim:
             change.removes
             or bool(change.reverts)
             or (change.changes_values and self.proposal.plan.premises.attaches is not None)
+            or (bool(change.states) and self.proposal.plan.premises.rows is not None)
             or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))
         )
 

@@ -189,6 +189,7 @@ class Version:
         return (
             premises.removals == self.manifest.removals
             and premises.attaches in (None, self.manifest.attaches)
+            and premises.rows in (None, self.manifest.rows)
             and await self._states_of(premises.states) == list(premises.states.values())
             and not any(state & LIVE for state in await self._states_of(premises.absent))
         )

@@ -48,6 +48,8 @@ class Premises(msgspec.Struct, array_like=True, omit_defaults=True):
     """These segments are not live."""
     attaches: int | None = None
     """The manifest's count of the same name, for a plan that rests on every key of some rows."""
+    rows: int | None = None
+    """The manifest's count of the same name, for a plan that rests on the absence of rows that it does not store."""
 
 
 class Counts(msgspec.Struct, array_like=True, omit_defaults=True):

@@ -57,6 +57,7 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
 class _Worker:
     def __init__(self, snapshot: Snapshot, order: Order, job: Job, start: Scope) -> None:
         self._session = snapshot.session
+        self._schema = snapshot.schema
         self._order = order
         self._job = job
         self._columns = order.input_columns(snapshot)
@@ -124,7 +125,7 @@ class _Worker:
         gaps, found = self._session.exchange(protocol.FindGaps(self._job, survey, tested, self._columns))
         if not gaps or found is None:
             return Done(survey.id)
-        wanted = self._filter.mask(found) if self._filter else np.ones(len(found), bool)
+        wanted = self._filter.mask(self._select(found, tested)) if self._filter else np.ones(len(found), bool)
         ready = found[READY].to_numpy()
         addresses, sizes = (found[name].to_numpy()[wanted & ready] for name in (ADDRESS, SIZE))
         lot = order.batch_size * max(1, _CHUNK_ROWS // order.batch_size)
@@ -140,8 +141,16 @@ class _Worker:
                 return None
         gaps, rows = self._session.exchange(protocol.ReadGaps(self._job, batch.samples, self._columns))
         assert rows is not None
-        given, read_at = rows.select(self._columns).replace_schema_metadata(), rows.schema.metadata[READ_AT]
-        return _Loaded(batch.id, given, rows[ADDRESS].to_numpy(), gaps, read_at.decode()) if gaps else None
+        if not gaps:
+            return None
+        read_at = rows.schema.metadata[READ_AT].decode()
+        return _Loaded(batch.id, self._select(rows, self._columns), rows[ADDRESS].to_numpy(), gaps, read_at)
+
+    def _select(self, rows: pa.Table, names: list[str]) -> pa.Table:
+        """A column that has left the trunk since the start reads as null."""
+        for name in set(names) - set(rows.column_names):
+            rows = rows.append_column(name, pa.nulls(len(rows), self._schema.field(name).type))
+        return rows.select(names).replace_schema_metadata()
 
     def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:
         try:

@@ -58,6 +58,9 @@ class Conflicts:
         )
         ids = taken["id"]
         sides = [[clash.into_values for clash in clashes], [clash.source_values for clash in clashes]]
+        # A side that is absent has no type of its own.
+        if len(types := {array.type for side in sides for array in side} - {pa.null()}) == 1:
+            sides = [[values.canonical(array, *types) for array in side] for side in sides]
         arrays = sides[0] + sides[1]
         if (
             len({array.type for array in arrays}) > 1

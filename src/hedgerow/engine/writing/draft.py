@@ -98,7 +98,7 @@ class Draft:
         self.moves = Moves()
         self.supersedes = False
         self.revises_rows = False
-        self.rests_on_all_values = False
+        self.rests_on_all_values = self.rests_on_all_rows = False
         self.reverts: dict[str, str] = {}
         self.written: dict[int, Segment] = {}
         self._edits: list[_Edit] = []
@@ -228,7 +228,8 @@ class Draft:
     def premises(self) -> Premises:
         manifest = self.target.manifest
         attaches = manifest.attaches if self.moves or self.rests_on_all_values else None
-        return Premises(self._states, manifest.removals, list(self._absent), attaches)
+        rows = manifest.rows if self.rests_on_all_rows else None
+        return Premises(self._states, manifest.removals, list(self._absent), attaches, rows)
 
     async def so_far(self) -> Version:
         """The target with the rows and values that are planned by now. Its schema is still the target's."""

@@ -19,6 +19,7 @@ from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
+from hedgerow.format.states import SEEN
 from hedgerow.outcomes import Commit
 from hedgerow.tasks import map_limited
 
@@ -116,6 +117,9 @@ class _Revert:
     async def plan(self) -> None:
         draft, before, after = self._draft, self._before, self._after
         came, left = await self._gained(after, before), await self._gained(before, after)
+        # If the branch never had the commit, a cell may be absent there without a revision that a premise could watch.
+        if not (await draft.target.states(number for number, _, _ in came) & SEEN).all():
+            draft.rests_on_all_rows = draft.rests_on_all_values = True
         for gained, is_new in (came, True), (left, False):
             found = [addresses_of(number, s)[at] for number, s, at in gained if s.producer is None]
             addresses = np.concatenate([np.zeros(0, np.int64), *found])

@@ -81,6 +81,8 @@ async def attach(
         await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
+    if basis:  # What was dropped must not bring a freed column back.
+        draft.types = {column: type for column, type in draft.types.items() if draft.gained[column]}
     return await draft.land(f"the attach to {branch!r}")
 
 

@@ -50,7 +50,7 @@ async def find(engine: Engine, request: protocol.FindGaps) -> tuple[int, pa.Tabl
     addresses, gaps = await find_gaps(engine, version, request.job.producer, request.job.keys, rows)
     found = await _columns(engine, version, addresses, request.columns)
     if gaps:
-        found[protocol.SIZE] = await row_sizes(engine, version, addresses, request.sized)
+        found[protocol.SIZE] = await row_sizes(engine, version, addresses, _present(version, request.sized))
         found[protocol.READY] = await have_keys(engine, version, request.job.inputs, addresses)
     return gaps, pa.table(found)
 
@@ -76,6 +76,12 @@ async def _branch(engine: Engine, name: str) -> records.Ref:
     return directory.require_branch(name, await directory.get(engine, name))
 
 
+def _present(version: Version, names: list[str]) -> list[str]:
+    """Undoing may have freed a column since the run began."""
+    return [name for name in names if name == "id" or version.type(name) is not None]
+
+
 async def _columns(engine: Engine, version: Version, addresses: I64, names: list[str]) -> dict[str, Any]:
+    names = _present(version, names)
     rows = await read_rows(engine, version, addresses, names) if names and len(addresses) else pa.table({})
     return {**dict(zip(rows.column_names, rows.columns, strict=True)), protocol.ADDRESS: addresses}

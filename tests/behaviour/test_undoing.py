@@ -1,0 +1,120 @@
+"""Removing, detaching, correcting and reverting, one rule at a time. `tests/model` has their combinations."""
+
+import pytest
+
+from hedgerow import Conflict, InvalidInput, NotFound
+
+
+@pytest.fixture
+def trunk(store, n):
+    branch = store.create_branch(n.main)
+    branch.import_rows({"id": ["a", "b"], "payload": [b"A", b"B"]})
+    branch.attach("p", {"id": ["a", "b"], "k": ["x", "x"]})
+    return branch
+
+
+def counts(commit):
+    return commit.added, commit.unchanged, commit.removed, commit.suppressed
+
+
+def values(store, ref, column="p/k"):
+    return dict(zip(*store.snapshot(ref).scan(["id", column]).read_all().to_pydict().values(), strict=True))
+
+
+def test_a_removed_row_stays_out_until_it_is_restored_with_its_keys(store, n, trunk):
+    before, row = store.pin(n.main, n.before), {"id": ["a"], "payload": [b"A"]}
+    digest = before.digest()
+    store.create_branch(n.twin).import_rows(row)
+    store.create_branch(n.older, n.main).attach("p", {"id": ["a", "b"], "j": [1, 2]})
+    assert counts(trunk.remove(["a"])) == (0, 0, 2, 0)
+    assert counts(trunk.remove(["a"])) == (0, 1, 0, 0)
+    with pytest.raises(NotFound):
+        trunk.remove(["b", "never"])
+    with pytest.raises(Conflict, match=r"removed.*replace=True"):
+        trunk.import_rows(row)
+    assert counts(store.merge(n.twin, n.main)) == (0, 0, 0, 1)
+    assert counts(store.merge(n.older, n.main)) == (1, 0, 0, 1)
+    assert values(store, n.main, "p/j") == {"b": 2}
+    store.gc()
+    assert counts(trunk.import_rows(row, replace=True)) == (3, 0, 0, 0)
+    assert values(store, n.main, "p/j") == {"a": 1, "b": 2}
+    assert store.snapshot(n.before).digest() == digest
+
+
+def test_a_removal_yields_to_another_value_and_stays_in_force_beside_it(store, n, trunk):
+    for name in n.one, n.twin:
+        store.create_branch(name, n.main).attach("p", {"id": ["a"], "k": ["bad"]}, replace=True)
+    store.merge(n.one, n.main)
+    assert counts(trunk.detach("p", ids=["a"])) == (0, 0, 1, 0)
+    assert store.snapshot(n.main).missing("p", "k").read_all()["id"].to_pylist() == ["a"]
+    trunk.attach("p", {"id": ["a"], "k": ["good"]})
+    trunk.attach("p", {"id": ["a"], "k": ["better"]}, replace=True)
+    assert counts(store.merge(n.twin, n.main)) == (0, 0, 0, 1)
+    assert values(store, n.main) == {"a": "better", "b": "x"}
+
+
+def test_a_corrected_row_keeps_its_keys_only_with_its_payload(store, n, trunk):
+    fixed = trunk.import_rows(
+        {"id": ["a", "b"], "payload": [b"A", b"other"], "lang": ["cy", "cy"]}, replace=True
+    )
+    assert (counts(fixed), values(store, n.main)) == ((2, 0, 1, 0), {"a": "x", "b": None})
+    assert counts(store.revert(fixed.id, n.main)) == (3, 0, 0, 0)
+    assert values(store, n.main) == {"a": "x", "b": "x"}
+
+
+def test_keys_of_both_sides_meet_on_a_row_that_prefer_settles(store, n, trunk):
+    other = store.create_branch(n.other)
+    other.import_rows({"id": ["a"], "payload": [b"A"], "lang": ["cy"]})
+    other.attach("p", {"id": ["a"], "k": ["y"]})
+    assert counts(store.merge(n.other, n.main, prefer="source")) == (2, 0, 0, 0)
+    assert values(store, n.main) == {"a": "y", "b": "x"}
+
+
+def test_a_revert_is_refused_where_things_changed_again_and_can_be_reverted(store, n, trunk):
+    store.create_branch(n.job, n.main).attach("p", {"id": ["a", "b"], "k": ["y", "y"]}, replace=True)
+    merge = store.merge(n.job, n.main)
+    later = trunk.attach("p", {"id": ["b"], "k": ["z"]}, replace=True)
+    with pytest.raises(Conflict, match="changed again") as refused:
+        store.revert(merge.id, n.main)
+    [cell] = refused.value.cells.to_pylist()
+    assert (cell["id"], cell["into_value"], cell["source_value"], cell["into_commit"]) == (
+        "b",
+        "z",
+        "x",
+        later.id,
+    )
+    store.revert(later.id, n.main)
+    revert = store.revert(merge.id, n.main)
+    assert (revert.message, values(store, n.main)) == (f"Revert {merge.id}", {"a": "x", "b": "x"})
+    with pytest.raises(Conflict, match=revert.id):
+        store.merge(n.job, n.main)
+    store.revert(revert.id, n.main)
+    assert counts(store.merge(n.job, n.main)) == (0, 0, 0, 0)
+    assert values(store, n.main) == {"a": "y", "b": "y"}
+
+
+def test_a_freed_column_takes_another_type_and_no_older_branch_brings_it_back(store, n, trunk):
+    bad = trunk.import_rows({"id": ["c"], "snr": ["loud"]})
+    trunk.attach("q", {"id": ["c"], "snr": ["loud"]})
+    store.create_branch(n.older, n.main).import_rows({"id": ["d"]})
+    revert = store.revert(bad.id, n.main)
+    store.merge(n.older, n.main)
+    assert store.snapshot(n.main).schema.names == ["id", "payload", "p/k"]
+    trunk.import_rows({"id": ["e"], "snr": [1.5]})
+    trunk.attach("q", {"id": ["e"], "snr": [1.5]})
+    with pytest.raises(Conflict, match="clash of types"):
+        store.revert(revert.id, n.main)
+
+
+def test_what_cannot_be_undone_is_named(store, n, trunk):
+    for call in (
+        lambda: trunk.detach("nobody"),
+        lambda: trunk.detach("p", ["none"]),
+        lambda: trunk.detach("p", ids=["z"]),
+    ):
+        with pytest.raises(NotFound):
+            call()
+    with pytest.raises(InvalidInput, match="first of its branch"):
+        store.revert(list(store.log(n.main))[-1].id, n.main)
+    assert counts(trunk.detach("p", ids=[])) == counts(trunk.detach("p", [])) == (0, 0, 0, 0)
+    assert counts(trunk.remove(["a", "a"]))[2] == 2
