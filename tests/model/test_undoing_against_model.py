@@ -255,8 +255,11 @@ class History:
                 brought | content.live.keys() - head.content.live.keys()
             )
             if point in head.history:
-                assert (commit.added, commit.unchanged, commit.removed, commit.suppressed) == (0, 0, 0, 0)
+                self.check_repeated(commit)
         return commit
+
+    def check_repeated(self, merge):
+        assert (merge.added, merge.unchanged, merge.removed, merge.suppressed) == (0, 0, 0, 0)
 
     def replay(self, _):
         if self.answers:

@@ -46,24 +46,32 @@ def merge(
 @click.command()
 @click.argument("source", required=False)
 @click.argument("name", required=False)
+@click.option("--where", metavar="FILTER", help="Pin only the rows that pass, such as \"lang == 'en'\".")
 @message_option
 @op_id_option
 @store_option
 @json_option
 def pin(
-    store: Store, source: str | None, name: str | None, message: str, op_id: str | None, as_json: bool
+    store: Store,
+    source: str | None,
+    name: str | None,
+    where: str | None,
+    message: str,
+    op_id: str | None,
+    as_json: bool,
 ) -> None:
     """Pin SOURCE as it is now under NAME, which never moves. With no arguments, list the pins."""
-    if source is None:
+    if source is None and where is None:
         _list_pins(store, as_json)
         return
-    if name is None:
-        raise click.UsageError("Give the pin a NAME.")
-    snapshot = store.pin(source, name, op_id=op_id, message=message)
+    if source is None or name is None:
+        raise click.UsageError("Give the pin a NAME, after its SOURCE.")
+    snapshot = store.pin(source, name, op_id=op_id, where=where, message=message)
     if as_json:
         echo_json({"pin": name, "commit": snapshot.id})
     else:
-        click.echo(f"Pinned {snapshot.id} as {safe(name)}")
+        rows = "" if where is None else f": {snapshot.count():,} rows"
+        click.echo(f"Pinned {snapshot.id} as {safe(name)}{rows}")
 
 
 def _list_pins(store: Store, as_json: bool) -> None:

@@ -19,7 +19,7 @@ from hedgerow.client.snapshot import Snapshot, id_table
 from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
-from hedgerow.filters import Where
+from hedgerow.filters import Where, parse
 from hedgerow.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.report import EnrichmentReport
 from hedgerow.request import Request
@@ -187,11 +187,20 @@ class Store:
         return reverted
 
     def pin(
-        self, source: str, name: str, op_id: str | None = None, *, message: str | None = None
+        self,
+        source: str,
+        name: str,
+        op_id: str | None = None,
+        *,
+        where: "Where | None" = None,
+        message: str | None = None,
     ) -> Snapshot:
-        """Give a commit a name that never moves and is never reused."""
+        """Give a commit a name that never moves and is never reused, or with `where`, the rows of it that pass."""
         limits.check_name("the source", source)
-        pinned = self.session.operate(messages.CreateRef("pin", name, source, **signed(op_id, message)))
+        encoded = b"" if where is None else parse(where).encode()
+        pinned = self.session.operate(
+            messages.CreateRef("pin", name, source, where=encoded, **signed(op_id, message))
+        )
         return Snapshot(self.session, pinned.head)
 
     def snapshot(self, ref: str, at: datetime | None = None) -> Snapshot:

@@ -32,7 +32,7 @@ class Mark:
 
         async def visit(name: str) -> None:
             for commit in await self._read(name):
-                for parent in commit.parents:
+                for parent in (*commit.parents, *(pack.pointer(each, 0) for each in commit.packs)):
                     waiting[epoch_of(parent)].add(pack.split(parent)[0])
                 for number in commit.segments:
                     self._segments += bytes(max(0, number + 1 - len(self._segments)))

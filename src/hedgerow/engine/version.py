@@ -162,12 +162,12 @@ class Version:
             rows[index] = int((await self.leaf(index) & ROWS).sum())
         return {index: rows[index] for index in sorted(rows) if rows[index]}
 
-    async def live(self) -> AsyncIterator[tuple[I64, I64]]:
-        """The numbers and states of all the live segments, in order, a leaf at a time."""
+    async def live(self, flags: int = LIVE) -> AsyncIterator[tuple[I64, I64]]:
+        """The numbers and states of all the live segments, or of those with any of `flags`, a leaf at a time."""
         leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self._tail_by_leaf}
         for index in sorted(leaves):
             found = await self.leaf(index)
-            at = np.flatnonzero(found & LIVE)
+            at = np.flatnonzero(found & flags)
             yield at + (index << tree.LEAF_BITS), found[at]
 
     def widened(self, types: dict[str, bytes]) -> tuple[dict[str, bytes], list[str]]:

@@ -101,6 +101,8 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     source: str = ""
     """The name that a merge was given as its source."""
     token: str = ""
+    packs: list[str] = []
+    """Those without commits that it wrote, for a tree too large for its own."""
 
 
 class _Lazy(Sequence[T]):

@@ -10,7 +10,7 @@ from hedgerow.service import messages
 STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.CreateRef: (
         "CreateRef",
-        {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok"},
+        {"kind": "kind", "name": "name", "source": "source", "exist_ok": "exist_ok", "where": "where"},
     ),
     messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
     messages.Protect: ("Protect", {"name": "name", "is_protected": "is_protected"}),

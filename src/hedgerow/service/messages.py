@@ -36,6 +36,8 @@ class CreateRef(Operation, frozen=True):
     name: str
     source: str | None
     exist_ok: bool = False
+    where: bytes = b""
+    """For a pin of some rows, as in `filters.steps`."""
 
     @property
     def target(self) -> str:

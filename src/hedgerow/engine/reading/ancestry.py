@@ -55,15 +55,15 @@ async def waypoints(commits: Commits, commit_id: Pointer) -> list[tuple[Pointer,
     depth = (await commits.get(commit_id)).depth
     return [
         (commit_id, depth),
-        *sorted((each for each in found if each[1] < depth), key=lambda each: -each[1]),
+        *sorted((each for each in found if each and each[1] < depth), key=lambda each: -each[1]),
     ]
 
 
-async def writer_of(commits: Commits, node: Pointer) -> tuple[Pointer, int]:
-    """The commit that wrote a node, and its depth."""
+async def writer_of(commits: Commits, node: Pointer) -> tuple[Pointer, int] | None:
+    """The commit that wrote a node, and its depth. A large subset's nodes do not say."""
     name = pack.split(node)[0]
     held = (await commits.pack(name)).commits
-    return pack.pointer(name, len(held) - 1), held[-1].depth
+    return (pack.pointer(name, len(held) - 1), held[-1].depth) if held else None
 
 
 async def _read_ahead(commits: Commits, start: Pointer, count: int, merged: bool) -> None:
@@ -92,6 +92,7 @@ async def _read_ahead(commits: Commits, start: Pointer, count: int, merged: bool
         after = (
             (first.parents[0], first.depth - 1) if is_own else await writer_of(commits, first.manifest.base)
         )
+        assert after
         stretches.append((start, min(depth - after[1], count)))
         count -= max(depth - after[1], 1)
         start, depth = after

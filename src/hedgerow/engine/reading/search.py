@@ -78,9 +78,10 @@ async def _leap(commits: Commits, start: Pointer, passes: Test) -> Pointer | Non
 
     async def tries(node: Pointer) -> bool:
         writer = await writer_of(commits, node)
-        if has_passed := await passes(writer[0]):
+        if writer and await passes(writer[0]):
             passed.append(writer)
-        return has_passed
+            return True
+        return False
 
     version = await commits.version(start)
     if not (version.manifest.base and await tries(version.manifest.base)):

@@ -8,7 +8,7 @@ from hedgerow import limits
 from hedgerow.engine import directory, pooling
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import Attempt, Stale
-from hedgerow.engine.writing import merged
+from hedgerow.engine.writing import merged, subsets
 from hedgerow.errors import AlreadyExists, NotFound, NotMerged
 from hedgerow.format import records
 from hedgerow.format.pack import Manifest, StoredCommit
@@ -20,7 +20,9 @@ from hedgerow.tasks import map_limited
 PAGE = 2000
 
 
-async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None, exist_ok: bool) -> Outcome:
+async def create(
+    attempt: Attempt, kind: RefKind, name: str, source: str | None, exist_ok: bool, where: bytes = b""
+) -> Outcome:
     limits.check_new_ref_name(name)
     existing, revision = attempt.ref(name)
     if existing and exist_ok and existing.kind == kind:
@@ -47,6 +49,8 @@ async def create(attempt: Attempt, kind: RefKind, name: str, source: str | None,
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
     else:
         head = await attempt.resolve(source)
+        if where:
+            head = await subsets.make(attempt, head, where, line, now)
     parent = None if source is None else attempt.ref(source)[0]
     origins = merged.origins_after(parent) if parent else ()
     key = records.REF + name

@@ -36,12 +36,16 @@ def intent_of(
 
 @handler
 async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef) -> Outcome:
+    if request.where and (request.kind != "pin" or request.source is None):
+        raise InvalidInput("only a pin of a source takes a filter")
     names = [request.name] if request.source is None else [request.name, request.source]
     return await perform(
         engine,
         intent_of(permit, request),
         names,
-        lambda attempt: naming.create(attempt, request.kind, request.name, request.source, request.exist_ok),
+        lambda attempt: naming.create(
+            attempt, request.kind, request.name, request.source, request.exist_ok, request.where
+        ),
     )
 
 

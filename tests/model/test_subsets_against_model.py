@@ -1,0 +1,88 @@
+"""The histories of undoing, with subsets: pinned, branched from, and merged both ways."""
+
+import os
+from collections import Counter
+
+import pytest
+from plain_model import Content, without_nulls
+from test_undoing_against_model import BRANCHES, SHAPES, STEPS, History, Point, shrink_limits
+
+import hedgerow
+
+
+class WithSubsets(History):
+    """A subset is a point with no parents: it has seen nothing but what it holds."""
+
+    def import_rows(self, name):
+        if self.heads[name].content.rows and self.rng.random() < 0.6:
+            return self.use_subset(name)
+        return super().import_rows(name)
+
+    def use_subset(self, name):
+        rng, source = self.rng, self.heads[name]
+        ids = self.some(self.ids)
+        chosen = set(ids) & set(source.content.rows)
+        content = Content(
+            {place: cell for place, cell in source.content.cells.items() if place.id in chosen},
+            frozenset(pair for pair in source.content.had if pair[0] in chosen),
+        )
+        self.forks += 1
+        pin = self.store.pin(name, f"subset{self.forks}", where=f"id in {ids}")
+        point = Point(pin.id, content, reverts=source.reverts)
+        self.told.append(f"{pin.id[8:16]} is the subset {sorted(chosen)} of {name}")
+        whole = self.store.snapshot(name)
+        assert pin.scan().read_all() == whole.scan(where=f"id in {ids}").read_all()
+        self.check(point)
+        self.check_diff(source, point)
+        other = rng.choice([each for each in BRANCHES if each != name])
+        match rng.randrange(4):
+            case 0:
+                commit = self.merge_point(pin.id, point, name, None)
+                assert (commit.added, commit.removed) == (0, 0)
+            case 1:
+                self.merge_point(pin.id, point, other, self.prefer())
+            case _:
+                self.store.pin(other, f"earlier{self.forks}")
+                self.store.delete_branch(other, force=True)
+                self.fork(other, point)
+                self.told[-1] = f"{other} starts again at {pin.id[8:16]}"
+
+    def check_repeated(self, merge):
+        """A segment that came in part is not seen, so what was left out of that part is counted again."""
+        assert (merge.added, merge.removed) == (0, 0)
+
+    def write_keys(self, name, values, replace):
+        """The model frees the type of a column that no row has, and a subset does not. So no types clash here."""
+        super().write_keys(name, {place: value and str(value) for place, value in values.items()}, replace)
+
+    def write_rows(self, name, rows, replace):
+        rows = {id: row | {"note": "1"} if row.get("note") == 1 else row for id, row in rows.items()}
+        super().write_rows(name, rows, replace)
+
+    def check(self, point):
+        """A subset keeps its source's columns, even those that none of its rows has."""
+        snapshot, content = self.store.snapshot(point.id), point.content
+        table = snapshot.scan().read_all()
+        scanned, order = without_nulls(table), table["id"].to_pylist()
+        assert sorted(scanned, key=lambda row: row["id"]) == content.samples()
+        assert snapshot.count() == len(order)
+        assert +Counter(snapshot.keys()) == Counter(f"{p}/{key}" for _, p, key in content.values if p)
+        assert point.digest in ("", snapshot.digest())
+        point.digest = snapshot.digest()
+        return snapshot, scanned, order
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("number", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "3"))))
+def test_subsets_agree_with_the_model(tmp_path, monkeypatch, number, shape):
+    id_count, segment_rows = SHAPES[shape]
+    if segment_rows:
+        shrink_limits(monkeypatch, segment_rows)
+        monkeypatch.setattr("hedgerow.engine.writing.subsets.PACK_BYTES", 100)
+        monkeypatch.setattr("hedgerow.engine.writing.subsets._SEGMENTS_AT_ONCE", 2)
+    history = WithSubsets(hedgerow.connect(tmp_path), id_count)
+    try:
+        history.run(range(number * STEPS, (number + 1) * STEPS))
+    except BaseException:
+        print(*(line[:300] for line in history.told), sep="\n")
+        raise
