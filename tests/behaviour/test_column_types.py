@@ -113,3 +113,12 @@ def test_keys_may_be_named_like_anything_else(store, n, main):
     assert row == {"id": "a", "payload": b"A", "lang": "en"} | {
         f"lang/{name}": i for i, name in enumerate(names)
     }
+
+
+def test_a_merge_brings_the_type_of_a_value_that_replaced_a_null(store, n):
+    main = store.create_branch(n.main)
+    main.import_rows({"id": ["a"]})
+    main.attach("p", {"id": ["a"], "k": [None]})
+    store.create_branch(n.job, n.main).attach("p", {"id": ["a"], "k": ["x"]}, replace=True)
+    store.merge(n.job, n.main)
+    assert store.snapshot(n.main).scan(["p/k"]).read_all()["p/k"].to_pylist() == ["x"]

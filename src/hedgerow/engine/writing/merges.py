@@ -72,9 +72,7 @@ class Merge:
         if head.plan and not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1:
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
             change = head.plan.change
-            types = {
-                column: type for column, type in change.types.items() if column in change.counts or not type
-            }
+            types = change.types if change.states else {}
             plan = replace(head.plan, change=replace(change, types=types))
             source = Source(self._source, source_id, [(head.line, head.depth)])
             commit = await propose(attempt, self._into, attempt.fence, plan, source)
