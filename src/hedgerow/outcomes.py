@@ -40,9 +40,13 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     suppressed: int = 0
     """What a merge brought, and a removal kept out."""
     source: str = ""
-    """The name that a merge was given as its source."""
+    """The name that a merge, or a subset, was given as its source."""
     token: str = ""
     """The name of the token that made it."""
+
+    @property
+    def is_subset(self) -> bool:
+        return bool(self.source) and len(self.parents) == 1
 
 
 class RefOutcome(msgspec.Struct, frozen=True, array_like=True, tag="ref"):

@@ -80,7 +80,7 @@ def test_subsets_agree_with_the_model(tmp_path, monkeypatch, number, shape):
         shrink_limits(monkeypatch, segment_rows)
         monkeypatch.setattr("hedgerow.engine.writing.subsets.PACK_BYTES", 100)
         monkeypatch.setattr("hedgerow.engine.writing.subsets._SEGMENTS_AT_ONCE", 2)
-    history = WithSubsets(hedgerow.connect(tmp_path), id_count)
+    history = WithSubsets(*(hedgerow.connect(tmp_path / name) for name in ("store", "copies")), id_count)
     try:
         history.run(range(number * STEPS, (number + 1) * STEPS))
     except BaseException:

@@ -35,7 +35,7 @@ def _one_line(commit: Commit) -> str:
 
 def _merge_of(commit: Commit) -> str:
     if len(commit.parents) < 2:
-        return ""
+        return f"subset of {safe(commit.source)}" if commit.is_subset else ""
     return f"merge of {safe(commit.source)}" if commit.source else "merge"
 
 

@@ -145,6 +145,8 @@ def _base(
             )
             kept = _hash_ids(base.source, base.source.count(), base.removed, base.changed)
             return base if kept == _hash_ids(snapshot, base.kept) else None
+        if commit.is_subset:  # Built on its source, the copy would have removals of all that it leaves out.
+            break
     return None
 
 

@@ -47,10 +47,10 @@ async def create(
             token=intent.permit.token,
         )
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
+    elif where:
+        head = await subsets.make(attempt, source, where, line, now)
     else:
         head = await attempt.resolve(source)
-        if where:
-            head = await subsets.make(attempt, head, where, line, now)
     parent = None if source is None else attempt.ref(source)[0]
     origins = merged.origins_after(parent) if parent else ()
     key = records.REF + name

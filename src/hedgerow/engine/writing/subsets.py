@@ -35,13 +35,9 @@ _SEGMENTS_AT_ONCE = 16
 _SPANS_AT_ONCE = 8
 
 
-def is_subset(commit: StoredCommit, parent: StoredCommit) -> bool:
-    """It names no forks, so that merging it marks no branch as merged."""
-    return commit.line != parent.line and not commit.forks
-
-
-async def make(attempt: Attempt, parent_id: Pointer, where: bytes, line: str, now: datetime) -> Pointer:
+async def make(attempt: Attempt, name: str, where: bytes, line: str, now: datetime) -> Pointer:
     engine, intent = attempt.engine, attempt.intent
+    parent_id = await attempt.resolve(name)
     parent, source = await engine.commits.get(parent_id), await engine.commits.version(parent_id)
     passing = await Passing.of(engine, parent_id, source, where)
     await passing.check()
@@ -59,10 +55,11 @@ async def make(attempt: Attempt, parent_id: Pointer, where: bytes, line: str, no
         unchanged=0,
         line=line,
         depth=parent.depth + 1,
-        forks={},
+        forks={},  # So merging it marks no branch as merged.
         segments=[],
         manifest=manifest,
         removed=source.manifest.rows - manifest.rows + lost,
+        source=name,
         token=intent.permit.token,
         packs=subset.packs,
     )

@@ -13,7 +13,7 @@ from hedgerow.engine.lookup import Found
 from hedgerow.engine.operation import Attempt
 from hedgerow.engine.value_revisions import Revisions
 from hedgerow.engine.version import Version
-from hedgerow.engine.writing import keys, moves, rows, subsets
+from hedgerow.engine.writing import keys, moves, rows
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
@@ -96,7 +96,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     reverted = await commits.get(commit_id)
     if not reverted.parents:
         raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
-    if subsets.is_subset(reverted, await commits.get(reverted.parents[0])):
+    if (await commits.describe(commit_id)).is_subset:
         raise InvalidInput(
             f"the commit {commit_id} is a subset, and removed nothing: merge its source for the rest"
         )
