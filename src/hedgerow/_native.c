@@ -101,6 +101,28 @@ static PyObject *hash_strings(PyObject *self, PyObject *args) {
     return result;
 }
 
+/* The keys are keyed hashes, so their bits serve as places in a table. */
+static PyObject *has_repeats(PyObject *self, PyObject *args) {
+    Py_buffer keys;
+    if (!PyArg_ParseTuple(args, "y*", &keys)) return NULL;
+    size_t count = keys.len / 8, size = 64;
+    while (size < 3 * count) size *= 2;
+    u32 *table = count < UINT32_MAX ? PyMem_Calloc(size, sizeof(u32)) : NULL;
+    const u8 *at = keys.buf;
+    int found = 0;
+    PyThreadState *unlocked = count > UNLOCKED_IDS ? PyEval_SaveThread() : NULL;
+    for (size_t i = 0; table && !found && i < count; i++) {
+        u64 key = u64_at(at + 8 * i), place = key & (size - 1);
+        for (; table[place]; place = (place + 1) & (size - 1)) found |= u64_at(at + 8 * (table[place] - 1ull)) == key;
+        table[place] = i + 1;
+    }
+    if (unlocked) PyEval_RestoreThread(unlocked);
+    PyObject *result = table ? PyBool_FromLong(found) : PyErr_NoMemory();
+    PyMem_Free(table);
+    PyBuffer_Release(&keys);
+    return result;
+}
+
 /* The claims in the order of their slots, and where each slot ends, as u32. */
 static PyObject *pack_claims(PyObject *self, PyObject *args) {
     Py_buffer keys, details;
@@ -171,6 +193,7 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS},
+                                {"has_repeats", has_repeats, METH_VARARGS},
                                 {"pack_claims", pack_claims, METH_VARARGS},
                                 {"encode_words", encode_words, METH_VARARGS},
                                 {"decode_words", decode_words, METH_VARARGS},

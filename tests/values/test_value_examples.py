@@ -8,7 +8,17 @@ import pytest
 from blake3 import blake3
 
 from hedgerow.errors import InvalidInput
-from hedgerow.values import Hasher, as_text, canonical, equal, logical_type, row_bytes, unify, value_names
+from hedgerow.values import (
+    Hasher,
+    as_text,
+    canonical,
+    equal,
+    logical_type,
+    row_bytes,
+    table_hash,
+    unify,
+    value_names,
+)
 
 POINT = pa.struct([("x", pa.float32()), ("é", pa.list_(pa.string()))])
 EVERY_TYPE = {
@@ -167,3 +177,14 @@ def test_text_is_readable_and_cut_at_the_limit():
     assert as_text(pa.array([bytes(10**6)]), 7).to_pylist() == ["0x0000…"]
     assert as_text(pa.array([np.arange(10**6)]), 9).to_pylist() == ["[0, 1, 2…"]
     assert as_text(pa.array([1], pa.timestamp("s", "No/Where")), 9).to_pylist() == ["1"]
+
+
+@pytest.mark.parametrize(
+    "items", [["ab", "cd"], ["a", "bcd"], ["", ""], [b"x"], [0.5, -0.0], [1, None], [[1], []]]
+)
+def test_a_table_hashed_at_once_has_the_hash_of_its_parts(items):
+    whole = pa.array(items * 3)
+    for array in whole, whole[1:], whole[:-1]:
+        hasher = Hasher(pa.schema([("k", array.type)]))
+        hasher.update(pa.table({"k": array}))
+        assert table_hash({"k": array}, [array.type]) == hasher.hexdigest()

@@ -25,34 +25,28 @@ class Intake(NamedTuple):
 
 def take_in(secret: bytes, data: pa.Table, producer: str | None) -> Intake:
     """Check rows to import, or a producer's keys to attach."""
-    names = _column_names(values.without_index(data), producer)
-    given = {name: _canonical(name, data[name]) for name in _column_names(data, producer)}
+    names = _column_names(data, producer)
+    given = {name: _canonical(name, data[name]) for name in names}
+    if (kept := values.without_index(data)).num_columns < len(names):
+        names = _column_names(kept, producer)
     for name in given.keys() & ({"id"} if producer else {"id", "payload"}):
-        given[name] = values.canonical(given[name], values.bare_type(given[name].type))
+        if (bare := values.bare_type(given[name].type)) != given[name].type:
+            given[name] = values.canonical(given[name], bare)
     ids = given["id"] = checked_ids(given["id"])
     columns = {name: given[name] for name in names}
     if producer is None and "payload" in columns and columns["payload"].type not in (pa.binary(), pa.null()):
         raise InvalidInput(f"the column 'payload' must be binary, not {columns['payload'].type}")
-    table = pa.table(columns)
-    digests = _digests(table, pa.table(given))
+    digests = _digests(columns, given)
     claims = claim_ids(secret, ids)
-    ordered = np.sort(claims.keys)
-    if (ordered[1:] == ordered[:-1]).any():
-        table, claims = _drop_repeats(columns, claims)
+    table, claims = _drop_repeats(columns, claims) if claims.share_keys() else (pa.table(columns), claims)
     return Intake(table, claims, data.num_rows - table.num_rows, *digests)
 
 
-def _digests(kept: pa.Table, given: pa.Table) -> tuple[str, str]:
+def _digests(kept: dict[str, pa.Array], given: dict[str, pa.Array]) -> tuple[str, str]:
     """Format 1 hashed a DataFrame's index and the order of a struct's fields, and no extension."""
-    now = pa.schema([(field.name, values.sorted_type(field.type)) for field in kept.schema])
-    former = pa.schema([(field.name, values.bare_type(field.type)) for field in given.schema])
-    return _digest(kept, now), "" if former == now else _digest(given, former)
-
-
-def _digest(table: pa.Table, schema: pa.Schema) -> str:
-    hasher = values.Hasher(schema)
-    hasher.update(table)
-    return hasher.hexdigest()
+    now = [values.sorted_type(array.type) for array in kept.values()]
+    former = [values.bare_type(array.type) for array in given.values()]
+    return values.table_hash(kept, now), "" if former == now else values.table_hash(given, former)
 
 
 def checked_ids(ids: pa.Array) -> pa.StringArray:
@@ -62,7 +56,8 @@ def checked_ids(ids: pa.Array) -> pa.StringArray:
         raise InvalidInput(f"the id in row {pc.index(ids.is_null(), True).as_py()} is null")
     if not len(ids):
         return pa.array([], pa.string())
-    lengths = pc.binary_length(ids).to_numpy()
+    offsets = np.frombuffer(ids.buffers()[1], np.int32, len(ids) + 1, 4 * ids.offset)
+    lengths = offsets[1:] - offsets[:-1]
     if not lengths.min():
         raise InvalidInput(f"the id in row {lengths.argmin()} is empty")
     if lengths.max() > limits.MAX_ID_BYTES:

@@ -44,6 +44,10 @@ class Claims(NamedTuple):
     def slots(self) -> npt.NDArray[np.uint8]:
         return self.keys.astype(np.uint8) & np.uint8(SLOTS - 1)
 
+    def share_keys(self) -> bool:
+        """Whether any two have the same key."""
+        return _native.has_repeats(np.ascontiguousarray(self.keys))
+
     def positions(self) -> I64:
         """Where each claim's row, or first value, lies in a segment that makes these claims in this order."""
         if self.exact:

@@ -7,7 +7,7 @@ from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes
 from hedgerow.values.frames import without_index
-from hedgerow.values.hashing import Hasher, value_names
+from hedgerow.values.hashing import Hasher, table_hash, value_names
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
 from hedgerow.values.light import Paged, light_pages
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
@@ -35,6 +35,7 @@ __all__ = [
     "row_bytes",
     "sorted_type",
     "storage_type",
+    "table_hash",
     "thin",
     "unify",
     "value_names",

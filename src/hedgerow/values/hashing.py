@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -10,7 +11,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from pyarrow import types
 
-from hedgerow.values.layout import Ints, Parts, split, stride
+from hedgerow.values.layout import Ints, Parts, plain_buffers, split, stride
 from hedgerow.values.logical import logical_type, sorted_type
 
 NAME_BYTES = 16
@@ -50,10 +51,41 @@ class Hasher:
 
     def hexdigest(self) -> str:
         """The hash of the rows so far, as 64 hexadecimal digits."""
-        state = blake3(_TABLE_PREFIX + self._rows.to_bytes(8, "little"))
-        for name, t, hashes in zip(self._names, self._types, self._hashes, strict=True):
-            state.update(_field(name, t).encode() + b"".join(stream.digest() for stream in hashes))
-        return state.hexdigest()
+        columns = zip(self._names, self._types, self._hashes, strict=True)
+        return _finish(
+            self._rows, [(name, t, [each.digest() for each in hashes]) for name, t, hashes in columns]
+        )
+
+
+def table_hash(columns: Mapping[str, pa.Array], types: Sequence[pa.DataType]) -> str:
+    """What a `Hasher` gives for these columns, as these logical types."""
+    hashed = [(name, t, _digests(array, t)) for (name, array), t in zip(columns.items(), types, strict=True)]
+    return _finish(len(next(iter(columns.values()))), hashed)
+
+
+def _digests(array: pa.Array, t: pa.DataType) -> list[bytes]:
+    if not (buffers := array.type == t and plain_buffers(array)):
+        return [blake3(stream.data).digest() for stream in _streams(split(array, t))]
+    found = [_repeated(_PRESENT, len(array))]
+    if len(buffers) == 2:
+        offsets = np.frombuffer(buffers[0], np.int32)
+        lengths = offsets[1:] - offsets[:-1]
+        if lengths.max() * np.int64(len(array)) == buffers[1].size:
+            found.append(_repeated(int(lengths[0]).to_bytes(8, "little"), len(array)))
+        else:
+            found.append(blake3(lengths.astype("<u8").view(np.uint8).data).digest())
+    return [*found, blake3(memoryview(buffers[-1]).cast("B")).digest()]
+
+
+@lru_cache(256)
+def _repeated(item: bytes, count: int) -> bytes:
+    """Such streams are a third of the bytes of a table of ids and numbers, and its columns and batches share them."""
+    return blake3(item * count).digest()
+
+
+def _finish(rows: int, columns: list[tuple[str, pa.DataType, list[bytes]]]) -> str:
+    parts = [_field(name, t).encode() + b"".join(digests) for name, t, digests in columns]
+    return blake3(b"".join([_TABLE_PREFIX, rows.to_bytes(8, "little"), *parts])).hexdigest()
 
 
 def _streams(parts: Parts) -> Iterator[NDArray[np.uint8]]:

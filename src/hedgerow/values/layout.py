@@ -23,6 +23,25 @@ Ints = NDArray[np.signedinteger[Any]]
 _MAX_OFFSET = 2**31 - 1
 TOO_LARGE = "a column holds more than 2 GiB, or more than 2^31 list items: write it in smaller pieces"
 _LARGE_OF_VIEW = {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}
+_PLAIN = {
+    pa.type_for_alias(name).id
+    for name in (
+        "string",
+        "binary",
+        "f2",
+        "f4",
+        "f8",
+        "i1",
+        "i2",
+        "i4",
+        "i8",
+        "u1",
+        "u2",
+        "u4",
+        "u8",
+        "timestamp[s]",
+    )
+}
 _LARGE = {t.id for t in (pa.large_string(), pa.large_binary(), pa.large_list(pa.null()))}
 
 
@@ -79,7 +98,30 @@ def canonical(array: pa.Array | pa.ChunkedArray, type: pa.DataType | None = None
 
     It shares memory with `array` where that is already canonical.
     """
+    if isinstance(array, pa.ChunkedArray) and array.num_chunks == 1:
+        array = array.chunk(0)
+    if isinstance(array, pa.Array) and (type is None or type == array.type) and plain_buffers(array):
+        return array
     return build(split(array, type))
+
+
+def plain_buffers(array: pa.Array) -> list[pa.Buffer] | None:
+    """The offsets, if any, and the data of a flat array that has no nulls and is canonical already.
+
+    Most columns are so, and for them `split` would cost more than the work on their bytes.
+    """
+    t, n = array.type, len(array)
+    if not n or array.offset or t.id not in _PLAIN:
+        return None
+    valid, *buffers = array.buffers()
+    if valid is not None or buffers[-1] is None:
+        return None
+    if len(buffers) == 1:
+        return buffers if buffers[0].size == n * t.byte_width else None
+    if buffers[0].size != 4 * n + 4:
+        return None
+    offsets = memoryview(buffers[0]).cast("B").cast("i")
+    return buffers if not offsets[0] and offsets[n] == buffers[1].size else None
 
 
 def without_extensions(table: pa.Table) -> pa.Table:

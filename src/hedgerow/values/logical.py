@@ -21,19 +21,16 @@ _PLAIN = {
     for encoding in encodings
 }
 _LISTS = {kind(pa.null()).id for kind in (pa.list_, pa.large_list, pa.list_view, pa.large_list_view)}
-_LEAF_TESTS = (
-    types.is_integer,
-    types.is_floating,
-    types.is_null,
-    types.is_boolean,
-    types.is_decimal,
-    types.is_fixed_size_binary,
-    types.is_timestamp,
-    types.is_date,
-    types.is_time,
-    types.is_duration,
-    pa.month_day_nano_interval().equals,
-)
+_LEAVES = {
+    t.id
+    for t in (
+        *(pa.null(), pa.bool_(), pa.int8(), pa.int16(), pa.int32(), pa.int64(), pa.binary(1)),
+        *(pa.uint8(), pa.uint16(), pa.uint32(), pa.uint64(), pa.float16(), pa.float32(), pa.float64()),
+        *(kind(1) for kind in (pa.decimal32, pa.decimal64, pa.decimal128, pa.decimal256)),
+        *(pa.timestamp("s"), pa.date32(), pa.date64(), pa.time32("s"), pa.time64("us"), pa.duration("s")),
+        pa.month_day_nano_interval(),
+    )
+}
 
 
 def logical_type(t: pa.DataType) -> pa.DataType:
@@ -73,7 +70,7 @@ def _logical(t: pa.DataType, depth: int) -> pa.DataType:
         raise InvalidInput(f"a type is nested more than {MAX_DEPTH} levels deep")
     if t.id in _PLAIN:
         return _PLAIN[t.id]
-    if any(test(t) for test in _LEAF_TESTS):
+    if t.id in _LEAVES:
         return t
     if isinstance(t, pa.BaseExtensionType):
         return _extension(t, _logical(t.storage_type, depth + 1))
