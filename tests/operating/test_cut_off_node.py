@@ -15,6 +15,12 @@ from hedgerow.cluster.reach import Reach
 from hedgerow.errors import Unavailable
 
 
+class Request:
+    def __init__(self, name, signs):
+        self.head = SimpleNamespace(path=server.wire.PATH + name)
+        self.show_life = lambda: signs.update([name])
+
+
 class Waiting:
     """A front with a merge and a status request in progress, and no answer from the refs."""
 
@@ -22,11 +28,7 @@ class Waiting:
         self.unreachable, self.signs, self.asked = set(unreachable), Counter(), 0
         self._refuses = refuses
         self._reach = Reach(self, list(relays))
-        self._working = {name: (self._request(name), 0.0, 0.0) for name in ("Merge", "Status")}
-
-    def _request(self, name):
-        transport = SimpleNamespace(is_closing=lambda: False, write=lambda _: self.signs.update([name]))
-        return SimpleNamespace(raw_path=server.wire.PATH + name, transport=transport)
+        self._working = {Request(name, self.signs): (0.0, 0.0) for name in ("Merge", "Status")}
 
     async def call(self, relay, *_):
         self.asked += 1

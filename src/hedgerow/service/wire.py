@@ -65,7 +65,7 @@ def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Tab
         )
 
 
-def decode_request(body: bytes | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
+def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
     """`decode`, but it refuses a body that would take far more memory than its own size."""
     message, stream = _divide(body)
     if len(message) > _MAX_MESSAGE_BYTES:

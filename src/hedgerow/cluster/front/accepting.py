@@ -8,9 +8,8 @@ import asyncio
 import logging
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
-
-from aiohttp import web
 
 from hedgerow.tasks import spawn
 
@@ -23,7 +22,9 @@ logger = logging.getLogger(__name__)
 class Acceptor:
     """Several processes may listen on one port."""
 
-    def __init__(self, server: web.Server, host: str, port: int, tls: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, server: Callable[[], asyncio.BaseProtocol], host: str, port: int, tls: ssl.SSLContext | None
+    ) -> None:
         self._server = server
         self._tls = tls
         self._loop = asyncio.get_running_loop()

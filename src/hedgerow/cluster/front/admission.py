@@ -2,8 +2,6 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
 
 
 class Gate:
@@ -18,19 +16,23 @@ class Gate:
     def waiting(self) -> int:
         return len(self._waiting)
 
-    @asynccontextmanager
-    async def enter(self, weight: int = 1) -> AsyncIterator[None]:
+    async def enter(self, weight: int = 1) -> "Place":
         weight = min(weight, self._capacity)
+        if not self._waiting and self._used + weight <= self._capacity:
+            self._used += weight
+            return Place(self, weight)
         turn = asyncio.get_running_loop().create_future()
         self._waiting.append((weight, turn))
-        self._admit()
         try:
             await turn
-            yield
-        finally:
-            if not turn.cancelled():
-                self._used -= weight
-            self._admit()
+        except asyncio.CancelledError:
+            self.leave(0 if turn.cancelled() else weight)
+            raise
+        return Place(self, weight)
+
+    def leave(self, weight: int) -> None:
+        self._used -= weight
+        self._admit()
 
     def _admit(self) -> None:
         while self._waiting:
@@ -41,3 +43,17 @@ class Gate:
                 self._used += weight
                 turn.set_result(None)
             self._waiting.popleft()
+
+
+class Place:
+    """It is given up at the end of a `with` block."""
+
+    def __init__(self, gate: Gate, weight: int) -> None:
+        self._gate = gate
+        self._weight = weight
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, *_: object) -> None:
+        self._gate.leave(self._weight)

@@ -1,0 +1,233 @@
+"""HTTP/1.1 for the front: one request at a time on a connection, with its body read straight into one buffer.
+
+A general server copies a body twice and builds a dozen objects for a request, which was a quarter of a front's work.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from http import HTTPStatus
+from time import monotonic
+from typing import cast
+
+import httptools
+
+from hedgerow.errors import Unavailable
+from hedgerow.service import wire
+from hedgerow.storage.objects import Bytes
+from hedgerow.tasks import spawn
+
+JOINED_BYTES = 64 << 10
+STALLED_UPLOAD_SECONDS = 10
+STALLED_ANSWER_SECONDS = 20
+IDLE_SECONDS = 600
+_LINGER_SECONDS = 10
+"""A refused upload is read and dropped for this long. Closing at once could destroy the refusal on its way."""
+_HEAD_BYTES = 16 << 10
+_SEND_BYTES = 4 << 20
+_END = b"\r\n\r\n"
+_STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
+
+_scratch = memoryview(bytearray(2 * _HEAD_BYTES))
+"""Shared by the connections of the process's one loop. Each takes its bytes out at once."""
+
+
+class Head:
+    """Raises `httptools.HttpParserError` if it is malformed."""
+
+    def __init__(self, text: bytes) -> None:
+        self.path = self.authorization = ""
+        self.size: int | None = None
+        self.is_bodiless = self.keeps_alive = self.is_chunked = False
+        self._parser = httptools.HttpRequestParser(self)
+        try:
+            self._parser.feed_data(text)
+        except httptools.HttpParserUpgrade:
+            self.keeps_alive = False
+        finally:
+            del self._parser  # It refers back to this.
+
+    def on_url(self, url: bytes) -> None:
+        self.path = url.decode(errors="replace")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if (name := name.lower()) == b"content-length":
+            self.size = int(value)
+        elif name == b"authorization":
+            self.authorization = value.strip().decode(errors="replace")
+        elif name == b"transfer-encoding":
+            self.is_chunked = True
+
+    def on_headers_complete(self) -> None:
+        self.keeps_alive = self._parser.should_keep_alive() and not self.is_chunked
+        self.is_bodiless = self._parser.get_method() == b"HEAD"
+
+
+class Exchange(asyncio.BufferedProtocol):
+    """A connection. `answer` is called for each request, may `read` its body, and must `send` once."""
+
+    head: Head
+    _transport: asyncio.Transport
+
+    def __init__(self, answer: Callable[["Exchange"], Awaitable[None]]) -> None:
+        self.received_bytes = 0
+        """Of the current request's body."""
+        self._answer = answer
+        self._loop = asyncio.get_running_loop()
+        self._held = b""
+        """What has come, and nobody has asked for yet."""
+        self._unfilled: memoryview | None = None
+        self._unread_bytes = 0
+        self._is_reading = True
+        self._is_full = self._is_dropping = self._is_lost = False
+        self._news: asyncio.Future[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._patience_seconds = self._deadline = self._timer_due = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return not (self._is_lost or self._transport.is_closing())
+
+    async def read(self) -> Bytes:
+        size = self.received_bytes = self._unread_bytes
+        start, self._held = self._held[:size], self._held[size:]
+        if len(start) == size:
+            self._unread_bytes = 0
+            return start
+        body = wire.allocate(size)
+        body[: len(start)], self._unfilled = start, body[len(start) :]
+        try:
+            while self._unfilled:
+                if not await self._wait(STALLED_UPLOAD_SECONDS):
+                    self.received_bytes -= len(self._unfilled)
+                    raise Unavailable("the request stalled or was cut short")
+        finally:
+            self._unfilled = None
+        self._unread_bytes = 0
+        return body
+
+    def show_life(self) -> None:
+        if self.is_open and not self._is_full:
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    async def send(self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = "") -> None:
+        """A large body is not joined, which would copy it. A client that stops reading is hung up on."""
+        if self._unread_bytes <= len(self._held):
+            self._held, self._unread_bytes = self._held[self._unread_bytes :], 0
+        size = sum(map(len, parts))
+        head = b"%bContent-Length: %d\r\nContent-Type: %b\r\nConnection: %b\r\n\r\n" % (
+            _STATUS_LINES[status],
+            size,
+            content_type.encode() or b"application/octet-stream",
+            b"keep-alive" if self._is_reusable() else b"close",
+        )
+        pieces: list[Bytes] = [head]
+        if not self.head.is_bodiless and size <= JOINED_BYTES:
+            pieces = [b"".join([head, *parts])]
+        elif not self.head.is_bodiless:
+            views = [memoryview(part) for part in parts]
+            pieces += (
+                view[at : at + _SEND_BYTES] for view in views for at in range(0, len(view), _SEND_BYTES)
+            )
+        for piece in pieces:
+            if self.is_open:
+                self._transport.write(piece)
+            while self._is_full:
+                if not await self._wait(STALLED_ANSWER_SECONDS):
+                    return self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        spawn(self._serve())
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._is_lost = True
+        self._wake()
+
+    def pause_writing(self) -> None:
+        self._is_full = True
+
+    def resume_writing(self) -> None:
+        self._is_full = False
+        self._wake()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._unfilled or _scratch
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if self._unfilled:
+            self._unfilled, self._deadline = self._unfilled[nbytes:], monotonic() + self._patience_seconds
+            if not self._unfilled:
+                self._wake()
+        elif not self._is_dropping:
+            self._held += _scratch[:nbytes]
+            if len(self._held) > _HEAD_BYTES:
+                self._is_reading = False
+                self._transport.pause_reading()
+            if not self._is_full:
+                self._wake()
+
+    async def _serve(self) -> None:
+        try:
+            while await self._begin():
+                await self._answer(self)
+                if not self._is_reusable():
+                    break
+            if self._unread_bytes:
+                self._held, self._is_dropping = b"", True
+                await self._wait(_LINGER_SECONDS)
+        finally:
+            self._transport.close()
+            if self._timer:
+                self._timer.cancel()
+
+    async def _begin(self) -> bool:
+        """Wait for the next request. One that is malformed is refused here."""
+        while (end := self._held.find(_END, 0, _HEAD_BYTES)) < 0 and len(self._held) <= _HEAD_BYTES:
+            if not await self._wait(IDLE_SECONDS):
+                return False
+        text, self._held = self._held[: end + len(_END)], self._held[end + len(_END) :]
+        try:
+            self.head = Head(text if end >= 0 else b"")
+        except httptools.HttpParserError:
+            self.head = Head(b"")
+        is_endless = self.head.is_chunked or not self.head.path
+        self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else self.head.size or 0
+        if not self.head.path:
+            await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
+        return bool(self.head.path)
+
+    def _is_reusable(self) -> bool:
+        return self.head.keeps_alive and not self._unread_bytes
+
+    async def _wait(self, patience_seconds: float) -> bool:
+        """Whether anything happened in time. One timer serves many waits, since a timer costs as much as a read."""
+        if not self.is_open:
+            return False
+        self._patience_seconds, self._deadline = patience_seconds, monotonic() + patience_seconds
+        if not self._timer or self._timer_due > self._deadline:
+            self._set_timer()
+        if not (self._is_reading or self._is_full):
+            self._is_reading = True
+            self._transport.resume_reading()
+        self._news = self._loop.create_future()
+        await self._news
+        return self._deadline > 0
+
+    def _wake(self) -> None:
+        news, self._news = self._news, None
+        if news and not news.done():
+            news.set_result(None)
+
+    def _set_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer_due = self._deadline
+        self._timer = self._loop.call_later(self._deadline - monotonic(), self._check)
+
+    def _check(self) -> None:
+        self._timer = None
+        if self._news and monotonic() < self._deadline:
+            self._set_timer()
+        elif self._news:
+            self._deadline = 0
+            self._wake()
