@@ -11,7 +11,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.logs import LoggedObjects, listing, records
+from hedgerow.storage.logs import LoggedObjects, listing, records, writes
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
 
 FRAME_BYTES = 56
@@ -74,14 +74,14 @@ def test_objects_read_back_whole_and_in_spans(tmp_path, log, size):
 
 
 def test_puts_that_arrive_together_share_a_synchronous_write(tmp_path, monkeypatch):
-    writes, writev = [], os.writev
+    flags, write = [], writes.write_and_close
     monkeypatch.setattr(
-        os,
-        "writev",
-        lambda file, parts: writes.append(fcntl.fcntl(file, fcntl.F_GETFL)) or writev(file, parts),
+        writes,
+        "write_and_close",
+        lambda file, *rest: flags.append(fcntl.fcntl(file, fcntl.F_GETFL)) or write(file, *rest),
     )
     stored = store(LoggedObjects(tmp_path), *noise(2000, 10))
-    assert len(writes) == 8 and all(flags & os.O_DSYNC for flags in writes)
+    assert len(flags) == 8 and all(each & os.O_DSYNC for each in flags)
     assert served(LoggedObjects(tmp_path), stored) == set(stored)
 
 
@@ -229,9 +229,11 @@ def test_deleting_erases_the_bytes_and_frees_their_blocks(tmp_path, log):
 
 
 def test_a_short_write_is_refused_and_harms_no_later_one(tmp_path, monkeypatch):
-    objects = LoggedObjects(tmp_path)
+    objects, write = LoggedObjects(tmp_path), writes.write_and_close
     with monkeypatch.context() as patched, pytest.raises(Unavailable, match="only a part"):
-        patched.setattr(os, "writev", lambda file, parts: os.write(file, b"".join(parts)[:-1]))
+        patched.setattr(
+            writes, "write_and_close", lambda file, parts, done: write(file, [b"".join(parts)[:-1]], done)
+        )
         store(objects, b"data")
     stored = store(objects, b"more")
     assert served(objects, stored) == set(objects.list_names(1)) == set(stored)

@@ -16,6 +16,7 @@ from hedgerow.storage.objects import Bytes
 
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
+_LONGEST_HEAD_BYTES = _HEAD.size + 255
 _JOINED_BYTES = 32 << 10
 _WRITE_BYTES = 512 << 10
 _KEEP_ALIVE = (
@@ -54,7 +55,6 @@ class Framed(asyncio.Protocol):
         self._outgoing_bytes = 0
         self._is_paused = False
         self._held = 0
-        self._needed = _HEAD.size
 
     def on_frame(self, kind: int, number: int, method: bytes, body: bytes) -> None:
         raise NotImplementedError
@@ -71,7 +71,7 @@ class Framed(asyncio.Protocol):
 
     def send(self, kind: Kind, number: int = 0, method: bytes = b"", body: Bytes = b"") -> None:
         """Small frames of one turn of the loop leave together: a packet costs far more than a frame."""
-        view = memoryview(body).cast("B")
+        view = body if type(body) is bytes else memoryview(body).cast("B")
         if not self._outgoing:
             asyncio.get_running_loop().call_soon(self._flush)
         head = _HEAD.pack(len(view), number, kind, len(method)) + method
@@ -91,6 +91,10 @@ class Framed(asyncio.Protocol):
     def _flush(self) -> None:
         """Write a little at a time: TLS keeps, for good, a buffer as large as the most that it ever held."""
         while self._outgoing and not self._is_paused and self.transport and not self.transport.is_closing():
+            if self._outgoing_bytes <= _JOINED_BYTES:
+                joined, self._outgoing_bytes = b"".join(self._outgoing), 0
+                self._outgoing.clear()
+                return self.transport.writelines([joined])
             small: list[Bytes] = []
             room = _WRITE_BYTES
             while self._outgoing and len(self._outgoing[0]) <= min(room, _JOINED_BYTES):
@@ -111,28 +115,33 @@ class Framed(asyncio.Protocol):
             self.transport = None
 
     def data_received(self, data: bytes) -> None:
-        self._chunks.append(memoryview(data))
-        self._held += len(data)
-        while self._held >= self._needed and self.transport:
-            if len(self._chunks[0]) < _HEAD.size:
-                self._chunks = [memoryview(b"".join(self._chunks))]
-            length, number, kind, method_length = _HEAD.unpack_from(self._chunks[0])
+        at = self._finish_frame(data) if self._chunks else 0
+        while len(data) - at >= _HEAD.size and self.transport:
+            length, number, kind, method_length = _HEAD.unpack_from(data, at)
             if length > self.max_body_bytes:
                 return self.abort()
-            self._needed = _HEAD.size + method_length + length
-            if self._held >= self._needed:
-                method = self._take(_HEAD.size + method_length)[_HEAD.size :]
-                self._needed = _HEAD.size
-                self.on_frame(kind, number, method, self._take(length))
+            if (end := (start := at + _HEAD.size + method_length) + length) > len(data):
+                break
+            self.on_frame(kind, number, data[at + _HEAD.size : start], data[start:end])
+            at = end
+        if at < len(data):
+            self._chunks, self._held = [memoryview(data)[at:]], len(data) - at
 
-    def _take(self, count: int) -> bytes:
-        self._held -= count
-        whole = 0
-        while whole < len(self._chunks) and len(self._chunks[whole]) <= count:
-            count -= len(self._chunks[whole])
-            whole += 1
-        taken, self._chunks = self._chunks[:whole], self._chunks[whole:]
-        if count:
-            taken.append(self._chunks[0][:count])
-            self._chunks[0] = self._chunks[0][count:]
-        return b"".join(taken)
+    def _finish_frame(self, data: bytes) -> int:
+        """Go on with a frame whose start came earlier. Returns how much of the data belongs to it."""
+        self._chunks.append(memoryview(data))
+        self._held += len(data)
+        if len(self._chunks[0]) < _LONGEST_HEAD_BYTES:
+            self._chunks = [memoryview(b"".join(self._chunks))]
+        if self._held < _HEAD.size:
+            return len(data)
+        length, number, kind, method_length = _HEAD.unpack_from(first := self._chunks[0])
+        if length > self.max_body_bytes:
+            self.abort()
+        if (spare := self._held - (start := _HEAD.size + method_length) - length) < 0 or not self.transport:
+            return len(data)
+        chunks, self._chunks, self._held = self._chunks, [], 0
+        chunks[-1] = chunks[-1][: len(chunks[-1]) - spare]
+        chunks[0] = chunks[0][start:]
+        self.on_frame(kind, number, bytes(first[_HEAD.size : start]), b"".join(chunks))
+        return len(data) - int(spare)

@@ -48,6 +48,10 @@ class Peers:
         """
         return await self._link(node, role, body).call(method, body)
 
+    def start(self, node: Node, role: Role, method: str, body: Bytes) -> asyncio.Future[bytes]:
+        """`call`, for a caller who would otherwise need a task. It may raise `Unavailable` at once."""
+        return self._link(node, role, body).call(method, body)
+
     def tell(self, node: Node, role: Role, method: str, body: Bytes) -> None:
         """Give a node a hint, which may never arrive."""
         self._link(node, role, body).tell(method, body)

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from functools import partial
 from time import monotonic
+from typing import Any
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.config import Node
@@ -12,6 +13,7 @@ from hedgerow.cluster.replicas.messages import NAME_BYTES, Inspection, ask
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Bytes
+from hedgerow.tasks import spawn
 
 BACKLOG_BYTES = 48 << 20
 """A node this far behind is sent only the copies that a majority needs. Repair fetches the rest."""
@@ -27,7 +29,6 @@ class Writer:
         self._me = me
         self._disk = disk
         self._peers = peers
-        self._stragglers: set[asyncio.Task[Node]] = set()
         self._backlog: Counter[str] = Counter()
 
     async def put(self, name: str, data: Bytes) -> None:
@@ -54,24 +55,36 @@ class Writer:
         untried = sorted(owners, key=self._lags)
         failed: list[Node] = []
         errors: list[str] = []
-        running: dict[asyncio.Task[Node], Node] = {}
+        running: dict[asyncio.Future[Any], Node] = {}
         needed = self._placement.majority
+        loop = asyncio.get_running_loop()
+        news, ended = loop.create_future(), list[asyncio.Future[Any]]()
+
+        def note(copy: asyncio.Future[Any]) -> None:
+            ended.append(copy)
+            is_failure = copy.cancelled() or copy.exception()  # Repair makes up for a straggler's.
+            if (is_failure or len(ended) >= needed) and not news.done():
+                news.set_result(None)
+
+        def follow(copy: asyncio.Future[Any], node: Node) -> None:
+            running[copy] = node
+            copy.add_done_callback(note)
+
         try:
             while needed > 0:
                 while untried and (len(running) < needed or not self._lags(untried[0])):
-                    node = untried.pop(0)
-                    running[asyncio.create_task(self._send(node, name, body))] = node
+                    follow(self._start(untried[0], name, body), untried.pop(0))
                 while failed and len(running) < needed:
-                    node = failed.pop(0)
-                    if stand_ins := self._placement.stand_ins(name, node.zone):
-                        running[asyncio.create_task(self._send_any(stand_ins, name, body))] = stand_ins[0]
+                    if stand_ins := self._placement.stand_ins(name, failed.pop(0).zone):
+                        follow(spawn(self._send_any(stand_ins, name, body)), stand_ins[0])
                 if len(running) < needed:
                     raise Unavailable(f"too few zones took object {name}: {'; '.join(errors)}")
-                done, _ = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
-                    node = running.pop(task)
+                await news
+                news = loop.create_future()
+                while ended:
+                    node = running.pop(copy := ended.pop(0))
                     try:
-                        holders.append(task.result())
+                        holders.append(copy.result() or node)
                         needed -= 1
                     except Unavailable as error:
                         errors.append(str(error))
@@ -79,30 +92,33 @@ class Writer:
                             failed.append(node)
             return holders
         finally:
-            for task, node in running.items():
-                self._finish_later(task, node, max(len(body), LEAST_COST_BYTES))
+            for copy, node in running.items():
+                self._count_backlog(copy, node, max(len(body), LEAST_COST_BYTES))
 
     def _lags(self, node: Node) -> bool:
         return self._backlog[node.name] >= BACKLOG_BYTES or self._peers.is_suspect(node, "blobs")
 
-    async def _send(self, node: Node, name: str, body: bytes) -> Node:
+    def _start(self, node: Node, name: str, body: bytes) -> asyncio.Future[Any]:
+        """Its result is empty."""
         if node.name == self._me.name:
-            await self._disk.objects.put(name, memoryview(body)[NAME_BYTES:])
-        else:
-            await self._peers.call(node, "blobs", "put", body)
-        return node
+            return self._disk.objects.start_put(name, memoryview(body)[NAME_BYTES:])
+        try:
+            return self._peers.start(node, "blobs", "put", body)
+        except Unavailable as error:
+            refused = asyncio.get_running_loop().create_future()
+            refused.set_exception(error)
+            return refused
 
     async def _send_any(self, nodes: list[Node], name: str, body: bytes) -> Node:
-        best = sorted(nodes, key=self._lags)[:2]
-        return await first_answer((partial(self._send, node, name, body) for node in best), None)
+        async def send(node: Node) -> Node:
+            await self._start(node, name, body)
+            return node
 
-    def _finish_later(self, task: asyncio.Task[Node], node: Node, cost: int) -> None:
+        return await first_answer((partial(send, node) for node in sorted(nodes, key=self._lags)[:2]), None)
+
+    def _count_backlog(self, copy: asyncio.Future[Any], node: Node, cost: int) -> None:
         def finished(_: object) -> None:
-            self._stragglers.remove(task)
             self._backlog[node.name] -= cost
-            if not task.cancelled():
-                task.exception()  # Repair makes up for a failure.
 
-        self._stragglers.add(task)
         self._backlog[node.name] += cost
-        task.add_done_callback(finished)
+        copy.add_done_callback(finished)

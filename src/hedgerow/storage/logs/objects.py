@@ -1,5 +1,6 @@
 """A folder of objects in which small ones share a file, and those that arrive together one write."""
 
+import asyncio
 import fcntl
 import os
 import sys
@@ -8,15 +9,15 @@ from contextlib import suppress
 from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects, read_cached
-from hedgerow.storage.logs import records
+from hedgerow.storage.logs import records, writes
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, epoch_of, matches
 from hedgerow.storage.syncing import sync_folder
-from hedgerow.tasks import Batcher, Waiting
+from hedgerow.tasks import spawn
 
 RECORDS_A_WRITE = 256
 VIEWS_KEPT = 64
@@ -28,6 +29,7 @@ MARK_EPOCH = 0
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
 T = TypeVar("T")
+_Put: TypeAlias = tuple[str, Bytes, asyncio.Future[None]]
 
 
 class LoggedObjects(FolderObjects):
@@ -35,17 +37,26 @@ class LoggedObjects(FolderObjects):
 
     def __init__(self, path: str | Path) -> None:
         super().__init__(path)
-        self._appends: Batcher[tuple[str, Bytes], None] = Batcher(self._append_all)
+        self._waiting: list[_Put] = []
+        self._is_appending = False
         self._views: dict[int, View] = {}
         self._places: dict[str, tuple[str, int]] = {}
         """The file and offset at which an object was last read. Only a read that is verified may rely on it."""
 
     async def put(self, name: str, data: Bytes) -> None:
+        await self.start_put(name, data)
+
+    def start_put(self, name: str, data: Bytes) -> asyncio.Future[None]:
+        """`put`, for a caller who would otherwise need a task."""
         data = memoryview(data).cast("B")
         if super().holds(name) or len(data) > records.LARGEST_BYTES:
-            await super().put(name, data)
-        else:
-            await self._appends.submit((name, data))
+            return spawn(super().put(name, data))
+        loop = asyncio.get_running_loop()
+        self._waiting.append((name, data, stored := loop.create_future()))
+        if not self._is_appending:
+            self._is_appending = True
+            loop.call_soon(self._append_next)
+        return stored
 
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
         if span and (place := self._places.get(name)):
@@ -74,31 +85,48 @@ class LoggedObjects(FolderObjects):
         logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
         return list({*files, *logged}) if files else logged
 
-    async def _append_all(self, waiting: list[Waiting[tuple[str, Bytes], None]]) -> None:
-        waiting.sort(key=lambda each: each.item[0][:8])
-        for epoch, group in groupby(waiting, lambda each: epoch_of(each.item[0])):
-            members = list(group)
-            for start in range(0, len(members), RECORDS_A_WRITE):
-                batch = members[start : start + RECORDS_A_WRITE]
-                await self._append(epoch, [each.item for each in batch])
-                for each in batch:
-                    each.answer.set_result(None)
-
-    async def _append(self, epoch: int, objects: list[tuple[str, Bytes]]) -> None:
-        """The thread makes one system call, since after each it would wait for the interpreter."""
-        parts = [part for name, data in objects for part in records.frame(epoch, _digest(name), data)]
+    def _append_next(self) -> None:
+        """Write the puts that wait, of the oldest one's epoch."""
+        if not self._waiting:
+            self._is_appending = False
+            return
+        prefix, waiting, batch, self._waiting = self._waiting[0][0][:8], self._waiting, list[_Put](), []
+        for put in waiting:
+            (batch if len(batch) < RECORDS_A_WRITE and put[0].startswith(prefix) else self._waiting).append(
+                put
+            )
+        epoch = epoch_of(prefix)
+        parts = [part for name, data, _ in batch for part in records.frame(epoch, _digest(name), data)]
         size = sum(map(len, parts))
-        descriptor = self._open_begun(epoch, size)
-        if descriptor is None:
-            descriptor = await self._in_thread("write", partial(self._begin, epoch, size))
-        try:
-            written = await self._in_thread("write", partial(os.writev, descriptor, parts))
-        except Unavailable:
-            os.close(descriptor)
-            raise
-        os.close(descriptor)  # Not if cancelled: the thread may have yet to write.
-        if written < size:
-            raise Unavailable(f"cannot write objects in {self.path}: the disk took only a part")
+        done = partial(self._on_written, batch, size)
+
+        async def begin() -> None:
+            try:
+                descriptor = await self._in_thread("write", partial(self._begin, epoch, size))
+            except Exception as error:
+                return self._settle(batch, error)
+            writes.write_and_close(descriptor, parts, done)
+
+        if (descriptor := self._open_begun(epoch, size)) is None:
+            spawn(begin())
+        else:
+            writes.write_and_close(descriptor, parts, done)
+
+    def _on_written(self, batch: list[_Put], size: int, written: int) -> None:
+        if written == size:
+            return self._settle(batch, None)
+        cause = os.strerror(-written) if written < 0 else "the disk took only a part"
+        self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
+
+    def _settle(self, batch: list[_Put], error: Exception | None) -> None:
+        for _, _, stored in batch:
+            if stored.done():
+                continue
+            if error:
+                stored.set_exception(error)
+            else:
+                stored.set_result(None)
+        self._append_next()
 
     def _open_begun(self, epoch: int, size: int) -> int | None:
         """The log, locked for appending, if it has bytes: whoever wrote the first made its name durable."""
