@@ -12,7 +12,7 @@ import pyarrow as pa
 from hedgerow import Snapshot
 from hedgerow.client.batching.mixture import Mixture
 from hedgerow.client.batching.plan import ByDuration
-from hedgerow.client.shuffle import _mix
+from hedgerow.ordering.permutations import _mix
 
 ROWS, WINDOWS = 800_000_000, 1000
 
@@ -43,8 +43,10 @@ class Imagined(Snapshot):
 
 
 def read(mixture, number, windows):
-    rows = mixture.between(0, *(mixture.length * at // windows for at in (number, number + 1)))
-    return rows, np.concatenate([SPREADS[source.id](at) for source, at in mixture.divide(rows)])
+    rows = mixture.stream.between(0, *(mixture.stream.length * at // windows for at in (number, number + 1)))
+    return rows, np.concatenate(
+        [SPREADS[mixture.snapshots[source].id](at) for source, at in mixture.stream.divide(rows)]
+    )
 
 
 def deviation(rows, seconds):

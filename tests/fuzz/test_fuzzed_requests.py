@@ -66,6 +66,9 @@ def reads(node):
     job = protocol.Job(node.branch, scope.line, "p", ("k",), b"")
     samples = protocol.Samples.of(np.arange(3) + (pieces[0][0] << 16))
     ids, columns = pa.table({"id": ["a", "c"]}), ["id", "payload", "p/k"]
+    timed = (
+        node.store.create_branch(node.branch + "-timed").import_rows({"id": ["a", "b"], "d": [1.0, 2.0]}).id
+    )
     passes = questions.Passes(head, parse("id not in ['a'] and payload > b'A'").encode())
     return [
         (messages.ListPieces(head, 0, 3, columns), None),
@@ -79,6 +82,7 @@ def reads(node):
         (questions.Tally(passes, [0]), None),
         (questions.GetParts(passes, [0]), None),
         (questions.Sift(head, 0, b"\xa0", columns), None),
+        (questions.Tally(questions.Spills([(timed, 5)], 2, "0", "d", 60.0, 9, 1), [0]), None),
         (questions.Locate(head), ids),
         (messages.ListCommits([head], 5, True), None),
         (messages.ListWaypoints(head), None),

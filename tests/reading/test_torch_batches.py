@@ -1,5 +1,6 @@
 """`Batches` makes one sequence for any ranks and workers, by size or by duration, from one corpus or several."""
 
+import contextlib
 import hashlib
 import itertools
 import pickle
@@ -12,8 +13,8 @@ import pytest
 
 import hedgerow
 from hedgerow import InvalidInput, NotFound, Snapshot
-from hedgerow.client import shuffle
 from hedgerow.client.batching import plan
+from hedgerow.ordering.permutations import stratified
 
 torch = pytest.importorskip("torch")
 
@@ -57,9 +58,9 @@ def flat(batches):
 
 @pytest.mark.parametrize("count", [1, 2, 255, 257, 1023, 2049, 70_001])
 def test_the_stratified_order_is_a_permutation_however_it_is_cut(count):
-    whole = shuffle.stratified(count, 5, 0, count)
+    whole = stratified(count, 5, 0, count)
     assert np.array_equal(np.sort(whole), np.arange(count))
-    assert np.array_equal(shuffle.stratified(count, 5, count // 3, count), whole[count // 3 :])
+    assert np.array_equal(stratified(count, 5, count // 3, count), whole[count // 3 :])
 
 
 @pytest.mark.parametrize("mode", MODES, ids=str)
@@ -228,3 +229,32 @@ def test_the_sequence_never_changes(corpus):
         batches.seek(2, 100)
         found.append(numbers(batches))
     assert hashlib.sha256(repr(found).encode()).hexdigest()[:16] == "0d41104623e907e5"
+
+
+def test_the_store_counts_the_spills_for_all_readers(store, n, small_windows, monkeypatch):
+    monkeypatch.setattr(plan, "_SAMPLED_WINDOWS", 1)
+    sources = []
+    for name, rows, weight in ("a", 3000, 2), ("b", 700, 1):
+        store.create_branch(n[name]).import_rows({"id": list(map(str, range(rows))), "duration": clips(rows)})
+        sources.append((store.snapshot(n[name]), weight))
+    by_duration = Batches(sources, ["id"], max_duration=60)._plan
+    with monkeypatch.context() as patch:
+        patch.setattr(plan.ByDuration, "question", lambda *_: None)
+        alone = plan.Epoch(by_duration, 1)
+        spilled = range(by_duration.regular, alone.count())
+        wanted = [batch.tolist() for batch in alone.batches(spilled)]
+    planned, window = [], plan.ByDuration.window
+    monkeypatch.setattr(plan.ByDuration, "window", lambda *given: planned.append(given) or window(*given))
+    shared = plan.Epoch(by_duration, 1)
+    assert (shared.count(), planned) == (spilled.stop, []) and len(spilled) > 10
+    assert [batch.tolist() for batch in shared.batches(spilled)] == wanted
+
+
+def test_the_store_names_a_clip_that_is_too_long(corpus, small_windows):
+    seconds = clips(2000)
+    for at in range(0, 2000, 100):  # One that the quota's sample does not meet.
+        with contextlib.suppress(InvalidInput):
+            batches = Batches(corpus(np.where(np.arange(2000) == at, 99, seconds)), ["n"], max_duration=60)
+            break
+    with pytest.raises(InvalidInput, match=f"99.0 for '{at}'"):
+        batches.count()

@@ -128,8 +128,9 @@ def test_resuming_in_another_layout_is_refused(pin):
 
     unchecked = make()
     next(iter(unchecked))
-    with pytest.warns(UserWarning, match="layout"):
-        unchecked.set_epoch(0, start=5)
+    unchecked.set_epoch(0, start=5)
+    assert "layout=(1, 2)" in refusal(DataLoader(unchecked, None, num_workers=2))
+    unchecked.set_epoch(0, start=5, layout=(1, 2))
     assert numbers(unchecked, num_workers=2) == whole[5:]
 
 

@@ -20,6 +20,8 @@ COMMANDS = {
     "log": ("read:log", "List a ref's commits."),
     "show": ("read:show", "Describe a ref: its commit, rows, columns and keys."),
     "get": ("read:get", "Print samples by id."),
+    "head": ("query:head", "Print the first samples, or the first that pass a filter."),
+    "sql": ("query:sql", "Run a DuckDB query on a ref."),
     "diff": ("changes:diff", "Show the rows and keys that differ between two refs."),
     "history": ("changes:history", "Show which commit gave a sample each of its values."),
     "copy": ("copy:copy", "Copy a pin to another store, with the same digest."),

@@ -31,6 +31,10 @@ Group: TypeAlias = Stretch | I64
 """Some rows that pass. An array has their ascending positions."""
 
 
+def positions_in(group: Group) -> I64:
+    return np.flatnonzero(group.passes) + group.start if isinstance(group, Stretch) else group
+
+
 class Listed:
     """For a filter that names ids. They are looked up, and only their rows are tested."""
 

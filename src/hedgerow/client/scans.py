@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.client import shuffle
-from hedgerow.client.filters import Group, Passed, Stretch
+from hedgerow.client.filters import Group, Passed, Stretch, positions_in
 from hedgerow.client.streams import BATCH_BYTES, BATCH_ROWS, Source, prefetch
 from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64
@@ -29,13 +29,15 @@ def filtered(source: Source, schema: pa.Schema, groups: Iterable[Group]) -> Iter
 
     def sift(group: Group) -> pa.Table | I64:
         """The rows, or else their positions."""
-        if not isinstance(group, Stretch):
-            return group
-        if is_narrow and np.count_nonzero(group.passes) * _SPARSEST_SIFT > len(group.passes):
+        if (
+            is_narrow
+            and isinstance(group, Stretch)
+            and np.count_nonzero(group.passes) * _SPARSEST_SIFT > len(group.passes)
+        ):
             request = Sift(source.commit, group.start, np.packbits(group.passes).tobytes(), columns)
             if (table := source.session.exchange(request)[1]) is not None:
                 return table
-        return np.flatnonzero(group.passes) + group.start
+        return positions_in(group)
 
     sifted = prefetch(sift, groups) if is_narrow else map(sift, groups)
     for is_read, found in groupby(sifted, lambda each: isinstance(each, pa.Table)):

@@ -5,20 +5,26 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain, islice
 from numbers import Integral
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.client import filters, scans
+from hedgerow.client import display, filters, scans
 from hedgerow.client.session import Session
 from hedgerow.client.shuffle import buffers, default_buffer_rows
 from hedgerow.client.streams import Source
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.filters import Where, parse
+from hedgerow.filters.bits import are_narrow
 from hedgerow.service import messages
+
+if TYPE_CHECKING:
+    import polars
+    import pyarrow.dataset
 
 
 @dataclass(frozen=True)
@@ -116,6 +122,28 @@ class Snapshot:
         asked = pa.table({"position": wanted if where is None else self._passed(where).positions(wanted)})
         return self._source.look_up(messages.Take(self.id, schema.names), asked)
 
+    def head(
+        self, rows: int = 10, columns: Sequence[str] | None = None, *, where: Where | None = None
+    ) -> pa.Table:
+        """The first rows, or the first that pass a filter. It looks no further than it must."""
+        rows = whole_number("rows", rows, 0)
+        if where is None:
+            return self.take(np.arange(min(rows, self.count())), columns)
+        groups = map(filters.positions_in, self._passed(where).groups(None))
+        return self.take(list(islice(chain.from_iterable(groups), rows)), columns)
+
+    def to_dataset(self) -> pyarrow.dataset.Dataset:
+        """An Arrow dataset for DuckDB. Each query reads only the columns and rows that it needs."""
+        from hedgerow.client.dataset import Dataset
+
+        return Dataset(self)
+
+    def to_polars(self) -> polars.LazyFrame:
+        """A `LazyFrame`. Each query reads only the columns and rows that it needs."""
+        from hedgerow.client.frames import lazy_frame
+
+        return lazy_frame(self)
+
     def missing(self, producer: str, key: str, ids: Any = None) -> pa.RecordBatchReader:
         """The ids, of all rows or of those given, that have no revision of a key."""
         if ids is not None:
@@ -126,6 +154,18 @@ class Snapshot:
             raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
         batches = self._source.missing(producer, key, self.count() - self.count(f"{producer}/{key}"))
         return pa.RecordBatchReader.from_batches(self._select(["id"]), batches)
+
+    def __len__(self) -> int:
+        return self.count()
+
+    def __bool__(self) -> bool:
+        """Even an empty snapshot is one."""
+        return True
+
+    def _repr_html_(self) -> str:
+        narrow = [each.name for each in islice(self.schema, display.MOST_COLUMNS) if are_narrow([each])]
+        first = self.head(display.FIRST_ROWS, narrow)
+        return display.as_html(self.id, self.count(), self.schema, self.keys(), first)
 
     def __arrow_c_schema__(self) -> Any:
         return self.schema.__arrow_c_schema__()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable
 
-from hedgerow.client.batching import DURATION_KEY as DURATION_KEY
+from hedgerow.ordering import DURATION_KEY as DURATION_KEY
 
 # In order of preference.
 ID_COLUMNS = ("id", "utt_id", "utterance_id", "sample_id", "clip_id", "uttid", "utt", "key")

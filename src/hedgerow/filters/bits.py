@@ -9,6 +9,9 @@ from numpy.typing import NDArray
 from hedgerow.format.claims import Mask
 from hedgerow.values import storage_type
 
+SPAN_ROWS = 1 << 18
+WIDE_SPAN_ROWS = 1 << 12
+
 
 def are_narrow(fields: Iterable[pa.Field]) -> bool:
     """Whether none is of a type for audio, vectors and the like."""

@@ -8,12 +8,9 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.filters import steps, terms
-from hedgerow.filters.bits import are_narrow
+from hedgerow.filters.bits import SPAN_ROWS, WIDE_SPAN_ROWS, are_narrow
 from hedgerow.filters.text import parse_where
 from hedgerow.format.claims import Mask
-
-SPAN_ROWS = 1 << 18
-WIDE_SPAN_ROWS = 1 << 12
 
 
 class Filter:

@@ -4,10 +4,14 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hedgerow.filters.bits import SPAN_ROWS
 from hedgerow.request import Position, Request
 
 MAX_PARTS_ASKED = 64
 MAX_LOCATED = 1 << 17
+MAX_SOURCES = 1024
+WINDOWS_A_PART = 16
+_Count: TypeAlias = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 _Parts: TypeAlias = Annotated[list[Position], msgspec.Meta(max_length=MAX_PARTS_ASKED)]
 
 
@@ -18,7 +22,20 @@ class Passes(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     where: bytes
 
 
-Question: TypeAlias = Passes
+class Spills(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """How many batches each of an epoch's `Windows` has over its quota. A part has a `u16` for each of its windows."""
+
+    sources: Annotated[list[tuple[str, _Count]], msgspec.Meta(min_length=1, max_length=MAX_SOURCES)]
+    """Each commit, and its share of the stream."""
+    windows: _Count
+    seed: Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,4000}\Z")]
+    column: str
+    max_duration: float
+    most_rows: _Count
+    quota: _Count
+
+
+Question: TypeAlias = Passes | Spills
 
 
 class Tally(Request[dict[int, int]], frozen=True):
@@ -40,7 +57,7 @@ class Sift(Request[None], frozen=True):
 
     commit: str
     start: Position
-    bits: Annotated[bytes, msgspec.Meta(max_length=1 << 15)]
+    bits: Annotated[bytes, msgspec.Meta(max_length=SPAN_ROWS // 8)]
     columns: Annotated[list[str], msgspec.Meta(min_length=1)]
 
 

@@ -59,7 +59,7 @@ class Batches(Resumable):
         self.seek(epoch)
 
     def count(self, epoch: int = 0) -> int:
-        """The batches of all ranks in an epoch. With `max_duration` it reads every duration."""
+        """The batches of all ranks in an epoch. With `max_duration` the store reads every duration, once."""
         return Epoch(self._plan, whole_number("epoch", epoch, 0)).count()
 
     def __len__(self) -> int:

@@ -18,6 +18,11 @@ from hedgerow.torch.passes import Resumable
 Transform = Callable[[dict[str, Any]], Any]
 
 _ROWS_AT_ONCE = 64
+_UNKNOWN_LAYOUT = (
+    "start would repeat and skip rows unless the numbers of ranks and workers are as when it was counted, which this"
+    " process cannot know. Save dataset.layout with the checkpoint, and resume by set_epoch(epoch, start, layout=...)."
+    " If those numbers have not changed, that is layout=({}, {}). Or use hedgerow.torch.Batches, which resumes on any"
+)
 
 
 class IterableDataset(Resumable):
@@ -71,12 +76,6 @@ class IterableDataset(Resumable):
                 raise InvalidInput(f"layout must be (ranks, workers), not {layout!r:.80}")
             ranks, workers = whole_number("ranks", layout[0], 1), whole_number("workers", layout[1], 0)
             self._cursor.layout = ranks, max(workers, 1)
-        if start and not self.layout:
-            warnings.warn(
-                "start gives the wrong rows unless the numbers of ranks and workers are as before. Save"
-                " dataset.layout and pass it as layout= to have that checked, or use hedgerow.torch.Batches",
-                stacklevel=2,
-            )
         self._move(epoch, start)
 
     def __len__(self) -> int:
@@ -88,6 +87,10 @@ class IterableDataset(Resumable):
         workers, size = len(rows), self._batch_size or 1
         if start and caller.loader.prepared and caller.ranks > 1:
             raise InvalidInput(f"a loader that Accelerate divides cannot resume from start: {LEAVE_OUT}")
+        if start and not self.layout:
+            if workers > 1:
+                raise InvalidInput(_UNKNOWN_LAYOUT.format(ranks, workers))
+            warnings.warn(_UNKNOWN_LAYOUT.format(ranks, workers), stacklevel=2)
         if start and (before := self.layout) and before != (ranks, workers):
             raise InvalidInput(
                 f"start counts items of {before[0]} ranks with {before[1]} workers each, and now there are {ranks}"

@@ -3,23 +3,26 @@
 The stream of rows is cut into windows, and each window into the same number of batches, its quota. So the number
 of a batch names its window, and a reader looks at no other. By duration, the quota comes from a sample of the windows.
 One that needs fewer batches halves some, and one that needs more spills the rest to the end of the epoch.
-Only to find those must a reader have looked at every window.
+To find those, every window must have been counted, which the store does once for all readers.
 """
 
 from collections.abc import Iterator
 from functools import cached_property
-from itertools import pairwise
 
 import numpy as np
 
-from hedgerow.client import shuffle
-from hedgerow.client.batching import durations
+from hedgerow.client import questions
 from hedgerow.client.batching.mixture import Mixture
+from hedgerow.client.session import Session
 from hedgerow.format.claims import I64
+from hedgerow.ordering.durations import Windows, columns_of
+from hedgerow.ordering.permutations import noise
+from hedgerow.service.questions import MAX_SOURCES, WINDOWS_A_PART, Spills
 
 _WINDOW_ROWS = 1 << 14
 _LEAST_QUOTA = 16
 _SAMPLED_WINDOWS = 4
+_FEW_WINDOWS = 4
 
 
 class BySize:
@@ -28,15 +31,17 @@ class BySize:
     def __init__(self, mixture: Mixture, seed: int | None, batch_size: int) -> None:
         self._mixture, self._seed, self._size = mixture, seed, batch_size
         self.quota = max(_WINDOW_ROWS // batch_size, _LEAST_QUOTA)
-        self.regular = -(-mixture.length // batch_size)
+        self.regular = -(-mixture.stream.length // batch_size)
         """How many batches come before the spilled ones."""
         self.may_spill = range(0)
 
     def window(self, epoch: int, number: int) -> list[I64]:
         seed, step = _seed(self._seed, epoch), self.quota * self._size
-        rows = self._mixture.between(seed, number * step, min((number + 1) * step, self._mixture.length))
+        rows = self._mixture.stream.between(
+            seed, number * step, min((number + 1) * step, self._mixture.stream.length)
+        )
         if seed is not None or len(self._mixture.snapshots) > 1:
-            rows = rows[np.argsort(shuffle.noise(seed or 0, f"window {number}", len(rows)))]
+            rows = rows[np.argsort(noise(seed or 0, f"window {number}", len(rows)))]
         return [rows[start : start + self._size] for start in range(0, len(rows), self._size)]
 
 
@@ -48,27 +53,43 @@ class ByDuration:
     ) -> None:
         self._mixture, self._seed, self._most_rows = mixture, seed, batch_size or _WINDOW_ROWS
         self._max_duration, self._column = max_duration, column
-        windows = -(-mixture.length // _WINDOW_ROWS)
+        windows = -(-mixture.stream.length // _WINDOW_ROWS)
         self.may_spill = range(windows)
         self.quota = 1
         if windows:
             sample = {windows * at // _SAMPLED_WINDOWS for at in range(_SAMPLED_WINDOWS)}
-            self.quota = min(max(len(self.window(0, number)) for number in sample), mixture.length // windows)
+            self.quota = min(
+                max(len(self.window(0, number)) for number in sample), mixture.stream.length // windows
+            )
         self.regular = self.quota * windows
 
     def window(self, epoch: int, number: int) -> list[I64]:
-        seed, mixture = _seed(self._seed, epoch) or 0, self._mixture
-        start, stop = (mixture.length * at // len(self.may_spill) for at in (number, number + 1))
-        rows = mixture.between(seed, start, stop)
-        seconds = np.concatenate(
-            [durations.read(*part, self._column, self._max_duration) for part in mixture.divide(rows)]
-        )
-        order = durations.longest_first(seconds, shuffle.noise(seed, f"window {number}", len(rows)))
-        bounds = durations.cut(seconds[order], self._max_duration, self._most_rows, self.quota)
-        batches = [rows[order[start:stop]] for start, stop in pairwise(bounds)]
-        return [
-            batches[at] for at in np.argsort(shuffle.noise(seed, f"batches {number}", len(batches))).tolist()
+        windows, parts = self._windows(epoch), []
+        rows = windows.rows(number)
+        for source, positions in windows.stream.divide(rows):
+            snapshot = self._mixture.snapshots[source]
+            found = snapshot.take(positions, columns_of(snapshot.schema, self._column))
+            seconds, unfit = windows.seconds(found)
+            if unfit is not None:
+                raise windows.refusal(found, unfit, snapshot.take([positions[unfit]], ["id"]))
+            parts.append(seconds)
+        return windows.batches(number, rows, np.concatenate(parts))
+
+    def question(self, epoch: int) -> tuple[Session, Spills] | None:
+        """Whom to ask for the spills, unless no one store has all the sources."""
+        snapshots, windows = self._mixture.snapshots, self._windows(epoch)
+        session = snapshots[0].session
+        if len(snapshots) > MAX_SOURCES or any(each.session.target != session.target for each in snapshots):
+            return None
+        sources = [
+            (snapshot.id, share) for snapshot, share in zip(snapshots, windows.stream.shares, strict=True)
         ]
+        limits = self._max_duration, min(self._most_rows, _WINDOW_ROWS), self.quota
+        return session, Spills(sources, windows.total, str(windows.seed), self._column, *limits)
+
+    def _windows(self, epoch: int) -> Windows:
+        seed, limits = _seed(self._seed, epoch) or 0, (self._max_duration, self._most_rows, self.quota)
+        return Windows(self._mixture.stream, len(self.may_spill), seed, self._column, *limits)
 
 
 class Epoch:
@@ -80,7 +101,6 @@ class Epoch:
         self._spills: dict[int, int] = {}
 
     def count(self) -> int:
-        """Where windows may spill, this plans every one that was not yet planned."""
         return self._plan.regular + int(self._spilled_before[-1])
 
     def batches(self, numbers: range) -> Iterator[I64]:
@@ -88,22 +108,47 @@ class Epoch:
         for number in numbers:
             window, at = divmod(number, plan.quota)
             if (spilled := number - plan.regular) >= 0:
-                window = int(self._spilled_before.searchsorted(spilled, "right")) - 1
-                at = plan.quota + spilled - int(self._spilled_before[window])
+                part, spilled = _find(self._spilled_before, spilled)
+                window, spilled = _find(np.cumsum([0, *self._spills_in(part)]), spilled)
+                window, at = part * WINDOWS_A_PART + window, plan.quota + spilled
             yield self._window(window)[at]
 
     @cached_property
+    def _question(self) -> tuple[Session, Spills] | None:
+        """A reader that has planned nearly every window counts the rest itself."""
+        plan = self._plan
+        lacks_many = len(plan.may_spill) - len(self._spills) > _FEW_WINDOWS
+        return plan.question(self._epoch) if isinstance(plan, ByDuration) and lacks_many else None
+
+    @cached_property
     def _spilled_before(self) -> I64:
-        for number in self._plan.may_spill:
+        """By parts of several windows."""
+        parts = len(self._plan.may_spill[::WINDOWS_A_PART])
+        if self._question:
+            return questions.totals(*self._question, parts)
+        return np.cumsum([0, *(sum(self._spills_in(part)) for part in range(parts))])
+
+    def _spills_in(self, part: int) -> list[int]:
+        numbers = self._plan.may_spill[part * WINDOWS_A_PART :][:WINDOWS_A_PART]
+        if self._question and not all(number in self._spills for number in numbers):
+            found = questions.fetch(*self._question, [part])[part]
+            self._spills.update(zip(numbers, np.frombuffer(found, "<u2").tolist(), strict=True))
+        for number in numbers:
             if number not in self._spills:
                 self._window(number)
-        return np.cumsum([0, *(self._spills[number] for number in self._plan.may_spill)])
+        return [self._spills[number] for number in numbers]
 
     def _window(self, number: int) -> list[I64]:
         if self._held[0] != number:
             self._held = number, self._plan.window(self._epoch, number)
             self._spills[number] = len(self._held[1]) - self._plan.quota
         return self._held[1]
+
+
+def _find(before: I64, index: int) -> tuple[int, int]:
+    """Which stretch holds an index, given where each starts, and how far into it."""
+    at = int(before.searchsorted(index, "right")) - 1
+    return at, index - int(before[at])
 
 
 def _seed(seed: int | None, epoch: int) -> int | None:

@@ -13,6 +13,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.service import questions
 from hedgerow.service.handlers.reading import column_of, version_at
 from hedgerow.service.registry import handler
+from hedgerow.service.spilling import Spilling
 from hedgerow.tasks import map_eagerly
 
 _PARTS_AT_ONCE = 8
@@ -47,13 +48,15 @@ async def locate_ids(engine: Engine, request: questions.Locate, data: pa.Table) 
     return pa.table({"position": await locate(engine, version, values.canonical(ids))})
 
 
-async def _pose(engine: Engine, question: questions.Question) -> Passing:
+async def _pose(engine: Engine, question: questions.Question) -> Passing | Spilling:
+    if isinstance(question, questions.Spills):
+        return Spilling(engine, question, [await version_at(engine, each) for each, _ in question.sources])
     return await Passing.of(
         engine, question.commit, await version_at(engine, question.commit), question.where
     )
 
 
-async def _parts(engine: Engine, posed: Passing, numbers: list[int]) -> list[Part]:
+async def _parts(engine: Engine, posed: Passing | Spilling, numbers: list[int]) -> list[Part]:
     if max(numbers, default=-1) >= (most := min(posed.parts, MAX_PARTS)):
         raise InvalidInput(f"the answer has only {most:,} parts")
     return await map_eagerly(

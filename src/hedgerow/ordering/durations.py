@@ -1,6 +1,8 @@
 """Cutting clips into batches of like length."""
 
 from bisect import insort
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -8,10 +10,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 from pyarrow import types
 
-from hedgerow.client.batching import DURATION_KEY
-from hedgerow.client.snapshot import Snapshot
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, U64
+from hedgerow.ordering import DURATION_KEY
+from hedgerow.ordering.permutations import noise
+from hedgerow.ordering.stream import Stream
 
 Seconds = NDArray[np.float64]
 
@@ -23,9 +26,8 @@ _MOST_PADDING = 0.045
 _TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
-def columns_of(snapshot: Snapshot, column: str) -> list[str]:
+def columns_of(schema: pa.Schema, column: str) -> list[str]:
     """The columns that give a clip's seconds. The first that is not null counts."""
-    schema = snapshot.schema
     present = [
         name for name in ([DURATION_KEY] if column == "duration" else []) + [column] if name in schema.names
     ]
@@ -41,18 +43,45 @@ def columns_of(snapshot: Snapshot, column: str) -> list[str]:
     return usable
 
 
-def read(snapshot: Snapshot, positions: I64, column: str, max_duration: float) -> Seconds:
-    found = snapshot.take(positions, columns_of(snapshot, column))
-    given = pc.coalesce(*map(_as_seconds, found.columns))
-    seconds: Seconds = given.to_numpy()
-    if len(unfit := np.flatnonzero(~((seconds >= 0) & (seconds <= max_duration)))):
-        at = int(unfit[0])
-        sample = snapshot.take([positions[at]], ["id"])["id"][0].as_py()
-        raise InvalidInput(
-            f"{column!r} is {given[at]} for {sample!r}, but must be from 0 to max_duration, {max_duration:g}:"
-            " train on a pin whose filter leaves such rows out"
+class Windows(NamedTuple):
+    """One epoch's stream, in windows of about equal size. Each is cut into at least `quota` batches."""
+
+    stream: Stream
+    total: int
+    seed: int
+    column: str
+    max_duration: float
+    most_rows: int
+    quota: int
+
+    def rows(self, number: int) -> I64:
+        return self.stream.between(
+            self.seed, *(self.stream.length * at // self.total for at in (number, number + 1))
         )
-    return seconds
+
+    def seconds(self, found: pa.Table) -> tuple[Seconds, int | None]:
+        """From the `columns_of` some clips, with the first of them that fits no batch."""
+        seconds: Seconds = _coalesced(found).to_numpy()
+        unfit = np.flatnonzero(~((seconds >= 0) & (seconds <= self.max_duration)))
+        return seconds, int(unfit[0]) if len(unfit) else None
+
+    def refusal(self, found: pa.Table, unfit: int, sample: pa.Table) -> InvalidInput:
+        return InvalidInput(
+            f"{self.column!r} is {_coalesced(found)[unfit]} for {sample['id'][0].as_py()!r}, but must be from 0 to"
+            f" max_duration, {self.max_duration:g}: train on a pin whose filter leaves such rows out"
+        )
+
+    def batches(self, number: int, rows: I64, seconds: Seconds) -> list[I64]:
+        order = longest_first(seconds, noise(self.seed, f"window {number}", len(rows)))
+        bounds = cut(seconds[order], self.max_duration, self.most_rows, self.quota)
+        batches = [rows[order[start:stop]] for start, stop in pairwise(bounds)]
+        return [
+            batches[at] for at in np.argsort(noise(self.seed, f"batches {number}", len(batches))).tolist()
+        ]
+
+
+def _coalesced(found: pa.Table) -> pa.ChunkedArray:
+    return pc.coalesce(*map(_as_seconds, found.columns))
 
 
 def _as_seconds(column: pa.ChunkedArray) -> pa.ChunkedArray:
@@ -61,9 +90,9 @@ def _as_seconds(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return column.cast(pa.float64(), safe=False)
 
 
-def longest_first(seconds: Seconds, noise: U64) -> I64:
+def longest_first(seconds: Seconds, chance: U64) -> I64:
     jitter = min(_JITTER_ROWS / len(seconds), _MOST_JITTER)
-    return np.argsort(-seconds * (1 + (noise >> np.uint64(11)) * (jitter / 2**53)), kind="stable")
+    return np.argsort(-seconds * (1 + (chance >> np.uint64(11)) * (jitter / 2**53)), kind="stable")
 
 
 def cut(seconds: Seconds, max_duration: float, most_rows: int, least_batches: int) -> list[int]:

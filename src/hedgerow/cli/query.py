@@ -1,0 +1,60 @@
+"""`hedgerow sql` and `head`."""
+
+from __future__ import annotations
+
+import click
+import pyarrow as pa
+
+from hedgerow import InvalidInput, Store
+from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.output import describe, echo_json, echo_table
+
+_ROWS_A_TABLE = 10_000
+
+
+@click.command()
+@click.argument("ref")
+@click.argument("query")
+@store_option
+@json_option
+def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
+    """Run a DuckDB QUERY, in which REF is the table `samples`. With --json, one object a line.
+
+    Put a key's name in double quotes, as in: select avg("pitch-v1/f0") from samples
+    """
+    import duckdb
+
+    with duckdb.connect(config={"python_enable_replacements": False}) as connection:
+        connection.register("samples", store.snapshot(ref).to_dataset())
+        try:
+            result = connection.sql(query)
+            for batch in () if result is None else result.to_arrow_reader(_ROWS_A_TABLE):
+                _echo_rows(pa.table(batch), as_json, None)
+        except BrokenPipeError:
+            raise
+        except (duckdb.Error, pa.ArrowException, OSError) as error:
+            raise InvalidInput(f"the query failed: {error!s:.1000}") from None
+
+
+@click.command()
+@click.argument("ref")
+@click.option("-n", "--limit", type=click.IntRange(0), default=10, help="How many samples. Default: 10.")
+@click.option("-c", "--column", "columns", multiple=True, help="Print only this column. Can be repeated.")
+@click.option("--where", metavar="FILTER", help="Only the samples that pass, such as \"lang == 'en'\".")
+@store_option
+@json_option
+def head(
+    store: Store, ref: str, limit: int, columns: tuple[str, ...], where: str | None, as_json: bool
+) -> None:
+    """Print the first samples of REF. With --json, one object a line."""
+    wanted = list(dict.fromkeys(["id", *columns])) if columns else None
+    _echo_rows(store.snapshot(ref).head(limit, wanted, where=where), as_json, None if columns else 60)
+
+
+def _echo_rows(table: pa.Table, as_json: bool, width: int | None) -> None:
+    if as_json:
+        for row in table.to_pylist():
+            echo_json(row)
+    else:
+        cells = ([describe(value, width) for value in column.to_pylist()] for column in table.columns)
+        echo_table(table.column_names, zip(*cells, strict=True))

@@ -1,0 +1,42 @@
+"""A snapshot in a notebook. All that is stored is escaped."""
+
+from html import escape
+
+import pyarrow as pa
+
+MOST_COLUMNS = 100
+FIRST_ROWS = 3
+_MOST_CHARACTERS = 60
+
+
+def as_html(commit: str, rows: int, schema: pa.Schema, keys: dict[str, int], first: pa.Table) -> str:
+    """A line for each column. `first` has the first rows of those that are cheap to read."""
+
+    def line(tag: str, *cells: object) -> str:
+        return (
+            "<tr>" + "".join(f'<{tag} style="text-align: left">{_shown(c)}</{tag}>' for c in cells) + "</tr>"
+        )
+
+    lines = [line("th", "column", "type", "coverage", *(f"row {at}" for at in range(len(first))))]
+    for field in list(schema)[:MOST_COLUMNS]:
+        values = first[field.name] if field.name in first.column_names else ["…"] * len(first)
+        coverage = f"{keys[field.name]:,} of {rows:,}" if field.name in keys else ""
+        lines.append(line("td", field.name, field.type, coverage, *map(_text, values)))
+    more = f", of which the first {MOST_COLUMNS} are shown" * (len(schema) > MOST_COLUMNS)
+    title = f"Snapshot <code>{_shown(commit)}</code>: {rows:,} rows and {len(schema):,} columns{more}"
+    return f"<p>{title}</p><table>{''.join(lines)}</table>"
+
+
+def _text(value: pa.Scalar | str) -> str:
+    """Arrow's own text, since Python cannot hold every date."""
+    if isinstance(value, str):
+        return value
+    if value.type == pa.string() and value.is_valid:
+        return repr(value.as_py()[: _MOST_CHARACTERS + 1])
+    return str(pa.repeat(value, 1).to_string(top_level_indent=0, skip_new_lines=True))[1:-1]
+
+
+def _shown(value: object) -> str:
+    text = str(value)
+    text = text if len(text) <= _MOST_CHARACTERS else text[:_MOST_CHARACTERS] + "…"
+    return escape("".join(each if each.isprintable() else ascii(each)[1:-1] for each in text))

@@ -1,0 +1,157 @@
+"""DuckDB and Polars read only what a query needs, and give what they would for a table in memory."""
+
+import json
+import pickle
+import subprocess
+import sys
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+from click.testing import CliRunner
+
+from hedgerow.cli import main
+from hedgerow.client.session import Session
+
+ROWS, CLIP_BYTES = 2000, 2000
+TABLE = pa.table(
+    {
+        "id": [f"s{i}" for i in range(ROWS)],
+        "payload": [bytes([i % 256]) * CLIP_BYTES for i in range(ROWS)],
+        "lang": ["en", "de", "fr", None] * (ROWS // 4),
+        "n": range(ROWS),
+        "p/f": [1.0, float("nan"), None, -1.0] + [None] * (ROWS - 4),
+    }
+)
+NO_AUDIO, LOOK_UP = 80_000, 3 * CLIP_BYTES
+
+
+@pytest.fixture
+def pin(store, n):
+    branch = store.create_branch(n.main)
+    branch.import_rows(TABLE.drop_columns("p/f"))
+    branch.attach("p", {"id": TABLE["id"][:4], "f": TABLE["p/f"][:4]})
+    return store.pin(n.main, n.pin)
+
+
+@pytest.fixture
+def moved(monkeypatch):
+    """The sizes of the answers."""
+    sizes, exchange = [], Session.exchange
+
+    def weighing(session, request, data=None):
+        answer = exchange(session, request, data)
+        sizes.append(0 if answer[1] is None else answer[1].nbytes)
+        return answer
+
+    monkeypatch.setattr(Session, "exchange", weighing)
+    return sizes
+
+
+def test_duckdb(pin, moved):
+    pushed, plain = duckdb.connect(), duckdb.connect()
+    pushed.register("samples", pin.to_dataset())
+    plain.register("samples", TABLE)
+    for query, most_bytes in [
+        ("select lang, count(*) from samples group by all order by all", NO_AUDIO),
+        ("select count(*) from samples a join samples b using (id)", NO_AUDIO),
+        ("select * from samples where id = 's77'", LOOK_UP),
+        ("select * from samples where id in ('s77', 's1999', 'nope') and lang is not null", LOOK_UP),
+        ("select payload from samples where n < 10 and lang = 'en'", NO_AUDIO),
+        ("select n from samples where lang not in ('en', 'de')", NO_AUDIO),
+        ('select id from samples where "p/f" > 0', NO_AUDIO),
+        ("select * from samples where n < 0", 0),
+        ("select payload from samples limit 3", NO_AUDIO),
+    ]:
+        moved.clear()
+        assert pushed.sql(query).fetchall() == plain.sql(query).fetchall(), query
+        assert sum(moved) <= most_bytes, query
+
+
+def test_polars(pin, moved):
+    pushed, plain, id, n = pin.to_polars(), pl.LazyFrame(TABLE), pl.col("id"), pl.col("n")
+    for query, most_bytes in [
+        (lambda rows: rows.group_by("lang").len().sort("lang"), NO_AUDIO),
+        (lambda rows: rows.select(pl.len()), NO_AUDIO),
+        (lambda rows: rows.filter(id == "s77"), LOOK_UP),
+        (lambda rows: rows.filter((id == "s77") | (pl.lit("s5") == id), n > 5), LOOK_UP),
+        (lambda rows: rows.filter(id.is_in([f"s{i}" for i in range(1998, 3000)])), LOOK_UP),
+        (lambda rows: rows.filter((id == "s77") | (n == 5)), NO_AUDIO),
+        (lambda rows: rows.filter(~id.is_in(["s1"])).select(n.sum()), NO_AUDIO),
+        (lambda rows: rows.filter(pl.col("p/f") > 0), NO_AUDIO),
+        (lambda rows: rows.filter(id.str.contains("^s199")), NO_AUDIO),
+        (lambda rows: rows.filter(n > 100).select("lang"), NO_AUDIO),
+        (lambda rows: rows.filter(n < 0), NO_AUDIO),
+        (lambda rows: rows.head(2), LOOK_UP),
+        (lambda rows: rows.head(2).filter(id.is_in(["s1", "s9"])), LOOK_UP),
+        (lambda rows: rows.filter(n > 1990).head(2), NO_AUDIO),
+    ]:
+        moved.clear()
+        found, wanted = query(pushed).collect(), query(plain).collect()
+        assert found.equals(wanted) and found.schema == wanted.schema, query(plain).explain()
+        assert sum(moved) <= most_bytes, query(plain).explain()
+
+
+def test_a_dataset_reads_as_arrows_own_do(pin):
+    dataset, n = pickle.loads(pickle.dumps(pin.to_dataset().filter(pc.field("n") >= 10))), pc.field("n")
+    assert pin.to_dataset().to_table(columns=["n", "id"]) == TABLE.select(["n", "id"])
+    assert dataset.to_table(columns={"m": n + 1}, filter=n < 12).to_pydict() == {"m": [11, 12]}
+    assert (dataset.count_rows(), len(dataset.to_table(columns=[]))) == (ROWS - 10, ROWS - 10)
+    assert dataset.head(1, columns=["n"]) == dataset.take([0], columns=["n"]) == pa.table({"n": [10]})
+    assert max(map(len, dataset.to_batches(columns=["n"], batch_size=7))) == 7
+    with pytest.raises(OSError, match="has no files"):
+        dataset.sort_by("n")
+
+
+def test_a_snapshot_has_a_length_and_a_display(store, n, moved):
+    branch = store.create_branch(n.main)
+    empty = store.snapshot(n.main)
+    assert empty and len(empty) == 0 and "0 rows" in empty._repr_html_()
+    far = pa.array([2**60], pa.timestamp("s"))
+    branch.import_rows(
+        {"id": ["<script>\u202e" + "x" * 900], "payload": [bytes(9999)], "<b>": [{"<i>": 1}], "t": far}
+    )
+    snapshot = store.snapshot(n.main)
+    shown = snapshot._repr_html_()
+    assert len(snapshot) == 1 and "&lt;script&gt;" in shown and "&lt;b&gt;" in shown
+    assert not any(text in shown for text in ("<script>", "<b>", "<i>", "\u202e", "x" * 100))
+    assert sum(moved) < 9999
+
+
+def test_the_commands(pin, address, n):
+    def run(*arguments, status=0):
+        result = CliRunner().invoke(
+            main, arguments, env={"HEDGEROW_STORE": address[0], "HEDGEROW_TOKEN": address[1]}
+        )
+        assert result.exit_code == status, result.output
+        return result.output.splitlines()
+
+    query = "select lang, count(*) as n from samples where n < 5 and lang < 'f' group by all order by all"
+    assert run("sql", n.pin, query) == ["lang  n", '"de"  1', '"en"  2']
+    assert list(map(json.loads, run("sql", n.pin, query, "--json"))) == [
+        {"lang": "de", "n": 1},
+        {"lang": "en", "n": 2},
+    ]
+    assert "nope" in "".join(run("sql", n.pin, "select nope from samples", status=1))
+    assert len(run("head", n.pin)) == 11 and "2,000 bytes" in run("head", n.pin, "-n", "1")[1]
+    assert run("head", n.pin, "-n", "1", "-c", "n", "--where", "lang == 'fr'", "--json") == [
+        '{"id": "s2", "n": 2}'
+    ]
+    assert "500 rows" in run("pin", n.pin, n.french, "--where", "lang == 'fr'")[0]
+    assert f"subset of {n.pin}" in "".join(run("log", n.french, "-n", "1", "--oneline"))
+    assert "cannot read" in "".join(run("head", n.pin, "--where", "lang = 'fr'", status=1))
+
+
+def test_a_process_ends_cleanly_in_the_middle_of_a_scan(pin, address):
+    script = (
+        "import sys, duckdb, hedgerow\n"
+        "pin = hedgerow.connect(*sys.argv[2:]).snapshot(sys.argv[1])\n"
+        "samples = pin.to_dataset()\n"
+        "print(len(duckdb.sql('from samples limit 100').fetchall()), len(pin.to_polars().head(100).collect()))"
+    )
+    ended = subprocess.run(
+        [sys.executable, "-c", script, pin.id, *filter(None, address)], capture_output=True
+    )
+    assert (ended.returncode, ended.stdout, ended.stderr) == (0, b"100 100\n", b"")
