@@ -139,8 +139,9 @@ def run(seed, settings=()):
             while story.running:
                 await story.rest(2)
                 runner, told = Process(folder), set(story.history.told)
-                runner.latency = world.random.choice([0.001, 0.02, 0.3])
-                if world.random.random() < 0.3:
+                # Until one has ended, none is killed or so slow that it outlasts the story's processes.
+                runner.latency = world.random.choice([0.001, 0.02, 0.3] if made else [0.001, 0.02])
+                if made and world.random.random() < 0.3:
                     world.loop.call_later(world.random.expovariate(1), setattr, runner, "alive", False)
                 with suppress(Unavailable):
                     await back_up(lambda: world.random.choice(story.processes), folder, runner)
