@@ -256,7 +256,7 @@ def test_the_commands(store, tmp_path):
     def run(*args):
         result = CliRunner().invoke(main, list(map(str, args)))
         assert result.exit_code == 0, result.output
-        return result.output
+        return result.stdout
 
     assert "is whole" in run("backup", "--store", tmp_path / "store", "--to", tmp_path / "backup")
     restored = json.loads(run("restore", tmp_path / "backup", "--store", tmp_path / "new", "--json"))

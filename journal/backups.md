@@ -1,0 +1,37 @@
+# A backup is one scan of the refs, and the objects that their records name
+
+**Problem.** The only way to keep a store's history was to stop it and copy its disks. A backup must be of one instant,
+although `Refs` has no snapshots, and must finish although the collector deletes and replaces objects under it.
+The options below that have no figures were reasoned about, not built.
+
+**The instant.** Scanning in pages and mending the result from op records cannot recover a deleted ref's value, and would have
+to know every kind of key. But one `scan` is of one instant, and the archive and parking keep the ref store small. So a cut
+is a single scan. With 150,212 keys (about 45 MB) on three one-core nodes, a backup that had nothing to send took 2.5 s.
+A cut in three scans is planted in the simulator's tests, which catch it.
+
+**The objects.**
+
+| option | why not |
+| --- | --- |
+| List the source's objects | It costs the whole store each time, and silently omits those on absent nodes. |
+| Mark from the heads, as a full collection does | One round trip for each pack of the trunk, in series. It opens packs, lists every parked ref, and drops commits that can still be pinned by id. |
+| **Op records and the log** | Kept. The new records are the resident ones and the archive's new segments, so no index is needed. |
+
+**The collector.** A lease for the whole run would keep op records in the ref store for the hours that a first backup takes.
+A new kind of root would keep garbage for ever if the backup died. So the first pass holds nothing. If it loses an object, the
+next starts from a new cut under a short lease. An object that two cuts in a row need, and that neither pass could read, is really lost.
+
+**Writing to a backup** would reuse segment numbers that the store has since given out, so the next run would have to lose
+those writes or refuse for good. The folder is read-only instead, and restoring it in place is the explicit way out.
+
+**A restore keeps the target's id.** A new cluster has already marked its disks, and a node that was down would refuse the
+backup's id as a wrong disk. The store takes only the secret. It notes a hash of the cut, so that it may go on with the same backup.
+The worst hazard was an old process of the empty store: its collector would archive op records under the old secret, where
+nobody would find them. So no epoch opens during a restore, and the archiver checks the secret after it has read its fence.
+Nothing but the once-a-second look stops a front that was paused through a whole restore with a write in hand.
+
+**Values that hold revisions** (`collector/archived`, `collector/parked`) mean nothing in another ref store. They are left
+out, and one round does their work again.
+
+**Figures** are in [the manual](../docs/backup.md#cost). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
+same 5 MB. The likely cause is the resident op records, which the next rounds archive. On the cluster there was no such difference.
