@@ -96,6 +96,27 @@ def test_bundles_merge_in_tiers_and_replace_every_visit(tmp_path, cold_read, mon
     assert cold_read(store.snapshot("main")) == (expected(wanted), 0)
 
 
+def test_bundled_values_follow_what_is_undone(tmp_path, cold_read):
+    store = hedgerow.connect(str(tmp_path))
+    main, wanted, groups = load(store, "main"), np.full(ROWS, -1), parts(9, 40)
+    scatter(main, groups, wanted)
+    assert bundle(tmp_path).bundles
+    before = store.pin("main", "before")
+    detaches = [main.detach("p", ids=IDS.take(part[:50])) for part in groups[:20]]
+    store.revert(detaches[0].id, "main")
+    store.revert(main.remove(IDS.take(groups[:, 70])).id, "main")
+    left = wanted.copy()
+    left[groups[1:20, :50]] = -1
+    for _ in range(2):
+        assert (cold_read(store.snapshot("main"))[0], cold_read(before)[0]) == (
+            expected(left),
+            expected(wanted),
+        )
+        bundle(tmp_path)
+        store.gc()
+    assert store.check().findings == []
+
+
 def test_the_parts_of_an_abandoned_merge_outlive_collections_and_then_go(tmp_path, cold_read, monkeypatch):
     monkeypatch.setattr(bundler, "FAN_IN", 4)
     monkeypatch.setattr(bundler, "_PART_BYTES", 100_000)

@@ -13,9 +13,10 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.intake import checked_ids
 from hedgerow.engine.lookup import Found
 from hedgerow.engine.operation import writers
+from hedgerow.engine.row_revisions import Anchors
 from hedgerow.engine.version import Version
 from hedgerow.format import records
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, claim_addresses, claim_ids
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_addresses, claim_ids
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.outcomes import Commit
 
@@ -41,7 +42,8 @@ class _Write(NamedTuple):
 async def history(engine: Engine, version: Version, sample_id: str) -> list[tuple[Origin, pa.Array]]:
     """The writes of the row and then of each key, newest first, each with its value. A row's is null."""
     ids = checked_ids(pa.array([sample_id]))
-    sample = _Sample(engine, claim_ids(engine.store.secret, ids))
+    claims = claim_ids(engine.store.secret, ids)
+    sample = _Sample(engine, claims, await engine.index.probe(claims, await _log_end(engine)))
     found = await sample.find(version)
     lookup.require(ids, found.rows | found.revisions)
     cells: dict[_Cell, list[_Write]] = {}
@@ -52,12 +54,13 @@ async def history(engine: Engine, version: Version, sample_id: str) -> list[tupl
     return sorted(origins, key=lambda each: (each[0].producer or "", each[0].key or ""))
 
 
-class _Sample(NamedTuple):
-    engine: Engine
-    claims: Claims
+class _Sample:
+    def __init__(self, engine: Engine, claims: Claims, matches: Matches) -> None:
+        self.engine, self.claims, self._matches = engine, claims, matches
+        self._anchors: dict[int, Anchors] = {}
 
     async def find(self, version: Version) -> Found:
-        return await lookup.find(version, await lookup.probe(self.engine, version, self.claims), 1)
+        return await lookup.find(version, self._matches, 1)
 
     async def writes(self, version: Version) -> AsyncIterator[tuple[_Cell, _Write]]:
         segments = self.engine.segments
@@ -113,9 +116,12 @@ class _Sample(NamedTuple):
 
     async def _standing(self, version: Version, cell: _Cell, writes: Sequence[_Write]) -> _Write | None:
         found = await self.find(version)
+        row = int(found.revisions[0] or found.rows[0])
         if not cell.producer:
-            return next((w for w in writes if w.stored == (found.revisions[0] or found.rows[0])), None)
-        [anchors] = await row_revisions.anchors_of(self.engine.segments, found)
+            return next((write for write in writes if write.stored == row), None)
+        if row not in self._anchors:
+            [self._anchors[row]] = await row_revisions.anchors_of(self.engine.segments, found)
+        anchors = self._anchors[row]
         held = await version.holds(np.array([write.stored for write in writes]))
         own = (
             w
@@ -134,9 +140,7 @@ async def candidates(engine: Engine, version: Version, claims: Claims) -> I64:
 
 
 async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims) -> tuple[I64, I64]:
-    (end,) = await engine.refs.get(records.LOG_END)
-    assert end
-    upto = records.decode(end.value, type=int)
+    upto = await _log_end(engine)
     rows = np.unique((await engine.index.probe(claims, upto)).spread().addresses)
     producers = sorted(version.keys_by_producer())
     if not (producers and len(rows)):
@@ -152,6 +156,13 @@ async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims
     stored = matches.addresses + np.bitwise_count(matches.details & (bits[matches.queries] - np.uint64(1)))
     at = np.flatnonzero(meant)
     return np.append(rows, stored[at]), np.append(rows, rows[matches.queries[at] % len(rows)])
+
+
+async def _log_end(engine: Engine) -> int:
+    (end,) = await engine.refs.get(records.LOG_END)
+    assert end
+    last: int = records.decode(end.value, type=int)
+    return last
 
 
 async def _writers(engine: Engine, version: Version, addresses: I64) -> dict[int, Commit]:

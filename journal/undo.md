@@ -1,0 +1,55 @@
+# What a removal supersedes, and for how long
+
+**Problem.** A removal must outlast older branches, twins and retries, yield to anything else, and not let the order of merging
+decide the result. The engine's first version was written before any test of it.
+
+**Method.** A model over plain dictionaries was written from the interface's rules, before reading the engine's. Random histories run on both, and
+every commit's content, counts, schema and diff are compared. A history is a list of seeds, one a step, so a failure shrinks by leaving steps out.
+The same model judges threads that race, and the simulator. The fault checker has its own, over blocks of samples.
+
+## The rule
+
+| option | result |
+| --- | --- |
+| A removal is a revision like any other, and is gone once it yields | The model's first draft. Dropped on reading the engine: after x is removed and y arrives, a twin of x conflicts or is suppressed, depending on which came first. |
+| A removal stays in force beside other content, until any `replace` | The engine's first version. Merging three branches in every order found two that succeed and differ, on seed 58. A `replace` with y ended the removal of x, so x lost or not depending on whether it had met the removal yet. |
+| It stays until its own content is restored (chosen) | Those orders agree. A replacement of a revision that may have removals can no longer be a bare link, so it stores its names. |
+
+Equal values pool their names, and a rival that supersedes one of them supersedes the value. The first version let absence do the same. Then
+a value survived or not depending on whether it had met its twin before the removal. Absence now takes only the names that it knows.
+
+**What is left.** The rule for rivals was released, and stays. With it, a search of one cell on three branches found no disagreement in 120,000
+histories of writes, merges and removals, and one in 60,000 with reverts added:
+
+1. A replaces z with y, and then attaches y again, so its y also counts as a first value.
+2. B attaches y, and replaces it with z.
+3. C removes z.
+
+If A meets B first, z supersedes y and is then removed. If A meets C first, z is removed and y stays. Either loss is counted. The cure is to make
+a rival supersede every name, which would turn merges that succeed today into conflicts.
+
+## What else the tests found
+
+| found by | fault | cure |
+| --- | --- | --- |
+| Model | A merge gave a row a copy of its predecessor's keys, and then held the source's values for it unread. Conflicts were missed, and the wrong side won. | Nothing is taken unread in a merge that moves keys. |
+| Model | Values whose rows had left were still uncontested, so a later merge held them whole and counted them. Scans were right and `count` was not. | A row that leaves contests the segments of its values. So does storing values for a row that is gone. |
+| Reading | Reverting a merge skipped the values that it had brought for removed rows. They would have appeared with the row. | Only the keys of rows that the commit first brought are skipped. |
+| Reading | On a protected branch, a value that merely followed a removal needed the right to replace, and a real restore did not. | The rules say whether a join restores. |
+| Simulator, 4 of 60 seeds | A revert of a commit that the branch never had found a cell absent, rested on nothing, and landed after a write of that cell. | Such a revert rests on all rows and values. |
+| Fault checker | A revert's conflicts came as text, since an absent side had a type of its own. | Absent sides take the others' type. |
+
+Wrong guess: that masks in the tree would be the weak part. Tiny segments, short tails and large masks found no fault in them.
+
+## Enrichment
+
+A worker's result names the commit that it read. If the branch has undone nothing since, that costs one comparison. Otherwise rows are followed
+by id and payload, and values are dropped where a removal is newer than the reading.
+
+Computing a dropped batch again was rejected. People detach because `fn` was wrong, and the run that is under way still has that `fn`.
+
+## Copies
+
+A copy that builds on its twin sends removals and detaches too. But a twin can differ in what no scan shows: it has a column on every row
+where the source had it on a few, so the last of those frees it only in the source. The client cannot see that beforehand. The digests
+are compared in any case, so a copy that fails to match is sent whole.
