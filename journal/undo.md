@@ -28,6 +28,10 @@ histories of writes, merges and removals, and one in 60,000 with reverts added:
 If A meets B first, z supersedes y and is then removed. If A meets C first, z is removed and y stays. Either loss is counted. The cure is to make
 a rival supersede every name, which would turn merges that succeed today into conflicts.
 
+There is a second exception. Two branches bring different values for a row that was removed. Keys of such a row may not refuse a merge, so
+the one that is there stays, and the order shows if the row returns. The model test met that on seed 504, and now leaves such orders out. Letting the
+greater content name win would not depend on order, but would look random to whoever restores the row. It was not built.
+
 ## What else the tests found
 
 | found by | fault | cure |

@@ -100,6 +100,8 @@ class Content:
     """Place -> Cell, those out of sight included. A row's value is its columns that are not null."""
     had: frozenset = frozenset()
     """The (id, payload) of each row that it has or had, or has been told of."""
+    settled_unseen: frozenset = frozenset()
+    """A token for each merge so far that kept one of two differing values for a row that was out of sight."""
 
     @cached_property
     def rows(self):
@@ -127,10 +129,10 @@ class Content:
         theirs = other.types()
         return any(len(types | theirs[column]) > 1 for column, types in self.types().items())
 
-    def _result(self, cells, clashes, had=frozenset()):
+    def _result(self, cells, clashes, had=frozenset(), settled=frozenset()):
         """The new content, and the (id, producer, key) that conflict. A clash of types has no id."""
         had |= {(id, row.get("payload")) for id, row in Content(cells).rows.items()}
-        content = Content(cells, self.had | had)
+        content = Content(cells, self.had | had, self.settled_unseen | settled)
         mixed = {(None, *name) for name, types in content.types().items() if len(types) > 1}
         return content, mixed | {place[:3] for place in clashes}
 
@@ -161,15 +163,17 @@ class Content:
         return self._result(self.cells | gone, ())
 
     def merged(self, source, prefer=None):
-        cells, clashes = dict(self.cells), set()
+        cells, clashes, settled = dict(self.cells), set(), source.settled_unseen
         for place in sorted(source.cells, key=is_key):
             ours, theirs = cells.get(place, Cell()), source.cells[place]
             is_hidden = is_key(place) and not shows(cells, place)
-            if cell := ours.merged(theirs, prefer or ("into" if is_hidden else None)):
+            if cell := ours.merged(theirs, prefer):
                 cells[place] = cell
+            elif is_hidden:
+                cells[place], settled = ours.merged(theirs, "into"), settled | {object()}
             else:
                 clashes.add(place)
-        return self._result(cells, clashes, source.had)
+        return self._result(cells, clashes, source.had, settled)
 
     def reverted(self, before, after):
         """After undoing the commit that turned `before` into `after`. The keys of a new row just leave with it."""

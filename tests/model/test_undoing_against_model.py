@@ -223,9 +223,12 @@ class History:
 
     def merge_in_every_order(self, _):
         points, ends = [self.heads[name] for name in BRANCHES], []
+        settled = set().union(*(point.content.settled_unseen for point in points))
         for first, *others in permutations(points):
             name = self.new_branch(first)
-            if all(self.merge_point(point.id, point, name, None) for point in others):
+            succeeds = all(self.merge_point(point.id, point, name, None) for point in others)
+            # The exception is two values for a row that is out of sight, of which the first stays.
+            if succeeds and self.heads[name].content.settled_unseen == settled:
                 ends.append(self.heads[name].content.samples())
         assert all(end == ends[0] for end in ends)
 
