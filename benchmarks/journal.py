@@ -17,22 +17,17 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 
 import psutil
 import uvloop
 
-from hedgerow.cluster import config, journal, ports, setup
-from hedgerow.cluster.belonging import when_available
+import hedgerow
+from hedgerow.cluster import config, journal, local, setup
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.homes import ClusterHomes
-from hedgerow.cluster.replicas import open_objects
 from hedgerow.engine.batch import Proposal
-from hedgerow.engine.core import Engine
 from hedgerow.engine.log import Fence
-from hedgerow.engine.operation import Intent, perform
-from hedgerow.engine.writing import naming
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.segment import Segment
@@ -41,7 +36,7 @@ from hedgerow.storage.refs import REIGN
 NODE = """
 import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
-run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "keeper"][: int(sys.argv[3])])
+run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs"])
 """
 SEGMENT = Segment(
     "0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16)
@@ -69,8 +64,8 @@ async def cycle(refs, homes):
     ref, change = records.ref_in(entry), Change({number: states.LIVE | states.SEEN | 100}, {"payload": 100})
     plan = Plan(change, Premises({number: 0}), Counts(100))
     proposal = Proposal(
-        "main", ref, entry.revision, fence, name + "/merge", bytes(16), "worker", "", plan, {},
-        source=ref.head, source_time=datetime.now(UTC), merged={name: 1},
+        "main", ref, entry.revision, fence, name + "/merge", bytes(16), "worker", "", datetime.now(UTC),
+        plan, {}, source=ref.head, merged={name: 1},
     )  # fmt: skip
     if not (await homes.land(proposal) and (await swap("/delete", revision, None))[0]):
         raise SystemExit("WRONG ANSWER: a cycle was refused")
@@ -98,28 +93,13 @@ def run(*arguments):
     return uvloop.run(work(*arguments))
 
 
-async def make_trunk(cluster):
-    peers = Peers(cluster, me := cluster.nodes[0])
-    refs, objects = journal.JournalRefs(cluster, peers), open_objects(cluster, me, peers)
-    engine = await when_available(partial(Engine.open, refs, objects, 1 << 20, lambda *_: None))
-    create = partial(naming.create, kind="branch", name="main", source=None, exist_ok=False)
-    await when_available(partial(perform, engine, Intent("trunk", b""), ["main"], create))
-    await peers.close()
-
-
-def start(file, cluster, roles):
-    command = [sys.executable, "-c", NODE, file]
-    return [
-        subprocess.Popen([*command, node.name, str(roles)], stderr=subprocess.DEVNULL)
-        for node in cluster.nodes
-    ]
-
-
-def stop(nodes):
-    for node in nodes:
-        node.terminate()
-    for node in nodes:
-        node.wait()
+def make_store(folder):
+    """Found a cluster with a trunk, and stop it."""
+    try:
+        described = local.up(folder, 3, cores=1)
+        hedgerow.connect(described["url"], described["token"]).create_branch("main")
+    finally:
+        local.down(folder)
 
 
 def main():
@@ -131,19 +111,17 @@ def main():
     options = parser.parse_args()
     folder = options.folder.absolute()
     folder.mkdir()
-    entries = [
-        {"name": name, "host": "127.0.0.1", "port": port, "data": name}
-        for name, port in zip("abc", ports.reserve(folder, 3), strict=True)
+    make_store(folder)
+    file = folder / setup.CLUSTER_FILE
+    nodes = [
+        subprocess.Popen([sys.executable, "-c", NODE, file, node.name], stderr=subprocess.DEVNULL)
+        for node in config.load(file).nodes
     ]
-    cluster, file = setup.create(folder, {"cores": 1}, entries), folder / setup.CLUSTER_FILE
-    nodes = start(file, cluster, roles=2)  # A store is founded only once its keepers have found it whole.
     try:
-        uvloop.run(make_trunk(cluster))
-        stop(nodes)
-        nodes = start(file, cluster, roles=1)
         time.sleep(4)
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
+        members += [child for child in children if child.name() == "etcd"]
         begin = time.monotonic() + 3
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
             arguments = file, options.workers, begin, begin + options.seconds
@@ -154,13 +132,17 @@ def main():
             used = [sum(member.cpu_times()[:2]) - then for member, then in zip(members, before, strict=True)]
             taken = [seconds for each in runs for seconds in each.result()]
     finally:
-        stop(nodes)
+        for node in nodes:
+            node.terminate()
+            node.wait()
         shutil.rmtree(folder)
-    *followers, leader = (seconds * 1e6 / len(taken) for seconds in sorted(used))
+    costs = [seconds * 1e6 / len(taken) for seconds in used]
+    _, follower, leader = sorted(costs[:3])
     percentiles = statistics.quantiles(taken, n=100)
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
-        f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {max(followers):.0f}",
+        f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
+        f"all of etcd {sum(costs[3:]):.0f}",
     )
 
 
