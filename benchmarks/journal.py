@@ -1,7 +1,7 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes run only their journals and object stores. Each worker repeats four reads, three commits, an append to
-the log and a real merge into one trunk. The segments are made up, and nothing is collected.
+Three local nodes, with TLS, run only their journals and object stores. Each worker repeats four reads, three commits,
+an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
 
     python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
 """
@@ -113,6 +113,7 @@ def main():
     folder.mkdir()
     make_store(folder)
     file = folder / setup.CLUSTER_FILE
+    file.write_text("tls = true\n" + file.read_text())
     nodes = [
         subprocess.Popen([sys.executable, "-c", NODE, file, node.name], stderr=subprocess.DEVNULL)
         for node in config.load(file).nodes
@@ -122,7 +123,7 @@ def main():
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
         members += [child for child in children if child.name() == "etcd"]
-        begin = time.monotonic() + 3
+        begin = time.monotonic() + 3 + options.processes / 8
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
             arguments = file, options.workers, begin, begin + options.seconds
             runs = [pool.submit(run, *arguments) for _ in range(options.processes)]

@@ -30,6 +30,8 @@ from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
 _PAGE_ROWS = 1000
+_SYNCED = os.O_WRONLY | os.O_DSYNC
+"""A separate sync would have the thread wait once more for the interpreter's lock."""
 
 
 class _Head(msgspec.Struct, frozen=True, array_like=True):
@@ -109,7 +111,7 @@ class Files:
             chain = Chain(position)
             for generation in range(checkpoints[-1], self._generation + 1):
                 self._load_batches(generation, chain)
-            self._descriptor = os.open(self._path(_BATCHES, self._generation), os.O_WRONLY)
+            self._descriptor = os.open(self._path(_BATCHES, self._generation), _SYNCED)
             os.ftruncate(self._descriptor, self._offset)
             os.fsync(self._descriptor)  # The last life may have ended between a write and its sync.
             sync_folder(self._folder)
@@ -150,7 +152,7 @@ class Files:
         path = self._path(_BATCHES, generation)
         _publish(path, [first])
         self.close()
-        self._descriptor = os.open(path, os.O_WRONLY)
+        self._descriptor = os.open(path, _SYNCED)
         self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
         return generation
 
@@ -196,7 +198,6 @@ class Files:
         while data:
             written = os.pwrite(self._descriptor, data, self._offset)
             data, self._offset = data[written:], self._offset + written
-        os.fdatasync(self._descriptor)
         self._standing = record.standing
 
     def _load_checkpoint(self, generation: int) -> tuple[Position, Rows]:
