@@ -1,7 +1,7 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes, with TLS, run only their journals and object stores. Each worker repeats four reads, three commits,
-an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
+Three local nodes, with TLS, run only their journals, funnels and object stores. Each worker repeats four reads, three
+commits, an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
 
     python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
 """
@@ -36,7 +36,7 @@ from hedgerow.storage.refs import REIGN
 NODE = """
 import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
-run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs"])
+run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "home"])
 """
 SEGMENT = Segment(
     "0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16)
@@ -71,11 +71,12 @@ async def cycle(refs, homes):
         raise SystemExit("WRONG ANSWER: a cycle was refused")
 
 
-async def work(file, workers, begin, end):
+async def work(file, number, workers, begin, end):
     """The seconds that each cycle took, of those that ended between two times."""
     cluster = config.load(file)
-    peers = Peers(cluster, cluster.nodes[0])
-    refs = journal.JournalRefs(cluster, peers)
+    peers = Peers(cluster, me := cluster.nodes[number % 3])
+    refs = journal.JournalRefs(cluster, peers, me)
+    await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
     homes, taken = ClusterHomes(refs, None), []
 
     async def repeat():
@@ -102,18 +103,24 @@ def make_store(folder):
         local.down(folder)
 
 
+def system_calls(process):
+    return sum(process.io_counters()[:2])
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--workers", type=int, default=128, help="in each process")
     parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--direct", action="store_true", help="use no funnels, however many processes")
     options = parser.parse_args()
     folder = options.folder.absolute()
     folder.mkdir()
     make_store(folder)
     file = folder / setup.CLUSTER_FILE
-    file.write_text("tls = true\n" + file.read_text())
+    cores = 1 if options.direct else max(options.processes // 3, 1)
+    file.write_text("tls = true\n" + file.read_text().replace("cores = 1", f"cores = {cores}"))
     nodes = [
         subprocess.Popen([sys.executable, "-c", NODE, file, node.name], stderr=subprocess.DEVNULL)
         for node in config.load(file).nodes
@@ -122,14 +129,17 @@ def main():
         time.sleep(4)
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
+        members += [child for child in children if child.cmdline()[-1] == "home"]
         members += [child for child in children if child.name() == "etcd"]
         begin = time.monotonic() + 3 + options.processes / 8
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
-            arguments = file, options.workers, begin, begin + options.seconds
-            runs = [pool.submit(run, *arguments) for _ in range(options.processes)]
+            arguments = options.workers, begin, begin + options.seconds
+            runs = [pool.submit(run, file, number, *arguments) for number in range(options.processes)]
             time.sleep(begin - time.monotonic())
             before = [sum(member.cpu_times()[:2]) for member in members]
+            calls = [system_calls(member) for member in members]
             time.sleep(options.seconds)
+            calls = [system_calls(member) - then for member, then in zip(members, calls, strict=True)]
             used = [sum(member.cpu_times()[:2]) - then for member, then in zip(members, before, strict=True)]
             taken = [seconds for each in runs for seconds in each.result()]
     finally:
@@ -143,7 +153,8 @@ def main():
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
         f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
-        f"all of etcd {sum(costs[3:]):.0f}",
+        f"all funnels {sum(costs[3:6]):.0f}, all of etcd {sum(costs[6:]):.0f};",
+        f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
     )
 
 

@@ -26,6 +26,7 @@ from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.homes import ClusterHomes, LeaderHomes, candidates, log_entries
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal.funnels import Funnel
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.logs import log_as_json
@@ -82,7 +83,13 @@ async def run_index(
 async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging) -> None:
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
-    await serve(cluster, me, "home", {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()})
+    await serve(
+        cluster,
+        me,
+        "home",
+        {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()},
+        prompts=Funnel(refs.call_directly).prompts(),
+    )
     await when_available(belonging.check_disk)
     await runs.sweep()
 
@@ -160,7 +167,7 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     gc.freeze()
     gc.set_threshold(20_000)
     peers = Peers(cluster, me)
-    refs = JournalRefs(cluster, peers)
+    refs = JournalRefs(cluster, peers, me)
     belonging = Belonging(me, refs)
     # What the journal's process remembers lasts for one reign, and no history changes within one.
     watching = [] if role == "journal" else [_end_with_history(belonging)]

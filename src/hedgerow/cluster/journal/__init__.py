@@ -2,7 +2,7 @@
 
 runner      the process of one member: its ticks, its messages and the arbiter; with `disk` and `transfers`
 service     what a member answers to callers
-client      the refs, as every other process sees them
+client      the refs, as every other process sees them; under load it calls through `funnels`
 """
 
 from hedgerow.cluster.journal.client import JournalRefs, ask_status, recover

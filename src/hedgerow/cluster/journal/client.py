@@ -9,6 +9,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.journal.funnels import METHODS, Route
 from hedgerow.cluster.journal.protocol import NOT_LEADING, Status
 from hedgerow.cluster.reach import Reach
 from hedgerow.errors import InvalidInput, Unavailable
@@ -29,8 +30,10 @@ _REVISION = msgpack.Decoder(int | None)
 
 
 class JournalRefs:
-    def __init__(self, cluster: Cluster, peers: Peers) -> None:
+    def __init__(self, cluster: Cluster, peers: Peers, me: Node | None = None) -> None:
+        """A process of the node `me` uses that zone's funnels. Any other always calls the leader itself."""
         self._peers = peers
+        self._route = me and Route(cluster, me, peers)
         self._members = cluster.members()
         self._leader: Node | None = None
         self._search: asyncio.Task[None] | None = None
@@ -47,10 +50,25 @@ class JournalRefs:
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It is sent once only: a second try would report a failed guard if the first had been applied."""
         revision: int | None = _REVISION.decode(await self.call("commit", _encode((guards, changes)), 1))
+        if revision and self._route:
+            self._route.see(revision)
         return revision
 
     async def call(self, method: str, body: bytes, attempts: int = _ATTEMPTS) -> bytes:
         """Run a handler of the leader. An attempt that fails may have run."""
+        if self._route and method in METHODS and (funnel := self._route.funnel()):
+            try:
+                answer = await self._peers.call(funnel, "home", METHODS[method], body)
+            except Unavailable:
+                self._route.fail()
+                if not (attempts := attempts - 1):
+                    raise
+            else:
+                self.reach.prove()
+                return answer
+        return await self.call_directly(method, body, attempts)
+
+    async def call_directly(self, method: str, body: bytes, attempts: int = 1) -> bytes:
         self._calls += 1
         if not self._is_watched:
             self._watch_later()
