@@ -62,7 +62,9 @@ async def test_calls_share_a_funnel_and_go_around_one_that_fails(rig):
             return carried
 
         await eventually(is_funnelled)
-        revisions = await asyncio.gather(*(refs.commit({f"k{n % 25}": 0}, {f"k{n % 25}": b"v"}) for n in range(50)))
+        revisions = await asyncio.gather(
+            *(refs.commit({f"k{n % 25}": 0}, {f"k{n % 25}": b"v"}) for n in range(50))
+        )
         assert len(set(revisions) - {None}) == 25 == revisions.count(None)
         assert await refs.get("k0") == [Entry(b"v", revisions[0] or revisions[25])]
 

@@ -88,12 +88,17 @@ class Belonging:
         """What waits for an operator, as of the last look."""
         return identity.advice(kept) if self._seen and (kept := self._seen.history.kept) else ""
 
+    def _continues(self, found: identity.Identity | None) -> bool:
+        return not self._seen or bool(found and found.continues(self._seen))
+
     async def watch(self) -> None:
         """Returns once the refs have gone back in time or been replaced. What the process remembers is then wrong."""
         while True:
             with suppress(Unavailable):
-                found = await identity.read(self._refs)
-                if self._seen and not (found and found.continues(self._seen)):
+                found = await identity.read(self._refs, may_be_stale=True)
+                if not self._continues(found) and not self._continues(
+                    found := await identity.read(self._refs)
+                ):
                     return
                 self._seen = found
             await asyncio.sleep(WATCH_SECONDS if self._seen else _RETRY_SECONDS)
@@ -105,7 +110,7 @@ async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn
     clock, next_warning = asyncio.get_running_loop().time, 0.0
 
     async def stamp_if_due() -> str:
-        found = await identity.read(engine.refs)
+        found = await identity.read(engine.refs, may_be_stale=True)
         if found and found.progress != found.history.progress and found.is_older_than(seconds * rank * 3):
             await identity.stamp(engine.refs, engine.objects, engine.store)
         return found.history.kept if found else ""

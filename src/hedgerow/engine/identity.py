@@ -15,7 +15,7 @@ from hedgerow.format import VERSION, check_version, marks, pack, records
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, LogPart, Store, decode, encode, ref_in
 from hedgerow.storage.objects import Objects, epoch_of
-from hedgerow.storage.refs import Refs, prefix_end
+from hedgerow.storage.refs import REIGN, Refs, prefix_end
 
 UNFINISHED = "this is a backup that was never finished: run `hedgerow backup` again"
 _WITNESSES = 8
@@ -61,9 +61,9 @@ class Survey:
     """Whether the refs went back in time alone. A backup that is put back whole brings its own mark."""
 
 
-async def read(refs: Refs) -> Identity | None:
+async def read(refs: Refs, may_be_stale: bool = False) -> Identity | None:
     keys = records.STORE, HISTORY, records.EPOCH, records.LOG_END, records.ROLE
-    stored, history, epoch, end, noted = await refs.get(*keys)
+    stored, history, epoch, end, noted, *_ = await refs.get(*keys, *[REIGN] * may_be_stale)
     if (role := noted.value.partition(b" ")[0] if noted else b"") == records.UNFINISHED:
         raise WrongStore(UNFINISHED)
     if stored is None:

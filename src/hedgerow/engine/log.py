@@ -14,7 +14,7 @@ from hedgerow.format.claims import Claims
 from hedgerow.format.records import LogPart, Store, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import REIGN, Refs
 from hedgerow.tasks import Batcher, Cache, Waiting, map_limited
 
 BLOCK = 512
@@ -75,10 +75,10 @@ class Log:
         return entries
 
     async def follow(self, first: int, upto: int = 0) -> list[Segment | None]:
-        """As `read`, but some may since have been collected. The log is known to reach `upto`."""
+        """As `read`, but some may since have been collected, and beyond `upto` the newest may be missing."""
         if self._upstream is None or upto - first > _RECENT_ENTRIES:
             return await self.read(first)
-        if first > upto and (end := (await self._refs.get(records.LOG_END))[0]):
+        if first > upto and (end := (await self._refs.get(records.LOG_END, REIGN))[0]):
             upto = decode(end.value, type=int)
         return await self._upstream(first, upto) if first <= upto else []
 

@@ -12,12 +12,14 @@ from hedgerow.metadata.chain import Batch, Position
 from hedgerow.metadata.files import Files
 from hedgerow.metadata.member import Member
 from hedgerow.metadata.messages import Letter, Standing, Synced, Write
+from hedgerow.metadata.replica import TICK_SECONDS
 from hedgerow.metadata.table import Rows
 
 LEAST_BATCH_BYTES = 16 << 20
 """A checkpoint is written once the batches since the last one take this much, and as much as it did."""
-_REFRESH_TICKS = 36_000
-"""It is also written every hour, since only a restart would otherwise find that the files have rotted."""
+_REFRESH_SECONDS = 60
+_REFRESH_BYTES_A_SECOND = 64 << 10
+"""It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
 _INSPECT_TICKS = 10
 
 _Job: TypeAlias = Write | Callable[[], None]
@@ -73,7 +75,10 @@ class Disk:
         if self._is_checkpointing:
             return
         is_long = self._files.batch_bytes > max(LEAST_BATCH_BYTES, self._files.checkpoint_bytes)
-        if is_long or self._ticks - self._checkpointed_at > _REFRESH_TICKS:
+        age_seconds = (self._ticks - self._checkpointed_at) * TICK_SECONDS
+        if is_long or age_seconds > max(
+            _REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND
+        ):
             self._is_checkpointing, self._checkpointed_at = True, self._ticks
             self._jobs.put(partial(self._checkpoint, *self._state()))
         elif self._ticks % _INSPECT_TICKS == 0:
