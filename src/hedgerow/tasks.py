@@ -110,15 +110,17 @@ class Batcher(Generic[T, U]):
         return await asyncio.shield(answer)
 
     async def _run(self) -> None:
-        while batch := self._waiting:
-            self._waiting = []
-            try:
-                await self._work(batch)
-            except Exception as error:
-                for waiting in batch:
-                    if not waiting.answer.done():
-                        waiting.answer.set_exception(error)
-        self._running = False
+        try:
+            while batch := self._waiting:
+                self._waiting = []
+                try:
+                    await self._work(batch)
+                except Exception as error:
+                    for waiting in batch:
+                        if not waiting.answer.done():
+                            waiting.answer.set_exception(error)
+        finally:
+            self._running = False
 
 
 class Cache(Generic[T]):

@@ -10,7 +10,7 @@ import sqlite3
 import threading
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import cache
 from multiprocessing.util import Finalize
@@ -18,14 +18,17 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
+from hedgerow.storage import sqlite_commits
 from hedgerow.storage.host_lock import HostLock
 from hedgerow.storage.mounts import may_write, refresh
-from hedgerow.storage.refs import Entry, Guard, satisfies
+from hedgerow.storage.refs import Entry, Guard
 from hedgerow.storage.sqlite_copy import SqliteCopy
+from hedgerow.tasks import Batcher, Waiting
 
 T = TypeVar("T")
 
 IDLE_SECONDS = 0.5
+_QUICK_KEYS = 512
 
 _REVISION = "SELECT revision FROM clock"
 _SCHEMA = """
@@ -42,6 +45,9 @@ class SqliteRefs:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
+        self._reader: sqlite3.Connection | None = None
+        """On a local disk, a second connection, for reads that need neither a thread nor to wait for a write."""
+        self._commits: Batcher[str, int | None] = Batcher(self._commit_all)
         self._lock = HostLock(path.parent)
         self._copy = SqliteCopy(path, _REVISION)
         self._is_busy = False
@@ -50,33 +56,15 @@ class SqliteRefs:
 
     async def get(self, *keys: str) -> list[Entry | None]:
         query = f"SELECT key, value, revision FROM refs WHERE key IN ({','.join('?' * len(keys))})"
-        found = await self._run(lambda db: {key: Entry(*rest) for key, *rest in db.execute(query, keys)})
+        found = dict(await self._select(query, keys, len(keys)))
         return [found.get(key) for key in keys]
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         query = "SELECT key, value, revision FROM refs WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return await self._run(
-            lambda db: [(key, Entry(*rest)) for key, *rest in db.execute(query, (start, end, limit))]
-        )
+        return await self._select(query, (start, end, limit), limit)
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
-        def transact(db: sqlite3.Connection) -> int | None:
-            with db:
-                db.execute("BEGIN IMMEDIATE")
-                for key, guard in guards.items():
-                    row = db.execute("SELECT value, revision FROM refs WHERE key = ?", (key,)).fetchone()
-                    if not satisfies(row and Entry(*row), guard):
-                        return None
-                db.execute("UPDATE clock SET revision = revision + 1")  # RETURNING needs SQLite 3.35.
-                [(revision,)] = db.execute(_REVISION)
-                for key, value in changes.items():
-                    if value is None:
-                        db.execute("DELETE FROM refs WHERE key = ?", (key,))
-                    else:
-                        db.execute("INSERT OR REPLACE INTO refs VALUES (?, ?, ?)", (key, value, revision))
-                return int(revision)
-
-        return await self._run(transact, writes=True)
+        return await self._commits.submit(sqlite_commits.spell(guards, changes))
 
     async def close(self) -> None:
         """`disconnect`, for a caller whose process may be using SQLite in other threads."""
@@ -90,9 +78,31 @@ class SqliteRefs:
     def disconnect(self) -> None:
         """Close the connection, which leaves every commit in the main file, and give up the lock."""
         connection, self._connection = self._connection, None
+        with _reading:
+            reader, self._reader = self._reader, None
+            if reader:
+                reader.close()
         if connection:
             connection.close()
             self._lock.release()
+
+    async def _select(self, query: str, arguments: Sequence[object], most: int) -> list[tuple[str, Entry]]:
+        def select(db: sqlite3.Connection) -> list[tuple[str, Entry]]:
+            return [(key, Entry(value, revision)) for key, value, revision in db.execute(query, arguments)]
+
+        with (
+            _reading,
+            suppress(sqlite3.Error),
+        ):  # The thread waits if the file is busy, and reports other trouble.
+            if self._reader and most <= _QUICK_KEYS:
+                return select(self._reader)
+        return await self._run(select)
+
+    async def _commit_all(self, waiting: list[Waiting[str, int | None]]) -> None:
+        spelled = [each.item for each in waiting]
+        revisions = await self._run(lambda db: sqlite_commits.commit_all(db, spelled), writes=True)
+        for each, revision in zip(waiting, revisions, strict=True):
+            each.answer.set_result(revision)
 
     async def _run(self, work: Callable[[sqlite3.Connection], T], writes: bool = False) -> T:
         def locked() -> T:
@@ -152,6 +162,11 @@ class SqliteRefs:
                 with self._path.with_suffix(".lock").open("w") as lock:
                     fcntl.flock(lock, fcntl.LOCK_EX)  # The change to WAL does not wait for other processes.
                     db.executescript(_SCHEMA)
+            sqlite_commits.prepare(db)
+            if self._lock.is_local:
+                self._reader = sqlite3.connect(
+                    uri, timeout=0, isolation_level=None, check_same_thread=False, uri=True
+                )
             undo.pop_all()
         self._connection, self._has_existed = db, True
         self._copy.close()
@@ -187,6 +202,12 @@ def _before_fork() -> None:
     """SQLite's locks do not survive a fork, so no connection may be open across one."""
     _in_use.acquire()
     _disconnect_all()
+    _reading.acquire()
+
+
+def _after_fork() -> None:
+    _reading.release()
+    _in_use.release()
 
 
 @cache
@@ -203,5 +224,6 @@ def _disconnect_at_exit(pid: int) -> None:
 
 _all: "weakref.WeakSet[SqliteRefs]" = weakref.WeakSet()
 _in_use = threading.Lock()
+_reading = threading.Lock()
 _exiting = threading.Event()
-os.register_at_fork(before=_before_fork, after_in_parent=_in_use.release, after_in_child=_in_use.release)
+os.register_at_fork(before=_before_fork, after_in_parent=_after_fork, after_in_child=_after_fork)
