@@ -1,7 +1,6 @@
 """A stopped cluster of 0.3.0 starts under this release with every acknowledged write, or says why it waits."""
 
 import asyncio
-import json
 
 import pytest
 from aiohttp import web
@@ -189,7 +188,9 @@ async def test_a_disk_from_before_the_upgrade_comes_back(rig):
 @with_rig("abc")
 async def test_nothing_moves_while_a_node_runs_the_old_release_which_can_then_not_start_again(rig):
     async def status_of_the_old_release(_):
-        return web.Response(text=json.dumps({"name": "c", "pid": 1, "joined": True, "restarts": {}}))
+        response = web.json_response({"name": "c", "pid": 1, "joined": True, "restarts": {}})
+        response.force_close()  # Otherwise a connection that is just opening would outlive this server.
+        return response
 
     expected = unpack(rig, "level")
     [old_mark] = (rig.folder / "a").glob("joined.*")
