@@ -247,7 +247,7 @@ class History:
         if commit := self.apply(into, call, content, clashes, point):
             # What the source shows and the result does not, must be counted, unless the target knew it already.
             vanished = point.content.live.keys() - content.live.keys()
-            met = set().union(*(earlier.content.live.items() for earlier in head.history))
+            met = {(p, cell.value) for earlier in head.history for p, cell in earlier.content.cells.items()}
             news = {place for place in vanished if (place, point.content.live[place]) not in met}
             assert len(news) <= commit.suppressed
             brought = {place for place, cell in point.content.cells.items() if cell.value is not GONE}
