@@ -1,14 +1,17 @@
 """Fetching the pages of segments, and keeping those that are worth their memory."""
 
 import time
-from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeAlias
 
 import msgspec
+import pyarrow as pa
+from xxhash import xxh3_64_intdigest
 
-from hedgerow.format.segment import PAGE_BYTES, Column, Segment, pages_span
-from hedgerow.storage.objects import Objects
+from hedgerow.engine import _pages
+from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
+from hedgerow.storage.objects import Local, Objects
 from hedgerow.tasks import Cache, map_eagerly
 from hedgerow.values import Page
 
@@ -47,6 +50,24 @@ class Pages:
         """By object and offset."""
         self._earned_bytes = 0.0
 
+    def loader(
+        self, visits: list[Visit], headers: list[Header], types: dict[str, bytes], most_bytes: int
+    ) -> Callable[[], list[list[Page]] | None] | None:
+        """If this machine has all the segments, a function that any thread may call for each column's pages.
+
+        It keeps only what is wanted of a light page, if that is little. It gives None unless the pages have these
+        types, are in the system's cache, are intact, and fit in `most_bytes`. `Fetch` copes with all that.
+        """
+        if not isinstance(self._objects, Local):
+            return None
+        placed = []
+        for visit, header in zip(visits, headers, strict=True):
+            if not (place := self._objects.place(visit.segment.object)):
+                return None
+            stop = visit.base + visit.segment.size
+            placed.append((place, visit.base, stop, header.columns, visit.starts, visit.stops))
+        return partial(_pages.load, tuple(placed), types, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+
     async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
         """Read pages that lie side by side."""
         visit, pages = wanted
@@ -75,9 +96,7 @@ class Fetch:
     def want(self, visit: Visit, column: Column, into: list[Page]) -> None:
         """Say all that is wanted of one segment before the next."""
         bounds, offsets, base = column.starts, column.offsets, visit.base
-        for n in (
-            (bisect_right(bounds, visit.starts[0]) - 1,) if visit.taken == 1 else _holding(bounds, visit)
-        ):
+        for n in _pages.holding(bounds, visit.starts, visit.stops):
             start, stop = base + bounds[n], base + bounds[n + 1]
             if (data := self._cached((visit.segment.object, offsets[n]))) is not None:
                 into.append((start, stop, data))
@@ -98,17 +117,3 @@ class Fetch:
                 reads[-1][1].append(page)
                 size_bytes, end = size_bytes + page[1] - page[0], page[1]
         await map_eagerly(self._pages.read, reads, _READS_AT_ONCE)
-
-
-def _holding(bounds: list[int], visit: Visit) -> Sequence[int]:
-    """The pages, of those with these bounds, that hold any of its positions."""
-    starts, stops = visit.starts, visit.stops
-    pages = range(bisect_right(bounds, starts[0]) - 1, bisect_left(bounds, stops[-1]))
-    if len(starts) == 1 or len(pages) <= 2:
-        return pages
-    found, at, stop = list[int](), 0, 0
-    while at < len(starts):
-        first, stop = max(bisect_right(bounds, starts[at]) - 1, stop), bisect_left(bounds, stops[at])
-        found += range(first, stop)
-        at = bisect_right(stops, bounds[stop], at + 1)
-    return found

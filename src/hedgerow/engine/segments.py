@@ -1,9 +1,10 @@
 """Reading values out of segments, by address."""
 
 import asyncio
+import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
@@ -18,7 +19,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.objects import Objects
-from hedgerow.tasks import Cache, map_eagerly, offload
+from hedgerow.tasks import Cache, abandon, map_eagerly, offload
 
 T = TypeVar("T")
 Types: TypeAlias = Mapping[str, pa.DataType]
@@ -28,6 +29,7 @@ _SLAB_BYTES = 4 << 20
 """A read of few values from many pages goes through them about this much at a time, so that it reuses its memory."""
 _SLAB_PAGES_A_COLUMN = 16
 _SLAB_SEGMENTS = 1024
+_PICKING_THREADS = 6
 _MOST_SPARE_BYTES = 64 << 20
 _COPY_SPEEDUP = 16
 """How much quicker a plain copy is than other work on the same bytes."""
@@ -103,6 +105,8 @@ class Segments:
         visits = await self._visits(packed)
         if len(slabs := _slabs(visits, len(types))) == 1:
             return await self._assemble(visits, runs, count, types)
+        if arrays := await self._pick(visits, min(len(slabs) // 2, _PICKING_THREADS), runs, count, types):
+            return arrays
         bounds = np.cumsum([0, *(sum(len(visit.starts) for visit in slab) for slab in slabs)]).tolist()
 
         async def condense(at: int) -> list[values.Page]:
@@ -118,6 +122,24 @@ class Segments:
         holders = packed.stored.searchsorted(runs.stored, "right") - 1
         moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
         return await _arrays(visits, list(map(list, pages)), moved, count, types)
+
+    async def _pick(
+        self, visits: list[Visit], threads: int, runs: Runs, count: int, types: Types
+    ) -> dict[str, pa.Array] | None:
+        """Few values from many light pages, if this machine has them. Each thread starts as soon as it can."""
+        loop, step, loading = asyncio.get_running_loop(), -(-len(visits) // threads), []
+        try:
+            for start in range(0, len(visits), step):
+                part = visits[start : start + step]
+                headers = await map_eagerly(self.header, [visit.segment for visit in part], 16)
+                most_bytes = _SLAB_BYTES + 2 * sum(map(_used_bytes, part))
+                if not (load := self._pages.loader(part, headers, _encoded(types), most_bytes)):
+                    return None
+                loading.append(loop.run_in_executor(None, load))
+            loaded = await asyncio.gather(*loading)
+        finally:
+            abandon(loading)
+        return await offload(_copy_bytes(visits, count, types), _joined, loaded, runs, count, types)
 
     async def _visits(self, packed: Runs) -> list[Visit]:
         firsts = run_starts(packed.stored >> POSITION_BITS)
@@ -140,6 +162,10 @@ class Segments:
         self, visits: list[Visit], runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array]:
         headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
+        if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):
+            size_bytes = sum(_used_bytes(visit) + _spare_bytes(visit, len(types)) for visit in visits)
+            if arrays := await offload(size_bytes, lambda: _joined([load()], runs, count, types)):
+                return arrays
         columns = [(name, type, encode_type(type), list[values.Page]()) for name, type in types.items()]
         fetch, narrower = Fetch(self._pages), []
         for visit, header in zip(visits, headers, strict=True):
@@ -195,12 +221,8 @@ def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
 def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
     """The visits in groups whose pages can be held at once, judged by the bytes in them that are of no use."""
     most_bytes = min(max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES), _MOST_SPARE_BYTES)
-    used = list(map(_used_bytes, visits))
-    spares = [
-        min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - size_bytes)
-        for visit, size_bytes in zip(visits, used, strict=True)
-    ]
-    if sum(spares) <= min(4 * sum(used), _MOST_SPARE_BYTES):
+    spares = [_spare_bytes(visit, columns) for visit in visits]
+    if sum(spares) <= min(4 * sum(map(_used_bytes, visits)), _MOST_SPARE_BYTES):
         most_bytes = _MOST_SPARE_BYTES
     slabs: list[list[Visit]] = [[]]
     held = 0
@@ -217,6 +239,10 @@ def _used_bytes(visit: Visit) -> int:
     return visit.segment.data_bytes * visit.taken // visit.segment.size
 
 
+def _spare_bytes(visit: Visit, columns: int) -> int:
+    return min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - _used_bytes(visit))
+
+
 async def _arrays(
     visits: list[Visit], pages: list[list[values.Page]], runs: Runs, count: int, types: Types
 ) -> dict[str, pa.Array]:
@@ -226,5 +252,23 @@ async def _arrays(
             for (name, type), held in zip(types.items(), pages, strict=True)
         }
 
-    size_bytes = sum(map(_used_bytes, visits)) + 8 * count * len(types)
-    return await offload(size_bytes // _COPY_SPEEDUP, assemble)
+    return await offload(_copy_bytes(visits, count, types), assemble)
+
+
+def _copy_bytes(visits: list[Visit], count: int, types: Types) -> int:
+    return (sum(map(_used_bytes, visits)) + 8 * count * len(types)) // _COPY_SPEEDUP
+
+
+def _encoded(types: Types) -> dict[str, bytes]:
+    """In the order in which columns are stored."""
+    return {name: encode_type(types[name]) for name in sorted(types)}
+
+
+def _joined(
+    loaded: list[list[list[values.Page]] | None], runs: Runs, count: int, types: Types
+) -> dict[str, pa.Array] | None:
+    """The arrays, if the loaders of consecutive visits all got their pages."""
+    if len(parts := [each for each in loaded if each is not None]) < len(loaded):
+        return None
+    pages = dict(zip(sorted(types), zip(*parts, strict=True), strict=True))
+    return {name: values.assemble(t, list(chain(*pages[name])), runs, count) for name, t in types.items()}

@@ -19,7 +19,18 @@ import pyarrow as pa
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.mounts import refresh
-from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, Span, epoch_of, matches
+from hedgerow.storage.objects import (
+    EPOCH,
+    NAME,
+    Absent,
+    Bytes,
+    Damaged,
+    Local,
+    Place,
+    Span,
+    epoch_of,
+    matches,
+)
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.threads import Pool
 
@@ -52,7 +63,7 @@ def _make_folder(path: Path) -> None:
     sync_folder(path.parent)
 
 
-class FolderObjects:
+class FolderObjects(Local):
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
         self._root = str(self.path)
@@ -72,6 +83,9 @@ class FolderObjects:
         """The bytes, if they are few, intact, and can be had without waiting for the disk."""
         data = self._read_now(name, *_extent(span))
         return data if data is not None and matches(name, span, data) else None
+
+    def place(self, name: str) -> Place | None:
+        return os.fsencode(self.file(name)), 0
 
     async def read(self, name: str, offset: int, length: int | None) -> Bytes:
         """Read bytes for a caller who will check them. A `length` of None reads the whole object."""

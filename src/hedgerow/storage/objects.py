@@ -1,6 +1,7 @@
 """Objects: immutable byte strings, named by the epoch of their writing and the hash of their bytes."""
 
 import re
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
@@ -10,6 +11,8 @@ from hedgerow.errors import Unavailable
 from hedgerow.tasks import offload
 
 Bytes: TypeAlias = bytes | bytearray | memoryview
+Place: TypeAlias = tuple[bytes, int]
+"""The path of a file, and where an object starts in it."""
 
 EPOCH = re.compile(r"[0-9a-f]{8}")
 NAME = re.compile(r"[0-9a-f]{48}")
@@ -55,6 +58,14 @@ class Absent(Unavailable):
 
 class Damaged(Unavailable):
     """This copy of the object cannot be read, or does not hold the bytes that were written."""
+
+
+class Local(ABC):
+    """Objects of which this machine may have copies, which can be read without a call for each span."""
+
+    @abstractmethod
+    def place(self, name: str) -> Place | None:
+        """Where a copy is likely to be. The reader must check what it finds, and turn to `get` on any trouble."""
 
 
 class Objects(Protocol):

@@ -13,7 +13,7 @@ from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.audit import Copies
-from hedgerow.storage.objects import Bytes, Objects, Span
+from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
 
 DELETE_BATCH = 5000
 AUDIT_BATCH = 256
@@ -39,11 +39,12 @@ def open_bucket(cluster: Cluster) -> Objects | None:
     )
 
 
-class ReplicatedObjects:
+class ReplicatedObjects(Local):
     def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
         self._placement = Placement(cluster)
         self._peers = peers
         disk = Disk(me)
+        self._own = disk.objects if me.storage else None
         self._reader = Reader(self._placement, me, disk, peers)
         self._writer = Writer(self._placement, me, disk, peers)
 
@@ -52,6 +53,9 @@ class ReplicatedObjects:
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
         return await self._reader.get(name, span)
+
+    def place(self, name: str) -> Place | None:
+        return self._own and self._own.place(name)
 
     async def epochs(self) -> list[int]:
         return sorted(set().union(*await self._ask_all("epochs", None, list[int])))

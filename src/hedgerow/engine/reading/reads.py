@@ -85,12 +85,14 @@ async def read(engine: Engine, version: Version, wanted: Sequence[Piece], column
     """These ascending pieces as one batch, in canonical form."""
     schema = select(version, columns)
     starts, stops = await ranges_of(version, wanted)
-    rows, counts = RowSet.spanning(starts, stops), stops - starts
-    keys = await selection.find_keys(engine, version, schema, rows)
+    counts, row_types = stops - starts, selection.row_types(schema)
+    rows = RowSet.spanning(starts, stops) if len(row_types) < len(schema) else None
+    keys = [] if rows is None else await selection.find_keys(engine, version, schema, rows)
     await selection.check_size(engine, schema, keys, starts >> POSITION_BITS, counts)
-    runs = Runs(counts.cumsum() - counts, starts, counts)
-    found = await engine.segments.gather(runs, len(rows), selection.row_types(schema))
-    found |= await selection.read_keys(engine, keys, rows, bundled=True)
+    ends = counts.cumsum()
+    found = await engine.segments.gather(Runs(ends - counts, starts, counts), int(ends[-1]), row_types)
+    if rows is not None:
+        found |= await selection.read_keys(engine, keys, rows, bundled=True)
     return selection.as_table(found, schema)
 
 

@@ -1,5 +1,6 @@
 """Some columns of some rows: finding where they are stored, sizing them, and reading them."""
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -133,7 +134,9 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], number
     rows = int(counts.sum())
     for closely in (False, True):
         size = int(await varying_bytes(engine, numbers, row_types(schema), closely) @ counts)
-        size += int((await key_bytes(engine, keys, rows, closely)).sum()) + fixed_bytes(schema) * rows
+        size += fixed_bytes(schema) * rows
+        if any(_varies(type) for each in keys for type in each.types.values()):
+            size += int((await key_bytes(engine, keys, rows, closely)).sum())
         if rows <= 1 or size <= _MAX_READ_BYTES:
             return
     raise InvalidInput(f"one read may have {_MAX_READ_BYTES:,} bytes, not about {size:,}: ask for fewer rows")
@@ -143,6 +146,7 @@ def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
     return pa.Table.from_arrays([columns[name] for name in schema.names], schema=schema)
 
 
+@lru_cache(4096)
 def _varies(type: pa.DataType) -> bool:
     type = values.storage_type(type)
     if pa.types.is_fixed_size_list(type) or pa.types.is_struct(type):

@@ -15,7 +15,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects, read_cached
 from hedgerow.storage.logs import records, writes
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, epoch_of, matches
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Place, Span, epoch_of, matches
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.tasks import spawn
 
@@ -57,6 +57,11 @@ class LoggedObjects(FolderObjects):
             self._is_appending = True
             loop.call_soon(self._append_next)
         return stored
+
+    def place(self, name: str) -> Place | None:
+        if place := self._places.get(name):
+            return os.fsencode(place[0]), place[1]
+        return super().place(name) if super().holds(name) else None
 
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
         if span and (place := self._places.get(name)):
