@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Callable, Sequence
-from functools import partial
 from typing import TypeAlias
 
 import msgspec
@@ -52,7 +51,7 @@ class Pages:
 
     def loader(
         self, visits: list[Visit], headers: list[Header], types: dict[str, bytes], most_bytes: int
-    ) -> Callable[[], list[list[Page]] | None] | None:
+    ) -> Callable[[], dict[str, list[Page]] | None] | None:
         """If this machine has all the segments, a function that any thread may call for each column's pages.
 
         It keeps only what is wanted of a light page, if that is little. It gives None unless the pages have these
@@ -66,7 +65,12 @@ class Pages:
                 return None
             stop = visit.base + visit.segment.size
             placed.append((place, visit.base, stop, header.columns, visit.starts, visit.stops))
-        return partial(_pages.load, tuple(placed), types, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+
+        def load() -> dict[str, list[Page]] | None:
+            found = _pages.load(tuple(placed), types, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+            return dict(zip(types, found, strict=True)) if found else None
+
+        return load
 
     async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
         """Read pages that lie side by side."""

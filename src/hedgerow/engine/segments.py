@@ -23,6 +23,7 @@ from hedgerow.tasks import Cache, abandon, map_eagerly, offload
 
 T = TypeVar("T")
 Types: TypeAlias = Mapping[str, pa.DataType]
+_ColumnPages: TypeAlias = dict[str, list[values.Page]]
 
 _DECODED_BYTES_PER_BYTE = 8
 _SLAB_BYTES = 4 << 20
@@ -30,6 +31,9 @@ _SLAB_BYTES = 4 << 20
 _SLAB_PAGES_A_COLUMN = 16
 _SLAB_SEGMENTS = 1024
 _PICKING_THREADS = 6
+_MANY_SEGMENTS = 16
+_MOST_KEPT_RUNS = 1 << 14
+_KEY_BYTES = 1000
 _MOST_SPARE_BYTES = 64 << 20
 _COPY_SPEEDUP = 16
 """How much quicker a plain copy is than other work on the same bytes."""
@@ -46,7 +50,9 @@ class Segments:
         self._log = log
         self._objects = objects
         self._headers: Cache[Header] = Cache(cache_bytes // 4)
-        self._pages = Pages(objects, cache_bytes * 3 // 4)
+        self._pages = Pages(objects, cache_bytes // 2)
+        self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 4)
+        """What reads took from many small segments, by the addresses and the columns."""
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool], int] = {}
         self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32)
@@ -102,32 +108,45 @@ class Segments:
         if not types or not len(runs.firsts):
             return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
         packed = runs.packed()
-        visits = await self._visits(packed)
-        if len(slabs := _slabs(visits, len(types))) == 1:
-            return await self._assemble(visits, runs, count, types)
-        if arrays := await self._pick(visits, min(len(slabs) // 2, _PICKING_THREADS), runs, count, types):
-            return arrays
+        key = None
+        if _MANY_SEGMENTS <= len(packed.stored) <= _MOST_KEPT_RUNS:
+            key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
+        if (pages := self._condensed.get(key)) is None:
+            visits = await self._visits(packed)
+            slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
+            if len(slabs) == 1 and not are_small:
+                return await self._assemble(visits, runs, count, types)
+            if not are_small and (arrays := await self._pick(visits, len(slabs), runs, count, types)):
+                return arrays
+            pages = await self._condense(slabs, packed, types)
+            if are_small:
+                self._condensed.put(key, pages, _page_bytes(pages) + 2 * packed.stored.nbytes + _KEY_BYTES)
+        holders = packed.stored.searchsorted(runs.stored, "right") - 1
+        moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
+        return await _arrays(_page_bytes(pages), pages, moved, count, types)
+
+    async def _condense(self, slabs: list[list[Visit]], packed: Runs, types: Types) -> _ColumnPages:
+        """A page for each slab and column, of only the values that are wanted. Its addresses are their `firsts`."""
         bounds = np.cumsum([0, *(sum(len(visit.starts) for visit in slab) for slab in slabs)]).tolist()
 
-        async def condense(at: int) -> list[values.Page]:
+        async def condense(at: int) -> dict[str, values.Page]:
             await asyncio.sleep(0)  # Pages in this machine's memory are read without a pause.
             firsts, stored, lengths = (each[bounds[at] : bounds[at + 1]] for each in packed)
             start, stop = int(firsts[0]), int(firsts[-1] + lengths[-1])
             arrays = await self._assemble(
                 slabs[at], Runs(firsts - start, stored, lengths), stop - start, types
             )
-            return [(start, stop, values.as_page(arrays[name])) for name in types]
+            return {name: (start, stop, values.as_page(arrays[name])) for name in types}
 
-        pages = zip(*await map_eagerly(condense, range(len(slabs)), 4), strict=True)
-        holders = packed.stored.searchsorted(runs.stored, "right") - 1
-        moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
-        return await _arrays(visits, list(map(list, pages)), moved, count, types)
+        found = await map_eagerly(condense, range(len(slabs)), 4)
+        return {name: [each[name] for each in found] for name in types}
 
     async def _pick(
-        self, visits: list[Visit], threads: int, runs: Runs, count: int, types: Types
+        self, visits: list[Visit], slabs: int, runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array] | None:
         """Few values from many light pages, if this machine has them. Each thread starts as soon as it can."""
-        loop, step, loading = asyncio.get_running_loop(), -(-len(visits) // threads), []
+        step = -(-len(visits) // min(slabs // 2, _PICKING_THREADS))
+        loop, loading = asyncio.get_running_loop(), []
         try:
             for start in range(0, len(visits), step):
                 part = visits[start : start + step]
@@ -136,10 +155,13 @@ class Segments:
                 if not (load := self._pages.loader(part, headers, _encoded(types), most_bytes)):
                     return None
                 loading.append(loop.run_in_executor(None, load))
-            loaded = await asyncio.gather(*loading)
+            loaded = [pages for pages in await asyncio.gather(*loading) if pages]
         finally:
             abandon(loading)
-        return await offload(_copy_bytes(visits, count, types), _joined, loaded, runs, count, types)
+        if len(loaded) < len(loading):
+            return None
+        pages = {name: list(chain.from_iterable(each[name] for each in loaded)) for name in types}
+        return await _arrays(sum(map(_used_bytes, visits)), pages, runs, count, types)
 
     async def _visits(self, packed: Runs) -> list[Visit]:
         firsts = run_starts(packed.stored >> POSITION_BITS)
@@ -162,9 +184,13 @@ class Segments:
         self, visits: list[Visit], runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array]:
         headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
+        used_bytes = sum(map(_used_bytes, visits))
         if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):
-            size_bytes = sum(_used_bytes(visit) + _spare_bytes(visit, len(types)) for visit in visits)
-            if arrays := await offload(size_bytes, lambda: _joined([load()], runs, count, types)):
+
+            def read() -> dict[str, pa.Array] | None:
+                return _assembled(pages, runs, count, types) if (pages := load()) else None
+
+            if arrays := await offload(used_bytes + sum(_spare_bytes(v, len(types)) for v in visits), read):
                 return arrays
         columns = [(name, type, encode_type(type), list[values.Page]()) for name, type in types.items()]
         fetch, narrower = Fetch(self._pages), []
@@ -180,7 +206,8 @@ class Segments:
         await fetch.finish()
         for visit, name, stored_type, pages in narrower:
             pages += await self._widened(visit, name, stored_type, types[name])
-        return await _arrays(visits, [sorted(pages) for *_, pages in columns], runs, count, types)
+        ordered = {name: sorted(pages) for name, *_, pages in columns}
+        return await _arrays(used_bytes, ordered, runs, count, types)
 
     async def _widened(
         self, visit: Visit, name: str, stored: pa.DataType, type: pa.DataType
@@ -243,32 +270,30 @@ def _spare_bytes(visit: Visit, columns: int) -> int:
     return min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - _used_bytes(visit))
 
 
+def _are_small(visits: list[Visit]) -> bool:
+    """Whether a read takes most of many small segments, so that finding their pages is nearly all of its work."""
+    return (
+        len(visits) >= _MANY_SEGMENTS
+        and 2 * sum(visit.taken for visit in visits) > sum(visit.segment.size for visit in visits)
+        and sum(visit.segment.data_bytes for visit in visits) < len(visits) * PAGE_BYTES
+    )
+
+
+def _page_bytes(pages: _ColumnPages) -> int:
+    return sum(len(page[2]) for column in pages.values() for page in column)
+
+
 async def _arrays(
-    visits: list[Visit], pages: list[list[values.Page]], runs: Runs, count: int, types: Types
+    size_bytes: int, pages: _ColumnPages, runs: Runs, count: int, types: Types
 ) -> dict[str, pa.Array]:
-    def assemble() -> dict[str, pa.Array]:
-        return {
-            name: values.assemble(type, held, runs, count)
-            for (name, type), held in zip(types.items(), pages, strict=True)
-        }
-
-    return await offload(_copy_bytes(visits, count, types), assemble)
+    work_bytes = (size_bytes + 8 * count * len(types)) // _COPY_SPEEDUP
+    return await offload(work_bytes, _assembled, pages, runs, count, types)
 
 
-def _copy_bytes(visits: list[Visit], count: int, types: Types) -> int:
-    return (sum(map(_used_bytes, visits)) + 8 * count * len(types)) // _COPY_SPEEDUP
+def _assembled(pages: _ColumnPages, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+    return {name: values.assemble(type, pages[name], runs, count) for name, type in types.items()}
 
 
 def _encoded(types: Types) -> dict[str, bytes]:
     """In the order in which columns are stored."""
     return {name: encode_type(types[name]) for name in sorted(types)}
-
-
-def _joined(
-    loaded: list[list[list[values.Page]] | None], runs: Runs, count: int, types: Types
-) -> dict[str, pa.Array] | None:
-    """The arrays, if the loaders of consecutive visits all got their pages."""
-    if len(parts := [each for each in loaded if each is not None]) < len(loaded):
-        return None
-    pages = dict(zip(sorted(types), zip(*parts, strict=True), strict=True))
-    return {name: values.assemble(t, list(chain(*pages[name])), runs, count) for name, t in types.items()}

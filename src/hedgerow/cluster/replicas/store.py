@@ -55,7 +55,7 @@ class ReplicatedObjects(Local):
         return await self._reader.get(name, span)
 
     def place(self, name: str) -> Place | None:
-        return self._own and self._own.place(name)
+        return self._own.place(name) if self._own else None
 
     async def epochs(self) -> list[int]:
         return sorted(set().union(*await self._ask_all("epochs", None, list[int])))
