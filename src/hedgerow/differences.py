@@ -20,6 +20,7 @@ class Part(NamedTuple):
     segment: int
     first_key: int
     cells: int
+    """How many rows or values it has. Large ones count as several."""
 
 
 class Origin(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ from hedgerow.client.streams import prefetch
 from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Origin, Part
 from hedgerow.service.changes import Compare, GetHistory, ListParts
 
-_PARTS_A_REQUEST = 32
+_PARTS_A_REQUEST = 1024
 
 
 def diff(session: Session, old: str, new: str) -> pa.RecordBatchReader:
@@ -31,10 +31,11 @@ def _groups(session: Session, old: str, new: str) -> Iterator[list[Part]]:
     after = 0
     while page := session.call(ListParts(old, new, after)):
         group: list[Part] = []
+        cells = 0
         for part in page:
-            if len(group) == _PARTS_A_REQUEST or sum(each.cells for each in (*group, part)) > MAX_CELLS:
+            if len(group) == _PARTS_A_REQUEST or (cells := cells + part.cells) > MAX_CELLS:
                 yield group
-                group = []
+                group, cells = [], part.cells
             group.append(part)
         yield group
         after = page[-1].segment

@@ -14,14 +14,16 @@ from hedgerow import values
 from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.engine import layouts, lookup
 from hedgerow.engine.core import Engine
+from hedgerow.engine.rowset import ranges
 from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput
-from hedgerow.format.claims import I64, Mask, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
-from hedgerow.format.segment import Segment, addresses_of
-from hedgerow.tasks import map_limited, offload
+from hedgerow.format.segment import Segment
+from hedgerow.tasks import map_eagerly, map_limited, offload
 
 _KEYS_A_PART = 4
+_BYTES_A_CELL = 4096
 _SEGMENTS_A_PAGE = 2048
 
 
@@ -30,7 +32,7 @@ async def parts(engine: Engine, old: Version, new: Version, after: int) -> list[
     differing = distinct(np.concatenate([(await old.beyond(new)).live(), (await new.beyond(old)).live()]))
     numbers = differing[differing > after][:_SEGMENTS_A_PAGE].tolist()
     return [
-        Part(number, first, segment.size * (len(_keys(segment, first)) or 1))
+        Part(number, first, _weight(segment, first))
         for number, segment in sorted((await engine.segments.entries(numbers)).items())
         for first in ([0] if segment.claims_ids else range(0, len(segment.keys), _KEYS_A_PART))
     ]
@@ -51,24 +53,44 @@ async def compare(engine: Engine, old: Version, new: Version, wanted: Sequence[P
     if sum(segments[n].size * (len(held) or 1) for n, held in zip(numbers, keys, strict=True)) > MAX_CELLS:
         raise InvalidInput(refusal)
 
-    async def find(at: int) -> list[pa.RecordBatch]:
-        number, segment, found = numbers[at], segments[numbers[at]], []
-        in_old, in_new = await old.held(number, segment.size), await new.held(number, segment.size)
+    # Segments of one kind are compared at once, since a comparison costs about as much for a few values as for one.
+    kinds: dict[tuple[str | None, tuple[str, ...]], dict[int, Segment]] = {}
+    for number, held in zip(numbers, keys, strict=True):
+        if (segment := segments[number]).producer != ROW_PRODUCER:
+            kinds.setdefault((segment.producer, held), {})[number] = segment
+
+    async def find(kind: tuple[str | None, tuple[str, ...]]) -> list[pa.RecordBatch]:
+        (producer, held), members, found = kind, kinds[kind], []
+        sizes = np.array([segment.size for segment in members.values()])
+        stored = ranges(np.array(list(members)) << POSITION_BITS, sizes)
+        in_old, in_new = await old.holds(stored), await new.holds(stored)
+        rows = await _rows_of(engine, producer, list(members.values())) if producer else stored
         sides = (
             (_Side(engine, old, new, False), in_old & ~in_new),
             (_Side(engine, new, old, True), in_new & ~in_old),
         )
         for side, own in sides:
-            if own.any() and segment.producer != ROW_PRODUCER:
-                stored = addresses_of(number, segment)[own]
+            if own.any():
                 batches = (
-                    side.values(segment, keys[at], own, stored) if segment.producer else side.rows(stored)
+                    side.values(producer, held, rows[own], stored[own]) if producer else side.rows(rows[own])
                 )
                 found += [batch async for batch in batches]
         return found
 
-    batches = [batch for found in await map_limited(find, range(len(wanted)), 4) for batch in found]
+    batches = [batch for found in await map_limited(find, kinds, 4) for batch in found]
     return pa.Table.from_batches(batches, DIFF_SCHEMA).combine_chunks()
+
+
+async def _rows_of(engine: Engine, producer: str, segments: list[Segment]) -> I64:
+    """The row that each of their positions has values for."""
+    keys, details, _ = zip(*await map_eagerly(engine.segments.claims, segments, 16), strict=True)
+    return claimed_addresses(producer, Claims(np.concatenate(keys), np.concatenate(details), exact=False))
+
+
+def _weight(segment: Segment, first: int) -> int:
+    """A part's cells, or more if its values are large."""
+    cells = segment.size * (len(_keys(segment, first)) or 1)
+    return min(max(cells, segment.data_bytes // _BYTES_A_CELL), MAX_CELLS)
 
 
 def _keys(segment: Segment, first: int) -> tuple[str, ...]:
@@ -97,11 +119,9 @@ class _Side(NamedTuple):
                     yield await self._report(here, ours[key], theirs[key], producer, key)
 
     async def values(
-        self, segment: Segment, keys: Sequence[str], own: Mask, stored: I64
+        self, producer: str, keys: Sequence[str], rows: I64, stored: I64
     ) -> AsyncIterator[pa.RecordBatch]:
-        assert segment.producer
-        engine, producer = self.engine, segment.producer
-        rows = claimed_addresses(producer, await engine.segments.claims(segment))[own]
+        engine = self.engine
         located, wanted = rows.copy(), await self.ours.holds(rows)
         if len(moved := np.flatnonzero(wanted & ~await self.theirs.holds(rows))):
             located[moved], is_revised = await self._locate(rows[moved])
