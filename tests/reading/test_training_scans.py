@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 import pytest
 
 import hedgerow
-from hedgerow import InvalidInput, NotFound, Unavailable
+from hedgerow import InvalidInput, NotFound, Unavailable, values
 from hedgerow.client import scans, shuffle, streams
 from hedgerow.client.session import Session
 from hedgerow.engine.reading import reads
@@ -79,6 +79,34 @@ def test_the_shuffle_never_changes(embedded, n):
     buffer = next(shuffle.buffers(10**9, 42, shuffle.default_buffer_rows(131_072), range(10**6, 10**9), 5))
     assert hashlib.sha256(buffer.rows[buffer.order].tobytes()).hexdigest()[:16] == "28a21577970ab2a7"
     assert np.count_nonzero(np.diff(buffer.rows) != 1) < len(buffer.rows) / 15
+
+
+@pytest.mark.parametrize("buffer_rows", [1, 7, 256, 300])
+def test_buffers_that_are_read_together_deliver_the_same_order(buffer_rows):
+    def order(skip, held_rows):
+        found = shuffle.buffers(10**6, 3, buffer_rows, range(1001, 2100), skip, held_rows)
+        return np.concatenate([buffer.rows[buffer.order] for buffer in found]).tolist()
+
+    apart = order(0, 0)
+    for skip, held_rows in (0, 512), (0, 1 << 20), (523, 1024), (1098, 1024):
+        assert order(skip, held_rows) == apart[skip:]
+
+
+@pytest.mark.parametrize("limit", [1, 3000, 1 << 25])
+def test_sampled_sizes_are_those_of_whole_rows_read_in_turn(embedded, n, monkeypatch, limit):
+    """They decide the default buffer, and so the order."""
+    monkeypatch.setattr(scans, "_SAMPLE_BYTES", limit)
+    main, ids = embedded.create_branch(n.main), [f"s{at}" for at in range(50)]
+    main.import_rows({"id": ids, "text": ["x" * at for at in range(50)], "nothing": pa.nulls(50)})
+    tensor = pa.FixedShapeTensorArray.from_numpy_ndarray(np.ones((1, 4, 5), "f4"))
+    keys = {"flag": [True], "tensor": tensor, "pair": [{"a": 1, "b": 2.0}], "mixed": [{"a": 1, "b": "text"}]}
+    keys |= {"list": [[1.0] * 9], "texts": pa.array([["ab", "c"]], pa.list_(pa.string(), 2))}
+    for producer, at in ("first", 0), ("sampled", 6), ("unsampled", 7):
+        main.attach(producer, {"id": [ids[at]], **keys})
+    pin, rows = embedded.snapshot(n.main), []
+    while len(rows) < 16 and np.sum(rows) < limit:
+        rows.append([values.row_bytes(column)[0] for column in pin.take([50 * len(rows) // 16]).columns])
+    assert list(scans.sample_bytes(pin._source, pin.schema).values()) == list(np.sum(rows, 0) // len(rows))
 
 
 def test_take_answers_by_position(loaded):

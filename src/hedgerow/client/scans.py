@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import chain, groupby
 
 import numpy as np
@@ -86,17 +87,31 @@ def _reordered(held: list[pa.RecordBatch], order: I64, step: int) -> Iterator[pa
     return prefetch(lambda part: _canonical(table.take(part)), _split([order], step), _TAKES_AT_ONCE)
 
 
-def sample_bytes(source: Source, columns: list[str]) -> dict[str, int]:
-    """The mean size of each column in a few evenly spaced rows. It depends on their values alone."""
-    totals = dict.fromkeys(columns, 0)
-    count = 0
-    while count < min(_SAMPLE_ROWS, source.rows) and sum(totals.values()) < _SAMPLE_BYTES:
-        position = source.rows * count // min(_SAMPLE_ROWS, source.rows)
-        row = source.session.fetch(messages.Take(source.commit, columns), pa.table({"position": [position]}))
-        for name, column in zip(columns, row.columns, strict=True):
-            totals[name] += int(values.row_bytes(column)[0])
-        count += 1
-    return {name: max(total // max(count, 1), 1) for name, total in totals.items()}
+def sample_bytes(source: Source, schema: pa.Schema) -> dict[str, int]:
+    """The mean size of each column in a few evenly spaced rows. It depends on their values alone.
+
+    The sample ends with the row that takes it to `_SAMPLE_BYTES`. Only columns whose values differ in size are read.
+    """
+    names, types, count = schema.names, schema.types, min(_SAMPLE_ROWS, source.rows)
+    if not count:
+        return dict.fromkeys(names, 1)
+    sizes = np.repeat([list(map(_null_bytes, types))], count, axis=0)
+    varying = [at for at, type in enumerate(types) if values.varies(type)]
+    positions = pa.table({"position": source.rows * np.arange(count) // count})
+    read = 0
+    for table in source.answers(messages.Take(source.commit, [names[at] for at in varying]), positions):
+        for at, column in zip(varying, table.columns, strict=True):
+            if column.null_count < len(column):
+                sizes[read : read + len(table), at] = values.row_bytes(column)
+        if sizes[: (read := read + len(table))].sum() >= _SAMPLE_BYTES:
+            break
+    sample = sizes[: sizes.sum(axis=1).cumsum().searchsorted(_SAMPLE_BYTES) + 1]
+    return dict(zip(names, np.maximum(sample.sum(axis=0) // len(sample), 1).tolist(), strict=True))
+
+
+@lru_cache(4096)
+def _null_bytes(type: pa.DataType) -> int:
+    return int(values.row_bytes(pa.nulls(1, values.bare_type(type)))[0])
 
 
 def batch_rows(sizes: dict[str, int], columns: list[str]) -> int:

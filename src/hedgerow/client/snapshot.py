@@ -92,7 +92,8 @@ class Snapshot:
             rows = range(total * index // count, total * (index + 1) // count)
             if seed is not None:
                 size = buffer_rows or default_buffer_rows(sum(self._sizes.values()))
-                planned = buffers(total, seed, size, rows, start)
+                held = buffer_rows or default_buffer_rows(sum(self._sizes[name] for name in names))
+                planned = buffers(total, seed, size, rows, start, held)
                 return scans.shuffled(source, names, passed, planned, scans.batch_rows(self._sizes, names))
             if passed:
                 return scans.filtered(source, schema, passed.groups(rows[start:]))
@@ -195,7 +196,7 @@ class Snapshot:
 
     @cached_property
     def _sizes(self) -> dict[str, int]:
-        return scans.sample_bytes(self._source, self.schema.names)
+        return scans.sample_bytes(self._source, self.schema)
 
     def _passed(self, where: Where) -> filters.Passed:
         """The latest filter's rows are remembered, and travel with the snapshot to loader workers."""

@@ -38,7 +38,13 @@ def stratified(count: int, seed: int, start: int, stop: int) -> I64:
 
 def noise(seed: int, purpose: str, count: int) -> U64:
     """Distinct numbers that look random."""
-    return _mix(np.arange(count, dtype=np.uint64) + keys_of(seed, purpose)[0])
+    return noises(seed, [purpose], count).reshape(-1)
+
+
+def noises(seed: int, purposes: list[str], count: int) -> U64:
+    """A row of `noise` for each purpose."""
+    firsts = np.array([keys_of(seed, purpose)[0] for purpose in purposes])
+    return _mix(np.arange(count, dtype=np.uint64) + firsts[:, None])
 
 
 def power_of_two(at_most: int) -> int:

@@ -5,7 +5,7 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 
 from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import differ, equal
-from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes
+from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
 from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, table_hash, value_names
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
@@ -39,6 +39,7 @@ __all__ = [
     "thin",
     "unify",
     "value_names",
+    "varies",
     "without_extensions",
     "without_index",
 ]

@@ -1,5 +1,7 @@
 """How large an array becomes once its encodings are undone. A few bytes of Arrow data can stand for terabytes."""
 
+from functools import lru_cache
+
 import numpy as np
 import pyarrow as pa
 from pyarrow import types
@@ -26,6 +28,15 @@ def fixed_bytes(t: pa.DataType) -> int:
     if t.num_fields or t in (pa.string(), pa.binary()):
         return 4
     return 1 if types.is_null(t) else max(int(t.bit_width) // 8, 1)
+
+
+@lru_cache(4096)
+def varies(t: pa.DataType) -> bool:
+    """Whether the values of a logical type differ in size."""
+    t = storage_type(t)
+    if types.is_fixed_size_list(t) or types.is_struct(t):
+        return any(varies(t.field(at).type) for at in range(t.num_fields))
+    return bool(t.num_fields or t in (pa.string(), pa.binary()))
 
 
 def padding_bytes(t: pa.DataType) -> int:

@@ -1,6 +1,5 @@
 """Some columns of some rows: finding where they are stored, sizing them, and reading them."""
 
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -95,12 +94,12 @@ def fixed_bytes(schema: pa.Schema) -> int:
 
 def varying(schema: pa.Schema) -> pa.Schema:
     """The columns whose values differ in size."""
-    return pa.schema([field for field in schema if _varies(field.type)])
+    return pa.schema([field for field in schema if values.varies(field.type)])
 
 
 async def varying_bytes(engine: Engine, numbers: I64, types: Types, closely: bool = True) -> I64:
     """About how many bytes the varying ones of these columns have at a position of each of these segments."""
-    names = [name for name, type in types.items() if _varies(type)]
+    names = [name for name, type in types.items() if values.varies(type)]
     if not names:
         return np.zeros(len(numbers), np.int64)
     widths = await engine.segments.widths.get(numbers)
@@ -122,7 +121,7 @@ async def key_bytes(engine: Engine, found: list[Keys], count: int, closely: bool
     """About how many bytes the varying keys of each of `count` rows have."""
     sizes = np.zeros(count, np.int64)
     for _, types, runs in found:
-        if any(map(_varies, types.values())):
+        if any(map(values.varies, types.values())):
             stored = runs.expanded(count)
             present = np.flatnonzero(stored != 0)
             sizes[present] += await varying_bytes(engine, stored[present] >> POSITION_BITS, types, closely)
@@ -135,7 +134,7 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], number
     for closely in (False, True):
         size = int(await varying_bytes(engine, numbers, row_types(schema), closely) @ counts)
         size += fixed_bytes(schema) * rows
-        if any(_varies(type) for each in keys for type in each.types.values()):
+        if any(values.varies(type) for each in keys for type in each.types.values()):
             size += int((await key_bytes(engine, keys, rows, closely)).sum())
         if rows <= 1 or size <= _MAX_READ_BYTES:
             return
@@ -144,11 +143,3 @@ async def check_size(engine: Engine, schema: pa.Schema, keys: list[Keys], number
 
 def as_table(columns: dict[str, pa.Array], schema: pa.Schema) -> pa.Table:
     return pa.Table.from_arrays([columns[name] for name in schema.names], schema=schema)
-
-
-@lru_cache(4096)
-def _varies(type: pa.DataType) -> bool:
-    type = values.storage_type(type)
-    if pa.types.is_fixed_size_list(type) or pa.types.is_struct(type):
-        return any(_varies(type.field(at).type) for at in range(type.num_fields))
-    return bool(type.num_fields or type in (pa.string(), pa.binary()))
