@@ -63,7 +63,12 @@ class Load(Feed):
     async def follow(self, first: int, upto: int) -> list[SimpleNamespace]:
         return [
             SimpleNamespace(
-                number=n, size=SIZE, claim_count=SIZE, claims_ids=n % 2, claims_hash=os.urandom(16)
+                number=n,
+                object=str(n),
+                size=SIZE,
+                claim_count=SIZE,
+                claims_ids=n % 2,
+                claims_hash=os.urandom(16),
             )
             for n in range(first, min(first + 4, self.end + 1))
         ]
@@ -102,7 +107,7 @@ async def idle() -> None:
 
 async def load(folder: Path, segments: int) -> None:
     log, rng = Load(segments), np.random.default_rng(0)
-    shard = Shard(folder, log, anchored=False, most_scale=16)
+    shard = Shard(folder, log, anchored=False, is_lasting=True)
     seconds, intake = defaultdict(list), 0.0
     for stop in np.sort([segments, *rng.integers(segments // 2, segments, PAUSES)]).tolist():
         began, log.end = time.process_time(), stop
@@ -128,7 +133,7 @@ async def load(folder: Path, segments: int) -> None:
     written_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
     print(f"{written_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes written to files for each claim")
     began, log.seconds = time.perf_counter(), 0.0
-    restarted = Shard(folder, log, anchored=False, most_scale=16)
+    restarted = Shard(folder, log, anchored=False, is_lasting=True)
     saved = restarted.position
     await restarted.probe(hashes(np.arange(1)), segments)
     print(

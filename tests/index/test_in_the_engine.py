@@ -68,7 +68,7 @@ def test_twins_from_shards_with_different_holders_give_each_match_once():
 @pytest.fixture
 def colliding(tmp_path, monkeypatch):
     """A store whose index takes the ids "a" and "b" for each other."""
-    hash_strings, probe, hashes = _native.hash_strings, Shard.probe, {}
+    hash_strings, probe, hashes = _native.hash_strings, Shard._probe, {}
 
     def noted(secret, bounds, text):
         for id in b"a", b"b":
@@ -77,7 +77,7 @@ def colliding(tmp_path, monkeypatch):
             )
         return hash_strings(secret, bounds, text)
 
-    async def mistaken(self, claims, upto):
+    async def mistaken(self, claims, upto, own_object=""):
         others = Claims(
             *(half ^ hashes[b"a"][at] ^ hashes[b"b"][at] for at, half in enumerate(claims[:2])), True
         )
@@ -85,7 +85,7 @@ def colliding(tmp_path, monkeypatch):
         return Matches(*map(np.concatenate, zip(*answers, strict=True)))
 
     monkeypatch.setattr(_native, "hash_strings", noted)
-    monkeypatch.setattr(Shard, "probe", mistaken)
+    monkeypatch.setattr(Shard, "_probe", mistaken)
     return hedgerow.connect(tmp_path)
 
 

@@ -118,6 +118,19 @@ class ModelLog(Feed):
             found = found.spread()
             columns = (column.tolist() for column in found.take(np.isin(found.numbers(), kept))[:3])
             assert sorted(zip(*columns, strict=True)) == sorted(expected)
+        if upto < len(self.segments) and (segment := (await self.read(upto + 1, 1))[0]):
+            await self.check_rivals(index, segment, self.random.choice([upto, len(self.segments)]))
+
+    async def check_rivals(self, index, segment, upto):
+        claims, exact = self.segments[segment.number - 1]
+        claims = claims[[index._slots >> key % SLOTS & 1 == 1 for key in claims["key"].tolist()] or slice(0)]
+        found = await index.overlapping(segment, Claims(claims["key"], claims["detail"], exact), upto)
+        for number, (others, are_exact) in enumerate(self.segments[:upto], 1):
+            ours, theirs = claims["detail"][:, None], others["detail"]
+            meet = (claims["key"][:, None] == others["key"]) & (
+                ours == theirs if exact else ours & theirs != 0
+            )
+            assert number in self.gone or (number in found) == (are_exact == exact and meet.any())
 
 
 @pytest.fixture
@@ -165,7 +178,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
 
         def start():
             held = mine & (rng.getrandbits(SLOTS) | 1) if seed % 2 else mine
-            return Shard(tmp_path, log, held, anchored=seed % 4 < 2, most_scale=2)
+            return Shard(tmp_path, log, held, anchored=seed % 4 < 2, is_lasting=seed % 3 == 1)
 
         shards = [start() for _ in range(3)]
         for _ in range(50):

@@ -101,6 +101,8 @@ class Matches(NamedTuple):
             return self
         families = self.families() if families is None else families
         holders, twins = families[:, wanted]
+        if np.array_equal(holders, twins) and np.array_equal(holders, distinct(families[0])):
+            return self._replace(twins=NO_TWINS)
         order, numbers = np.argsort(holders, kind="stable"), self.numbers()
         starts, stops = (holders[order].searchsorted(numbers, side) for side in _SIDES)
         alone = np.flatnonzero(~np.isin(numbers, families[0]))

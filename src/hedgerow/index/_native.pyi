@@ -9,7 +9,9 @@ class Damaged(Exception):
 
 def new_table(capacity_bits: int, /) -> object: ...
 def clear(table: object, slots: int, /) -> None: ...
-def add(table: object, segments_before: int, stored_claims: _Buffer, exact: bool, /) -> int: ...
+def add(table: object, segments_before: int, stored_claims: _Buffer, exact: bool, /) -> tuple[int, bool]:
+    """How many claims were in its slots, and whether they are ids that it did not have."""
+
 def open_run(
     file: int, first: int, last: int, slots: int, /
 ) -> tuple[object, int, int, list[tuple[int, int]]]:

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Sequence
+from copy import copy
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
@@ -73,6 +74,16 @@ class Sources:
             used[link] = used.get(link, 0) | slots
         self._pieces = [link.piece for link in used]
         self._native = tuple((p.native, p.first, p.last, slots, floor) for (p, floor), slots in used.items())
+
+    def for_rivals_of(self, name: str, upto: int) -> "Sources":
+        """Those that may have a rival, up to this number, of the segment with this object."""
+        for at, piece in enumerate(self._pieces):
+            if isinstance(piece, Table) and piece.strangers.get(name, 0) > upto:
+                others = copy(self)
+                others._pieces = self._pieces[:at] + self._pieces[at + 1 :]
+                others._native = self._native[:at] + self._native[at + 1 :]
+                return others
+        return self
 
     def probe(self, claims: Claims) -> bytes:
         """The query, detail and address of each match."""

@@ -21,10 +21,9 @@ class Index(ABC):
         """Each copy that may answer a probe, by a name for people."""
         return {"the index": self}
 
+    @abstractmethod
     async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
-        """The numbers of the segments that a probe for all of this one's claims would meet."""
-        numbers: list[int] = (await self.probe(claims, upto)).segments().tolist()
-        return numbers
+        """The numbers of the segments up to `upto` that a probe for all of this one's claims meets, and maybe more."""
 
     def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027
         """Say that a segment with these packed claims is about to be logged. Nothing depends on it."""

@@ -16,7 +16,7 @@ from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index import chain, cover, run, table
 from hedgerow.index.anchors import Anchors
-from hedgerow.index.chain import NO_SEGMENTS, Piece
+from hedgerow.index.chain import NO_SEGMENTS, Piece, Sources
 from hedgerow.index.cover import Cover, Merge
 from hedgerow.index.feed import Feed
 from hedgerow.index.interface import Index
@@ -26,8 +26,6 @@ from hedgerow.index.table import Table
 from hedgerow.index.twins import Families, signature
 from hedgerow.tasks import Cache, spawn
 
-_TABLE_SHARE = 32
-"""Where tables may grow, one holds at most this share of the claims. So a large index has no more runs than a small."""
 _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
@@ -48,13 +46,13 @@ class Shard(Index):
     """
 
     def __init__(
-        self, folder: Path, feed: Feed, slots: Slots = ALL, *, anchored: bool = True, most_scale: int = 1
+        self, folder: Path, feed: Feed, slots: Slots = ALL, *, anchored: bool = True, is_lasting: bool = False
     ) -> None:
-        """Each process that starts must fill a table again, so only a lasting one should give it a larger scale."""
+        """Each process that starts must fill a table again, so only a lasting one has large tables."""
         self._folder = folder
         self._feed = feed
         self._slots = slots
-        self._most_scale = most_scale
+        self._is_lasting = is_lasting
         self._anchors = Anchors(folder, feed.log.read) if anchored else None
         self._is_tied = not anchored
         self._unremovable: set[Path] = set()
@@ -78,16 +76,11 @@ class Shard(Index):
 
     async def probe(self, claims: Claims, upto: int) -> Matches:
         """The claims must be in the shard's slots."""
-        self._wanted = max(self._wanted, upto)
-        while True:
-            while self.position < upto:
-                await self.advance()
-            try:
-                families = self._families
-                found = Matches.unpack(await self._search(claims))
-                return found._replace(twins=families.of(found.holders())) if families else found
-            except Damaged as damage:
-                self._drop(damage)
+        return await self._probe(claims, upto)
+
+    async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
+        numbers: list[int] = (await self._probe(claims, upto, segment.object)).segments().tolist()
+        return numbers
 
     async def rebuild(self) -> None:
         while writing := [job for name, job in self._jobs.items() if name != "_ingest" and not job.done()]:
@@ -112,11 +105,23 @@ class Shard(Index):
         """Take in the next part of the log."""
         await asyncio.shield(self._start(self._ingest))
 
-    async def _search(self, claims: Claims) -> bytes:
+    async def _probe(self, claims: Claims, upto: int, own_object: str = "") -> Matches:
+        self._wanted = max(self._wanted, upto)
+        while True:
+            while self.position < upto:
+                await self.advance()
+            try:
+                families, sources = self._families, self._cover.sources.for_rivals_of(own_object, upto)
+                found = Matches.unpack(await self._search(sources, claims))
+                return found._replace(twins=families.of(found.holders())) if families else found
+            except Damaged as damage:
+                self._drop(damage)
+
+    async def _search(self, sources: Sources, claims: Claims) -> bytes:
         began = monotonic()
         if len(claims.keys) > _INLINE_CLAIMS or began < self._threaded_until:
-            return await asyncio.to_thread(self._cover.sources.probe, claims)
-        found = self._cover.sources.probe(claims)
+            return await asyncio.to_thread(sources.probe, claims)
+        found = sources.probe(claims)
         if monotonic() - began > _SLOW_SECONDS:
             before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
             if self._blocks_read > before:
@@ -163,7 +168,8 @@ class Shard(Index):
                 filling.add_twin(holder)
                 self._families.note(np.array([[holder], [number]]))
             elif entry and (stored := claims[number]) is not None:
-                filling.add(stored, entry.claims_ids, signature(entry))
+                if filling.add(stored, entry.claims_ids, signature(entry)):
+                    filling.strangers[entry.object] = number
             else:
                 filling.add()
             if filling is not self._cover.open_table or filling.is_full or number == self._cover.limit:
@@ -184,8 +190,8 @@ class Shard(Index):
         return lacking
 
     def _new_table(self) -> Table:
-        scale = min(self._cover.size() // _TABLE_SHARE // table.FULL_CLAIMS, self._most_scale)
-        return Table(self.position + 1, self._cover.lagging, 1 << max(scale.bit_length() - 1, 0))
+        room = table.room_in(self._cover.size(), self.position) if self._is_lasting else None
+        return Table(self.position + 1, self._cover.lagging, room)
 
     def _due_to_save(self) -> Table | None:
         return min(self._cover.closed_tables(), key=lambda each: each.first, default=None)

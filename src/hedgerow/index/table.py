@@ -2,6 +2,7 @@
 
 import weakref
 from collections import deque
+from typing import NamedTuple
 
 from hedgerow.index import _native
 from hedgerow.index.slots import ALL, Slots
@@ -10,24 +11,45 @@ from hedgerow.storage.objects import Bytes
 
 FULL_CLAIMS = 1 << 20
 FULL_SEGMENTS = 1024
-"""A table is full at either size times its scale, which bounds what a restart must read again."""
+"""A table is full at either size, which bounds what a restart must read again."""
+_LEAST_SCALE, _MOST_SCALE = 4, 16
+_SHARE = 32
 
 _spare: deque[tuple[int, object]] = deque(maxlen=1)
 """The memory of a table that is gone. Faulting in fresh memory would cost more than filling it."""
 
 
+class Room(NamedTuple):
+    claims: int
+    segments: int
+
+
+def room_in(claims: int, segments: int) -> Room:
+    """For a process that lasts, whose index has this much. Tables grow with it, so that the number of runs does not."""
+
+    def scale(share: int) -> int:
+        return min(1 << max(share.bit_length() - 1, 0), _MOST_SCALE)
+
+    return Room(
+        FULL_CLAIMS * max(scale(claims // _SHARE // FULL_CLAIMS), _LEAST_SCALE),
+        FULL_SEGMENTS * scale(segments // _SHARE // FULL_SEGMENTS),
+    )
+
+
 class Table:
     """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
 
-    def __init__(self, first: int, slots: Slots = ALL, scale: int = 1) -> None:
+    def __init__(self, first: int, slots: Slots = ALL, room: Room | None = None) -> None:
         self.first, self.last, self.slots, self.size = first, first - 1, slots, 0
         self.is_sealed = False
         """Whether it is being saved."""
-        self._scale = scale
+        self._room = room or Room(FULL_CLAIMS, FULL_SEGMENTS)
+        self.strangers: dict[str, int] = {}
+        """By object, the segments whose ids were all new to it."""
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
         self._roster: Roster | None = None
-        bits = (FULL_CLAIMS * scale - 1).bit_length()
+        bits = (self._room.claims - 1).bit_length()
         try:
             spare_bits, spare = _spare.pop()
         except IndexError:
@@ -38,8 +60,8 @@ class Table:
 
     @property
     def is_full(self) -> bool:
-        share = max(self.size // FULL_CLAIMS, (self.last + 1 - self.first) // FULL_SEGMENTS)
-        return share >= self._scale or self.is_sealed
+        claims, segments = self._room
+        return self.size >= claims or self.last + 1 - self.first >= segments or self.is_sealed
 
     @property
     def roster(self) -> Roster:
@@ -49,12 +71,13 @@ class Table:
     def holder(self, signature: bytes) -> int:
         return self._holders.get(signature, 0)
 
-    def add(self, stored_claims: Bytes = b"", exact: bool = True, signature: bytes = b"") -> None:
-        """Take in the next segment. Other threads may be probing."""
-        self.size += _native.add(self.native, self.last + 1 - self.first, stored_claims, exact)
-        self.last, self._roster = self.last + 1, None
+    def add(self, stored_claims: Bytes = b"", exact: bool = True, signature: bytes = b"") -> bool:
+        """Take in the next segment, and say whether it has ids, all new to the table. Other threads may be probing."""
+        added, are_new = _native.add(self.native, self.last + 1 - self.first, stored_claims, exact)
+        self.size, self.last, self._roster = self.size + added, self.last + 1, None
         if signature and signature not in self._holders:
             self._holders[signature] = self.last
+        return are_new
 
     def add_twin(self, holder: int) -> None:
         self.add()

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import shutil
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from pathlib import Path
 from time import monotonic
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -17,7 +18,7 @@ from hedgerow.cluster.replicas.messages import NAME_BYTES
 from hedgerow.engine.identity import Identity
 from hedgerow.engine.log import BLOCK, Log
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import Claims, Matches
+from hedgerow.format.claims import Claims
 from hedgerow.format.records import encode
 from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.feed import Feed, Slicer
@@ -26,11 +27,12 @@ from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Bytes
 from hedgerow.tasks import Cache, spawn
 
+T = TypeVar("T")
+
 _SEGMENT = msgspec.msgpack.Decoder(Segment)
 _ANNOUNCED_BYTES = 64 << 20
 _CHECKED_BYTES = 16 << 20
 _OVERHEAD_BYTES = 500
-_MOST_SCALE = 16
 _MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once."""
 _WAIT_SECONDS = 5
@@ -86,7 +88,7 @@ class ShardServer:
         folder = Path(me.data, "index", identity.history.mark.history)
         pause_seconds = min(_LONGEST_PAUSE_SECONDS, len(zone) * _PAUSE_SECONDS_A_SHARD)
         self._feed = _HearingFeed(log, self._slots, pause_seconds)
-        self._shard = Shard(folder, self._feed, self._slots, most_scale=_MOST_SCALE)
+        self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
         for other in set(folder.parent.iterdir()) - {folder}:
             shutil.rmtree(other, ignore_errors=True)
 
@@ -124,14 +126,16 @@ class ShardServer:
     async def _probe(self, body: bytes) -> bytes:
         upto, exact = self._admit(body)
         keys, details = np.frombuffer(body, np.uint64, offset=REQUEST.size).reshape(2, -1)
-        return encode_matches(await self._search(Claims(keys, details, exact), upto), exact)
+        return encode_matches(
+            await self._in_time(self._shard.probe(Claims(keys, details, exact), upto), upto), exact
+        )
 
     async def _overlapping(self, body: bytes) -> bytes:
         upto, exact = self._admit(body)
         segment = _SEGMENT.decode(body[REQUEST.size :])
         stored = np.frombuffer(await self._feed.claims(segment, self._slots), CLAIM)
-        found = await self._search(Claims(stored["key"], stored["detail"], exact), upto)
-        return encode(found.segments().tolist())
+        claims = Claims(stored["key"], stored["detail"], exact)
+        return encode(await self._in_time(self._shard.overlapping(segment, claims, upto), upto))
 
     def _admit(self, body: bytes) -> tuple[int, bool]:
         upto, slots, exact = REQUEST.unpack_from(body)
@@ -141,9 +145,9 @@ class ShardServer:
             raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
         return upto, exact
 
-    async def _search(self, claims: Claims, upto: int) -> Matches:
+    async def _in_time(self, answer: Awaitable[T], upto: int) -> T:
         try:
             async with asyncio.timeout(_WAIT_SECONDS):
-                return await self._shard.probe(claims, upto)
+                return await answer
         except TimeoutError:
             raise Unavailable(f"the index is slow to reach segment {upto}") from None

@@ -100,7 +100,7 @@ void table_free(Table *table);
 void table_clear(Table *table, u32 slots);
 const Contents *table_contents(const Table *table);
 u32 table_part_bits(const Table *table);
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes);
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new);
 int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims);
 int table_probe(const Source *source, const Queries *queries, Buffer *found);
 

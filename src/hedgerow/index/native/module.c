@@ -53,11 +53,11 @@ static PyObject *add(PyObject *self, PyObject *args) {
     Table *table;
     Py_buffer stored;
     u32 segment;
-    int exact;
+    int exact, are_new;
     if (!PyArg_ParseTuple(args, "O&Iy*p", as_table, &table, &segment, &stored, &exact)) return NULL;
-    Py_ssize_t added = table_add(table, segment, exact ? IDS : VALUES, stored.buf, stored.len);
+    Py_ssize_t added = table_add(table, segment, exact ? IDS : VALUES, stored.buf, stored.len, &are_new);
     PyBuffer_Release(&stored);
-    return added < 0 ? PyErr_Format(PyExc_ValueError, "the table is full") : PyLong_FromSsize_t(added);
+    return added < 0 ? PyErr_Format(PyExc_ValueError, "the table is full") : Py_BuildValue("nN", added, PyBool_FromLong(are_new));
 }
 
 static PyObject *open_run(PyObject *self, PyObject *args) {

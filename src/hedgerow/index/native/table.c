@@ -74,16 +74,24 @@ void table_clear(Table *table, u32 slots) {
 const Contents *table_contents(const Table *table) { return &table->contents; }
 u32 table_part_bits(const Table *table) { return table->part_bits; }
 
+static int has_key(const Table *table, u32 link, u64 key) {
+    while (link && table->cells[link].key != key) link = table->cells[link].older & LINK_MASK;
+    return link != 0;
+}
+
 /* Returns how many of the claims are in its slots, or -1 if it is full. */
-Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes) {
+Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new) {
     const Stored *claims = (const Stored *)stored;
     size_t count = bytes / sizeof(Stored), added = 0;
     if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
+    int is_new = kind == IDS;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
         __builtin_prefetch(head_of(table, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
         u64 key = turned(claims[i].key), *head = head_of(table, key);
         if (!(slots >> slot_of(key) & 1)) continue;
+        u64 filter = filter_of(key);
+        if (is_new && !(filter & ~*head)) is_new = !has_key(table, *head & LINK_MASK, key);
         u32 at = next[key >> part_shift];
         if (at % BLOCK_CELLS == 0) {
             table->older_blocks[++table->blocks] = at ? at / BLOCK_CELLS - 1 : 0;
@@ -93,13 +101,14 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
         __builtin_prefetch(table->cells + at + 4, 1);
         u32 older = (*head & LINK_MASK) | kind << LINK_BITS;
         table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, older};
-        __atomic_store_n(head, (*head & ~LINK_MASK) | filter_of(key) | at, __ATOMIC_RELEASE);
+        __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
         table->contents.counts[kind][slot_of(key)]++;
         positions |= claims[i].position;
         added++;
     }
     if (kind == IDS) table->contents.positions |= positions;
     table->count += added;
+    *are_new = is_new;
     return added;
 }
 
