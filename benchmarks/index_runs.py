@@ -4,10 +4,13 @@ python benchmarks/index_runs.py FOLDER MILLIONS_OF_CLAIMS
 
 Half the cycles import 10,000 ids, a quarter attach scattered values and a quarter neighbouring ones. Probes are timed
 during the last half of the load, since the number of runs rises and falls. Meanwhile another process syncs small writes
-to the same disk, as the journal does.
+to the same disk, as the journal does. At the end the shard restarts, and is probed with nothing in memory but its
+table and the parts of its runs that every probe reads.
 """
 
 import asyncio
+import ctypes
+import mmap
 import multiprocessing
 import os
 import resource
@@ -15,14 +18,17 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 
 from hedgerow.format.claims import Claims, claim_addresses, pack_claims
 from hedgerow.index.feed import Feed
+from hedgerow.index.run import SUFFIX, Run
 from hedgerow.index.shard import Shard
 
 SIZE = 10_000
@@ -30,7 +36,8 @@ CLAIMS_A_CYCLE = 7540
 PAUSES, PROBES_A_PAUSE = 30, 15
 PROBES_A_CYCLE = {
     "absent ids": 0.5,
-    "present ids": 0.5,
+    "scattered ids": 0.25,
+    "neighbouring ids": 0.25,
     "scattered values": 0.25,
     "neighbouring values": 0.25,
 }
@@ -89,7 +96,8 @@ def probes(rng: np.random.Generator, position: int, segments: int) -> dict[str, 
     present = hashes((rng.integers(0, position // 2, SIZE) * 2 + 1) * SIZE + np.arange(SIZE))
     return {
         "absent ids": (claims_of(later + 1, segments), 0),
-        "present ids": (present, SIZE),
+        "scattered ids": (present, SIZE),
+        "neighbouring ids": (claims_of(int(rng.integers(position // 2)) * 2 + 1, segments), SIZE),
         "scattered values": (claims_of(later, segments), 0),
         "neighbouring values": (claims_of(later + 2, segments), 0),
         "one id": (hashes(np.array([SIZE + rng.integers(SIZE)])), 1),
@@ -105,14 +113,26 @@ async def idle() -> None:
         await asyncio.sleep(0.02)
 
 
+def bytes_in(folder: Path) -> int:
+    total = 0
+    for path in folder.iterdir():
+        with suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
 async def load(folder: Path, segments: int) -> None:
     log, rng = Load(segments), np.random.default_rng(0)
     shard = Shard(folder, log, anchored=False, is_lasting=True)
-    seconds, intake = defaultdict(list), 0.0
+    seconds, intake, longest, most_bytes = defaultdict(list), 0.0, 0.0, 0.0
     for stop in np.sort([segments, *rng.integers(segments // 2, segments, PAUSES)]).tolist():
         began, log.end = time.process_time(), stop
         while shard.position < stop:
+            waited = time.perf_counter()
             await shard.advance()
+            longest = max(longest, time.perf_counter() - waited)
+            if shard.position > segments // 2 and shard.position % 64 < 4:
+                most_bytes = max(most_bytes, bytes_in(folder) / shard.position)
         await idle()
         intake += time.process_time() - began
         for _ in range(PROBES_A_PAUSE):
@@ -122,8 +142,12 @@ async def load(folder: Path, segments: int) -> None:
                 seconds[name].append(time.process_time() - began)
                 assert len(found.queries) == matches
     intake = (intake - log.seconds) / segments
-    size_bytes = sum(path.stat().st_size for path in folder.iterdir())
-    print(f"{size_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes a claim")
+    claims = segments * CLAIMS_A_CYCLE
+    print(f"files: {bytes_in(folder) / claims:.1f} bytes a claim, at most {most_bytes / CLAIMS_A_CYCLE:.1f}")
+    print(
+        f"other memory: {psutil.Process().memory_info().rss - psutil.Process().memory_info().shared >> 20} MiB"
+    )
+    print(f"longest wait to take a segment in: {longest * 1e3:.0f} ms")
     print(f"take in: {intake * 1e3:.3f} ms of CPU a cycle")
     for name, each in seconds.items():
         print(f"probe, {name}: {np.mean(each) * 1e3:.3f} ms of CPU")
@@ -131,14 +155,46 @@ async def load(folder: Path, segments: int) -> None:
     print(f"probes: {probing * 1e3:.3f} ms of CPU a cycle")
     print(f"three zones: {(3 * intake + probing) * 1e3:.3f} ms of CPU a cycle")
     written_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_oublock * 512
-    print(f"{written_bytes / segments / CLAIMS_A_CYCLE:.1f} bytes written to files for each claim")
-    began, log.seconds = time.perf_counter(), 0.0
-    restarted = Shard(folder, log, anchored=False, is_lasting=True)
-    saved = restarted.position
-    await restarted.probe(hashes(np.arange(1)), segments)
+    print(f"{written_bytes / claims:.1f} bytes written to files for each claim")
+
+
+async def restart(folder: Path, segments: int) -> None:
+    log, rng, began = Load(segments), np.random.default_rng(1), time.perf_counter()
+    shard, log.end = Shard(folder, log, anchored=False, is_lasting=True), segments
+    saved = shard.position
+    await shard.probe(hashes(np.arange(1)), segments)
     print(
         f"restart: {time.perf_counter() - began - log.seconds:.2f} s, and {segments - saved} segments to fetch"
     )
+    runs = [Run(path) for path in folder.glob(f"*{SUFFIX}")]
+    hot_bytes = sum(end - start for run in runs for start, end in run.hot_spans)
+    print(f"{len(runs)} files, of which every probe reads {hot_bytes / bytes_in(folder):.0%}")
+    seconds, reads = defaultdict(list), defaultdict(list)
+    for _ in range(5):
+        for name, (claims, _) in probes(rng, saved, segments).items():
+            evict(runs)
+            began, before = time.perf_counter(), resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+            await shard.probe(claims, segments)
+            seconds[name].append(time.perf_counter() - began)
+            reads[name].append((resource.getrusage(resource.RUSAGE_SELF).ru_inblock - before) // 8)
+    for name, each in seconds.items():
+        print(f"from the disk, {name}: {np.median(each) * 1e3:.1f} ms, {np.median(reads[name]):.0f} pages")
+
+
+def evict(runs: list[Run]) -> None:
+    """Drop from memory all but the spans that every probe reads."""
+    lines = (
+        line.split() for line in Path("/proc/self/maps").read_text().splitlines() if line.endswith(SUFFIX)
+    )
+    for span, *_ in lines:
+        start, end = (int(each, 16) for each in span.split("-"))
+        ctypes.CDLL(None).madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED)
+    for run in runs:
+        with run.path.open("rb") as file:
+            os.fdatasync(file.fileno())
+            (_, start), (end, last) = run.hot_spans
+            os.posix_fadvise(file.fileno(), start, end - start, os.POSIX_FADV_DONTNEED)
+            os.posix_fadvise(file.fileno(), last, 0, os.POSIX_FADV_DONTNEED)
 
 
 def sync_beside(path: Path, stop: Connection) -> None:
@@ -160,6 +216,7 @@ if __name__ == "__main__":
             target=sync_beside, args=(Path(scratch, "wal"), theirs), daemon=True
         )
         neighbour.start()
-        asyncio.run(load(Path(scratch, "index"), int(sys.argv[2]) * 10**6 // CLAIMS_A_CYCLE))
+        for step in load, restart:
+            asyncio.run(step(Path(scratch, "index"), int(sys.argv[2]) * 10**6 // CLAIMS_A_CYCLE))
         ours.send(None)
         neighbour.join()

@@ -16,7 +16,7 @@ from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import chain, cover, run, slots, table
 from hedgerow.index.feed import Feed
-from hedgerow.index.run import Run
+from hedgerow.index.run import Extent, Run
 from hedgerow.index.shard import Shard
 from hedgerow.index.table import Table
 
@@ -206,7 +206,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
             log.append(10)
         await asyncio.gather(*(log.check(each, len(log.segments)) for each in shards))
         await settled()
-        assert any(run.last_of(path) > before for path in tmp_path.glob(f"*{run.SUFFIX}"))
+        assert any(Extent.of(path.name).last > before for path in tmp_path.glob(f"*{run.SUFFIX}"))
 
     asyncio.run(main())
 
@@ -249,7 +249,7 @@ def test_a_twin_outlives_the_file_with_its_collected_holder(tmp_path, small):
         await log.check(Shard(tmp_path, log), 20)
         await settled()
         log.gone.update(range(1, 11))
-        (tmp_path / run.name_of(1, 10, slots.ALL)).unlink()
+        (tmp_path / Extent(1, 10, slots.ALL).name()).unlink()
         assert [each.size for each in saved(tmp_path)] == [0]
         await log.check(Shard(tmp_path, log), 20)
         await settled()

@@ -75,7 +75,7 @@ async def run_index(
     objects = open_objects(cluster, me, peers)
     await when_available(belonging.check_disk)
     identity = await when_available(partial(open_store, refs, objects))
-    server = ShardServer(cluster, me, identity, Log(refs, objects, 0, partial(log_entries, refs)))
+    server = ShardServer(cluster, me, peers, identity, Log(refs, objects, 0, partial(log_entries, refs)))
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 

@@ -9,8 +9,8 @@ from typing import Any, NamedTuple, TypeAlias, TypeVar
 import numpy as np
 
 from hedgerow.format.claims import I64, Claims
-from hedgerow.index import _native, run
-from hedgerow.index.run import Damaged, Run
+from hedgerow.index import _native
+from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Table
 from hedgerow.index.twins import Roster
@@ -73,12 +73,13 @@ class Sources:
         for link, slots in links:
             used[link] = used.get(link, 0) | slots
         self._pieces = [link.piece for link in used]
+        self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Table)]
         self._native = tuple((p.native, p.first, p.last, slots, floor) for (p, floor), slots in used.items())
 
     def for_rivals_of(self, name: str, upto: int) -> "Sources":
         """Those that may have a rival, up to this number, of the segment with this object."""
-        for at, piece in enumerate(self._pieces):
-            if isinstance(piece, Table) and piece.strangers.get(name, 0) > upto:
+        for at, table in self._tables:
+            if table.strangers.get(name, 0) > upto:
                 others = copy(self)
                 others._pieces = self._pieces[:at] + self._pieces[at + 1 :]
                 others._native = self._native[:at] + self._native[at + 1 :]
@@ -132,7 +133,7 @@ def write(
             if durable:
                 os.fsync(file.fileno())
         # Once it has its name, another process may merge it away.
-        written = Run(scratch.with_name(run.name_of(first, last, slots)), scratch)
+        written = Run(scratch.with_name(Extent(first, last, slots).name()), scratch)
         scratch.rename(written.path)
         return written
     finally:

@@ -13,7 +13,7 @@ import numpy as np
 from hedgerow.format.claims import I64
 from hedgerow.index import chain, slots
 from hedgerow.index.chain import NO_SEGMENTS, Chain, Piece, Sources
-from hedgerow.index.run import Run
+from hedgerow.index.run import Extent, Run
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Table
 
@@ -81,7 +81,7 @@ class Cover:
         return None
 
     def next_merge(self) -> Merge | None:
-        """The smallest that is due, so that a large one holds up the others for one slot's share at most."""
+        """The cheapest for each run that it saves, so that a large one holds up the others for one slot's share at most."""
         due: dict[tuple[Run, ...], Slots] = {}
         for group, links in self.chains.items():
             saved = takewhile(lambda link: isinstance(link.piece, Run), links)
@@ -90,9 +90,27 @@ class Cover:
                 due[runs] = due.get(runs, 0) | group
         if not due:
             return None
-        runs = min(due, key=lambda each: sum(map(_density, each)))
+        runs = min(due, key=lambda each: sum(map(_density, each)) / (len(each) - 1))
         is_large = sum(map(_density, runs)) * self._held.bit_count() > MOST_SHARED_CLAIMS
         return Merge(runs, due[runs] & -due[runs] if is_large else due[runs])
+
+    def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
+        """Of the runs that others have, those that would carry the chains on, and are mostly new to them."""
+        chosen = set()
+        for group, links in self.chains.items():
+            for part in slots.divide(group, (each.slots for each in offered)):
+                reach = chain.reach(links)
+                for each in sorted(
+                    offered, key=lambda each: (each.first, -each.last, each.slots.bit_count())
+                ):
+                    if (
+                        each.slots & part
+                        and each.first <= reach + 1
+                        and each.last - reach > reach + 1 - each.first
+                    ):
+                        chosen.add(each)
+                        reach = each.last
+        return sorted(chosen)
 
     def needed_after(self, merge: Merge) -> I64:
         """The holders on which later pieces rely."""

@@ -3,6 +3,7 @@
 import os
 import re
 from pathlib import Path
+from typing import NamedTuple
 
 from hedgerow.index import _native
 from hedgerow.index.slots import Slots
@@ -15,15 +16,30 @@ OLD_SUFFIXES = ".run", ".run2"
 _NAME = re.compile(rf"([0-9]{{1,14}})-([0-9]{{1,14}})-([0-9a-f]{{8}}){SUFFIX}")
 
 
+class Extent(NamedTuple):
+    """What a run covers, as the name of its file says."""
+
+    first: int
+    last: int
+    slots: Slots
+
+    @classmethod
+    def of(cls, name: str) -> "Extent":
+        """It covers nothing if that is no such name."""
+        named = _NAME.fullmatch(name)
+        return cls(int(named[1]), int(named[2]), int(named[3], 16)) if named else cls(0, 0, 0)
+
+    def name(self) -> str:
+        return f"{self.first}-{self.last}-{self.slots:08x}{SUFFIX}"
+
+
 class Run:
     """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
 
     def __init__(self, path: Path, found_at: Path | None = None) -> None:
         """Raises `Damaged`."""
         self.path = path
-        if not (named := _NAME.fullmatch(path.name)):
-            raise Damaged(path)
-        self.first, self.last, self.slots = int(named[1]), int(named[2]), int(named[3], 16)
+        self.first, self.last, self.slots = Extent.of(path.name)
         with (found_at or path).open("rb", buffering=0) as file:
             try:
                 opened = _native.open_run(file.fileno(), self.first, self.last, self.slots)
@@ -44,14 +60,6 @@ class Damaged(Exception):
     def __init__(self, path: Path) -> None:
         super().__init__(f"the index's file {path.name} is damaged")
         self.path = path
-
-
-def name_of(first: int, last: int, slots: Slots) -> str:
-    return f"{first}-{last}-{slots:08x}{SUFFIX}"
-
-
-def last_of(path: Path) -> int:
-    return int(named[2]) if (named := _NAME.fullmatch(path.name)) else 0
 
 
 def _seed_of(file: int) -> int:

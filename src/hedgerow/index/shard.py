@@ -4,7 +4,7 @@ import asyncio
 import fcntl
 import logging
 import resource
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic
@@ -20,7 +20,7 @@ from hedgerow.index.chain import NO_SEGMENTS, Piece, Sources
 from hedgerow.index.cover import Cover, Merge
 from hedgerow.index.feed import Feed
 from hedgerow.index.interface import Index
-from hedgerow.index.run import Damaged, Run
+from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Table
 from hedgerow.index.twins import Families, signature
@@ -100,6 +100,26 @@ class Shard(Index):
         # What every probe needs is read again last, in case the rest has pushed it out.
         for span in (*spans, *((path, 0, 1 << 62) for path in self._runs), *spans):
             await asyncio.to_thread(read, *span)
+
+    def offer(self) -> list[Extent]:
+        """The runs that other shards may copy from its folder. Some may be of slots that it no longer holds."""
+        return [Extent.of(path.name) for path in self._files()] if self._is_tied else []
+
+    def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
+        return self._cover.worth_copying(offered)
+
+    async def adopt(self, extent: Extent, copy: Path) -> None:
+        """Take in a copy of a run that a shard of the same log has offered."""
+        if self._anchors:
+            await self._anchors.add(extent.last)
+        copy.rename(self._folder / extent.name())
+        self._adopt_files()
+
+    def delete_others(self) -> None:
+        """Delete the runs that have none of its slots."""
+        for path in self._files():
+            if not Extent.of(path.name).slots & self._slots:
+                self._unlink(path)
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
@@ -243,7 +263,8 @@ class Shard(Index):
         opened = list(written)
         for path in self._files() - self._runs.keys() - {each.path for each in written}:
             try:
-                opened.append(Run(path))
+                if Extent.of(path.name).slots & self._slots:
+                    opened.append(Run(path))
             except FileNotFoundError:  # Another process has just merged it.
                 continue
             except Damaged as damage:
@@ -276,7 +297,7 @@ class Shard(Index):
     def _discard(self, files: set[Path], trusted: int) -> None:
         """Start again from those files that end by this segment."""
         for path in files:
-            if run.last_of(path) > trusted:
+            if Extent.of(path.name).last > trusted:
                 self._unlink(path)
         if self._anchors:
             self._anchors.cut(trusted)

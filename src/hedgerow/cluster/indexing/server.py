@@ -11,8 +11,10 @@ from typing import TypeVar
 import msgspec
 import numpy as np
 
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.protocol import REQUEST, encode_matches, shares
 from hedgerow.cluster.replicas.messages import NAME_BYTES
 from hedgerow.engine.identity import Identity
@@ -37,6 +39,8 @@ _MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once."""
 _WAIT_SECONDS = 5
 _FOLLOW_SECONDS = 0.25
+_HANDOVER_SECONDS = 3600
+"""The files of slots that have gone to another machine are kept for this long, for it to copy."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
 _PAUSE_SECONDS_A_SHARD = 0.005
 _LONGEST_PAUSE_SECONDS = 0.25
@@ -82,13 +86,14 @@ class _HearingFeed(Feed):
 
 
 class ShardServer:
-    def __init__(self, cluster: Cluster, me: Node, identity: Identity, log: Log) -> None:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, identity: Identity, log: Log) -> None:
         zone = shares(cluster, me.zone)
         self._slots = next(share.slots for share in zone if share.node == me)
         folder = Path(me.data, "index", identity.history.mark.history)
         pause_seconds = min(_LONGEST_PAUSE_SECONDS, len(zone) * _PAUSE_SECONDS_A_SHARD)
         self._feed = _HearingFeed(log, self._slots, pause_seconds)
         self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
+        self._copier = Copier(cluster, me, peers, self._shard, folder)
         for other in set(folder.parent.iterdir()) - {folder}:
             shutil.rmtree(other, ignore_errors=True)
 
@@ -98,6 +103,7 @@ class ShardServer:
             "overlapping": self._overlapping,
             "position": self._position,
             "rebuild": self._rebuild,
+            **self._copier.handlers(),
         }
 
     def hints(self) -> Mapping[str, Hint]:
@@ -105,12 +111,16 @@ class ShardServer:
 
     async def follow(self) -> None:
         """Keep up with the log between probes, so that the shard can take over from another zone's at once."""
-        warming = None
+        has_started = False
         while True:
             before = self._shard.position
             try:
                 await self._shard.advance()
-                warming = warming or spawn(self._shard.warm())
+                if not has_started:
+                    has_started = True
+                    await self._copier.copy()
+                    spawn(self._shard.warm())
+                    asyncio.get_running_loop().call_later(_HANDOVER_SECONDS, self._shard.delete_others)
             except Unavailable as error:
                 logger.warning("the index waits at segment %d: %s", before, error)
             if self._shard.position - before < 32:

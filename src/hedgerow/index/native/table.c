@@ -13,21 +13,22 @@
 #define BATCH 512
 #define HUGE_PAGE (2 << 20)
 
-/* The address counts from the first segment, and the kind lies above the link. */
-typedef struct { u64 key, detail; u32 address, older; } Cell;
+typedef struct { u64 key, detail; u32 address, older; } Cell; /* The address counts from the first segment. */
 typedef struct __attribute__((packed)) { u64 key, detail; u16 position; } Stored; /* As in format/segment.py. */
 
 struct Table {
     Contents contents;
     u32 head_bits, part_bits, count, capacity, blocks;
     size_t bytes;
-    u64 *heads;
+    u64 *heads[KINDS]; /* A head of values is followed by their coverage: all the bits of their details. */
     Cell *cells; /* The first block is unused: link 0 ends a chain. */
     u32 *older_blocks;
     u32 next[KINDS][SLOTS << PART_BITS]; /* Each part's next free cell. At the edge of a block, it needs a new one. */
 };
 
-static inline u64 *head_of(const Table *table, u64 key) { return table->heads + (key << SLOT_BITS >> (64 - table->head_bits)); }
+static inline u64 *head_of(const Table *table, int kind, u64 key) {
+    return table->heads[kind] + (key << SLOT_BITS >> (64 - table->head_bits) & ~(u64)(kind == VALUES));
+}
 
 static inline u64 filter_of(u64 key) {
     u64 mixed = key * ODD, bits = 0;
@@ -43,7 +44,7 @@ static inline Claim claim_of(const Source *source, const Cell *cell) {
 Table *table_new(u32 capacity_bits) {
     if (capacity_bits < 2 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
     u32 capacity = (1 << capacity_bits) + (1 << POSITION_BITS), blocks = 2 + capacity / BLOCK_CELLS + (KINDS << PART_BITS);
-    size_t heads_bytes = sizeof(u64) << (capacity_bits - 1), cells_bytes = (size_t)blocks * BLOCK_CELLS * sizeof(Cell);
+    size_t heads_bytes = KINDS * sizeof(u64) << (capacity_bits - 1), cells_bytes = (size_t)blocks * BLOCK_CELLS * sizeof(Cell);
     size_t bytes = (heads_bytes + cells_bytes + HUGE_PAGE - 1) / HUGE_PAGE * HUGE_PAGE;
     Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
     u8 *memory = table ? mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) : MAP_FAILED;
@@ -52,18 +53,19 @@ Table *table_new(u32 capacity_bits) {
     madvise(memory, bytes, MADV_HUGEPAGE);
 #endif
     table->head_bits = capacity_bits - 1; table->capacity = capacity; table->bytes = bytes;
-    table->heads = (u64 *)memory; table->cells = (Cell *)(memory + heads_bytes); table->older_blocks = (u32 *)(table + 1);
+    table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + heads_bytes / 2);
+    table->cells = (Cell *)(memory + heads_bytes); table->older_blocks = (u32 *)(table + 1);
     return table;
 }
 
 void table_free(Table *table) {
-    munmap(table->heads, table->bytes);
+    munmap(table->heads[0], table->bytes);
     free(table);
 }
 
 void table_clear(Table *table, u32 slots) {
     if (table->count) {
-        memset(table->heads, 0, sizeof(u64) << table->head_bits);
+        memset(table->heads[0], 0, KINDS * sizeof(u64) << table->head_bits);
         memset(table->next, 0, sizeof table->next);
     }
     table->contents = (Contents){slots};
@@ -75,7 +77,7 @@ const Contents *table_contents(const Table *table) { return &table->contents; }
 u32 table_part_bits(const Table *table) { return table->part_bits; }
 
 static int has_key(const Table *table, u32 link, u64 key) {
-    while (link && table->cells[link].key != key) link = table->cells[link].older & LINK_MASK;
+    while (link && table->cells[link].key != key) link = table->cells[link].older;
     return link != 0;
 }
 
@@ -87,8 +89,8 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
     int is_new = kind == IDS;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
-        __builtin_prefetch(head_of(table, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
-        u64 key = turned(claims[i].key), *head = head_of(table, key);
+        __builtin_prefetch(head_of(table, kind, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
+        u64 key = turned(claims[i].key), *head = head_of(table, kind, key);
         if (!(slots >> slot_of(key) & 1)) continue;
         u64 filter = filter_of(key);
         if (is_new && !(filter & ~*head)) is_new = !has_key(table, *head & LINK_MASK, key);
@@ -99,8 +101,8 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
         }
         next[key >> part_shift] = at + 1;
         __builtin_prefetch(table->cells + at + 4, 1);
-        u32 older = (*head & LINK_MASK) | kind << LINK_BITS;
-        table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, older};
+        table->cells[at] = (Cell){key, claims[i].detail, segment << POSITION_BITS | claims[i].position, *head & LINK_MASK};
+        if (kind == VALUES) __atomic_store_n(head + 1, head[1] | claims[i].detail, __ATOMIC_RELAXED);
         __atomic_store_n(head, (*head & ~LINK_MASK) | filter | at, __ATOMIC_RELEASE);
         table->contents.counts[kind][slot_of(key)]++;
         positions |= claims[i].position;
@@ -138,8 +140,10 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     for (const Query *query = queries->first; query < queries->end;) {
         size_t count = 0;
         for (; query < queries->end && count < BATCH; query++) {
-            __builtin_prefetch(head_of(table, key_ahead(queries, query, LOOKAHEAD)));
-            u64 head = __atomic_load_n(head_of(table, query->key), __ATOMIC_ACQUIRE);
+            __builtin_prefetch(head_of(table, queries->kind, key_ahead(queries, query, LOOKAHEAD)));
+            const u64 *at = head_of(table, queries->kind, query->key);
+            u64 head = __atomic_load_n(at, __ATOMIC_ACQUIRE);
+            if (queries->kind == VALUES && !(__atomic_load_n(at + 1, __ATOMIC_RELAXED) & query->detail)) continue;
             if (filter_of(query->key) & ~head) continue;
             walks[count].query = query;
             __builtin_prefetch(table->cells + (walks[count++].link = head & LINK_MASK));
@@ -149,10 +153,9 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
                 const Cell *cell = table->cells + walks[i].link;
-                u64 floor = (int)(cell->older >> LINK_BITS) == queries->kind ? source->floor : UINT64_MAX;
-                out = keep_match(out, claim_of(source, cell), walks[i].query, queries->kind, floor);
+                out = keep_match(out, claim_of(source, cell), walks[i].query, queries->kind, source->floor);
                 walks[left].query = walks[i].query;
-                __builtin_prefetch(table->cells + (walks[left].link = cell->older & LINK_MASK));
+                __builtin_prefetch(table->cells + (walks[left].link = cell->older));
                 left += walks[left].link != 0;
             }
             end_at(found, out);

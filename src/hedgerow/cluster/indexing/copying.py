@@ -1,0 +1,100 @@
+"""Copying runs from other shards, which is far quicker than to read a long log again."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.config import Cluster, Node
+from hedgerow.errors import Unavailable
+from hedgerow.format.records import encode
+from hedgerow.index.run import Extent
+from hedgerow.index.shard import Shard
+from hedgerow.storage.objects import Bytes
+
+_LEAST_SEGMENTS = 2048
+"""A shard that lacks fewer reads them from the log."""
+_OFFER_SECONDS = 2
+_ROUNDS = 3
+"""A run may be merged away while it is copied."""
+_PART_BYTES = 4 << 20
+_OFFER = msgspec.msgpack.Decoder(list[Extent])
+_READ = msgspec.msgpack.Decoder(tuple[str, Extent, int])
+
+logger = logging.getLogger(__name__)
+
+
+class Copier:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, shard: Shard, folder: Path) -> None:
+        """The folder is named after the store's history."""
+        others = [node for node in cluster.nodes if node.index and node != me]
+        self._others = sorted(others, key=lambda node: node.zone != me.zone)
+        self._peers = peers
+        self._shard = shard
+        self._folder = folder
+
+    def handlers(self) -> Mapping[str, Handler]:
+        return {"offer": self._offer, "read": self._read}
+
+    async def copy(self) -> None:
+        """Whatever fails is left to be read from the log."""
+        scratch = self._folder / "copy.tmp"
+        for _ in range(_ROUNDS):
+            holders: dict[Extent, Node] = {}
+            for node, offer in zip(
+                self._others, await asyncio.gather(*map(self._ask, self._others)), strict=True
+            ):
+                holders = dict.fromkeys(offer, node) | holders
+            wanted = self._shard.worth_copying(holders)
+            if max((each.last for each in wanted), default=0) - self._shard.position < _LEAST_SEGMENTS:
+                return
+            logger.info("copying %d of the index's files from other nodes", len(wanted))
+            for extent in wanted:
+                try:
+                    await self._fetch(holders[extent], extent, scratch)
+                    await self._shard.adopt(extent, scratch)
+                except (Unavailable, OSError) as error:
+                    logger.info("the index's file %s was not copied: %s", extent.name(), error)
+                    scratch.unlink(missing_ok=True)
+
+    async def _ask(self, node: Node) -> list[Extent]:
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_OFFER_SECONDS):
+                return _OFFER.decode(
+                    await self._peers.call(node, "index", "offer", self._folder.name.encode())
+                )
+        return []
+
+    async def _fetch(self, node: Node, extent: Extent, scratch: Path) -> None:
+        """A run's own checksums show whether it came whole. Each part is synced, so others' fsyncs never wait long."""
+
+        def write(part: bytes) -> None:
+            file.write(part)
+            file.flush()
+            os.fdatasync(file.fileno())
+
+        with scratch.open("wb") as file:
+            request = self._folder.name, extent
+            while part := await self._peers.call(node, "index", "read", encode((*request, file.tell()))):
+                await asyncio.to_thread(write, part)
+
+    async def _offer(self, history: bytes) -> bytes:
+        return encode(self._shard.offer() if history.decode() == self._folder.name else [])
+
+    async def _read(self, body: bytes) -> Bytes:
+        history, extent, offset = _READ.decode(body)
+
+        def read() -> bytes:
+            with (self._folder / extent.name()).open("rb") as file:
+                return os.pread(file.fileno(), _PART_BYTES, offset)
+
+        with suppress(OSError):
+            if history == self._folder.name:
+                return await asyncio.to_thread(read)
+        raise Unavailable("it no longer has that file")

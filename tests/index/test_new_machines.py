@@ -1,0 +1,98 @@
+"""A machine that joins a zone copies its share of the index, and the others keep their files."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+
+import pytest
+from test_shard import ModelLog, injure, settled
+
+from hedgerow.cluster.indexing import copying
+from hedgerow.cluster.indexing.copying import Copier
+from hedgerow.errors import Unavailable
+from hedgerow.index import cover, run, slots, table
+from hedgerow.index.run import Extent
+from hedgerow.index.shard import Shard
+
+SEGMENTS = 120
+
+
+class Zone:
+    """Shards whose calls to each other stay in this process."""
+
+    def __init__(self, folder, log):
+        self.folder, self.log = folder, log
+        self.shards, self.copiers, self.down = {}, {}, set()
+
+    async def start(self, machines, history="one"):
+        nodes = [SimpleNamespace(name=f"node{at}", index=True, zone="z") for at in range(machines)]
+        for node, held in zip(nodes, slots.deal(machines), strict=True):
+            folder = self.folder / node.name / (history if node is nodes[-1] else "one")
+            self.shards[node.name] = shard = Shard(folder, self.log, held)
+            self.copiers[node.name] = Copier(SimpleNamespace(nodes=nodes), node, self, shard, folder)
+            await shard.advance()
+
+    async def call(self, node, role, method, body):
+        if node.name in self.down:
+            raise Unavailable("it is down")
+        return await self.copiers[node.name].handlers()[method](body)
+
+    async def check(self):
+        """Returns the segments that had to be read from the log."""
+        self.log.fetched.clear()
+        for node, shard in self.shards.items():
+            await self.copiers[node].copy()
+            await self.log.check(shard, SEGMENTS)
+        await settled()
+        return {number for number, _ in self.log.fetched}
+
+    def files(self, node):
+        return sorted(self.folder.glob(f"{node}/*/*{run.SUFFIX}"))
+
+
+@pytest.fixture
+def zone(tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "FULL_SEGMENTS", 10)
+    monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 500)
+    monkeypatch.setattr(copying, "_LEAST_SEGMENTS", 20)
+    monkeypatch.setattr(copying, "_PART_BYTES", 2000)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    monkeypatch.setattr(os, "fdatasync", lambda _: None)
+    zone = Zone(tmp_path, ModelLog(0))
+    for number in range(SEGMENTS):
+        zone.log.repeat(1) if number % 7 == 6 else zone.log.append(40)
+
+    async def fill():
+        await zone.start(2)
+        assert len(await zone.check()) > 100
+
+    asyncio.run(fill())
+    return zone
+
+
+def test_a_new_machine_copies_its_share_and_nobody_reads_the_log(zone):
+    async def main():
+        for _ in range(2):  # The copies outlast a restart.
+            await zone.start(3)
+            assert await zone.check() == set()
+            for shard in zone.shards.values():
+                shard.delete_others()
+
+    asyncio.run(main())
+    for node, held in zip(zone.shards, slots.deal(3), strict=True):
+        extents = [Extent.of(path.name) for path in zone.files(node)]
+        assert all(each.slots & held for each in extents)
+        assert any(each.slots.bit_count() == 1 for each in extents)
+
+
+@pytest.mark.parametrize("trouble", ["down", "damage", "another history"])
+def test_what_cannot_be_copied_is_read_from_the_log(zone, trouble):
+    async def main():
+        await zone.start(3, "two" if trouble == "another history" else "one")
+        if trouble == "down":
+            zone.down.add("node0")
+        for path in zone.files("node0") if trouble == "damage" else ():
+            injure(zone.log.random, path)
+        assert 1 in await zone.check()
+
+    asyncio.run(main())
