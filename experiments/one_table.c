@@ -42,7 +42,7 @@ static u64 mix(u64 x) {
 static u64 bytes_of(Table table) { return (table.size + SPARE_LINES) * sizeof(Line); }
 static Line *home(const Table *table, u64 hash) { return table->lines + ((__uint128_t)hash * table->size >> 64); }
 
-static void prefetch(int i) {
+static inline __attribute__((always_inline)) void prefetch(int i) {
     u64 hash = hashes[i + AHEAD < BATCH ? i + AHEAD : i];
     Line *line = home(tables + hash % SLOTS, hash);
     __builtin_prefetch(line, 1);
