@@ -81,7 +81,7 @@ class Cover:
         return None
 
     def next_merge(self) -> Merge | None:
-        """The cheapest for each run that it saves, so that a large one holds up the others for one slot's share at most."""
+        """The cheapest for each run that it saves. A large one holds up the others for one slot at most."""
         due: dict[tuple[Run, ...], Slots] = {}
         for group, links in self.chains.items():
             saved = takewhile(lambda link: isinstance(link.piece, Run), links)
