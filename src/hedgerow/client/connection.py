@@ -3,7 +3,9 @@ means that it is dead, paused or cut off. `http.client` would hide those signs o
 
 import socket
 import ssl
+import sys
 import time
+from contextlib import suppress
 from typing import TypeVar
 
 from hedgerow.client import heads
@@ -52,14 +54,22 @@ class Connection:
         if len(body) <= _JOINED_BYTES:
             self._socket.sendall(head + body)
         else:
+            self._cork(True)
             self._socket.sendall(head)
             self._upload(memoryview(body), deadline)
+            self._cork(False)
         while not (answer := self._final_head()):
             _check(deadline)
             if time.monotonic() - began > self.patience_seconds:
                 self._set_timeout(began, deadline)
             self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
         return answer.status, self._body(answer)
+
+    def _cork(self, is_on: bool) -> None:
+        """TLS writes 16 KiB at a time, and each would be a packet that wakes the node. Only Linux can hold them."""
+        if sys.platform == "linux":
+            with suppress(OSError):  # The node may have refused the upload, and hung up.
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
     def _set_timeout(self, began: float, deadline: float) -> None:
         now = time.monotonic()

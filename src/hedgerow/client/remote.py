@@ -56,7 +56,7 @@ class Remote:
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
         try:
-            body = wire.encode(request, data)
+            body = wire.encode_request(request, data)
         except (pa.ArrowInvalid, pa.ArrowCapacityError) as error:
             raise InvalidInput(f"the data cannot be sent: {error}") from None
         if len(body) > limits.MAX_WRITE_BYTES:

@@ -1,4 +1,7 @@
-"""The body of a request or an answer over HTTP: a length, a MessagePack message, padding, and an Arrow stream."""
+"""The body of a request or an answer over HTTP: a length, a MessagePack message, padding, and an Arrow stream.
+
+In a request, light columns may come before the stream: their `START`, then a length, the columns and padding.
+"""
 
 import struct
 from collections.abc import Iterator
@@ -10,6 +13,7 @@ import pyarrow as pa
 
 from hedgerow.errors import InvalidInput
 from hedgerow.hosts import PROTOCOL
+from hedgerow.service import light_columns
 
 PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
@@ -20,8 +24,30 @@ _LARGE_BUFFER_BYTES = 128 << 10
 
 
 def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
-    encoded = msgspec.msgpack.encode(message)
-    head = len(encoded).to_bytes(_LENGTH_BYTES, "little") + encoded
+    return _with_table(_counted(msgspec.msgpack.encode(message)), table)
+
+
+def encode_request(message: Any, table: pa.Table | None) -> bytes | memoryview:
+    if table is None or not (divided := light_columns.divide(table)):
+        return encode(message, table)
+    head, length = (
+        _counted(msgspec.msgpack.encode(message)),
+        len(divided.light).to_bytes(_LENGTH_BYTES, "little"),
+    )
+    parts = head, bytes(-len(head) % 8), light_columns.START, length, divided.light
+    return _with_table(b"".join(parts), divided.rest)
+
+
+def room_for(size_bytes: int) -> int:
+    """About the most that a request of this size takes once it is decoded."""
+    return max(size_bytes, light_columns.room_for(size_bytes))
+
+
+def _counted(part: bytes) -> bytes:
+    return len(part).to_bytes(_LENGTH_BYTES, "little") + part
+
+
+def _with_table(head: bytes, table: pa.Table | None) -> bytes | memoryview:
     if table is None:
         return head
     head += bytes(-len(head) % 8)
@@ -59,10 +85,7 @@ def allocate(size: int) -> memoryview:
 def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
     message, stream = _divide(body)
     with _reading():
-        return (
-            msgspec.msgpack.decode(message, type=type),
-            pa.ipc.open_stream(pa.py_buffer(stream)).read_all() if len(stream) else None,
-        )
+        return msgspec.msgpack.decode(message, type=type), _table(stream)
 
 
 def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
@@ -70,11 +93,19 @@ def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any
     message, stream = _divide(body)
     if len(message) > _MAX_MESSAGE_BYTES:
         raise InvalidInput(f"apart from its Arrow data, a request may have {_MAX_MESSAGE_BYTES:,} bytes")
+    light = None
+    if stream[: len(light_columns.START)] == light_columns.START:
+        light, stream = _divide(stream[len(light_columns.START) :])
     with _reading():
         for each in pa.ipc.MessageReader.open_stream(pa.py_buffer(stream)) if len(stream) else ():
             if each.metadata_version < pa.ipc.MetadataVersion.V5 or _is_compressed(each):
                 raise ValueError("Arrow data must be uncompressed, and in the format of Arrow 1.0 or later")
-    return decode(body, type)
+        request, table = msgspec.msgpack.decode(message, type=type), _table(stream)
+        return request, table if light is None else light_columns.join(light, table)
+
+
+def _table(stream: memoryview) -> pa.Table | None:
+    return pa.ipc.open_stream(pa.py_buffer(stream)).read_all() if len(stream) else None
 
 
 def _is_compressed(message: pa.ipc.Message) -> bool:

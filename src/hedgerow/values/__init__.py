@@ -9,7 +9,7 @@ from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padd
 from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import Hasher, table_hash, value_names
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
-from hedgerow.values.light import Paged, light_pages
+from hedgerow.values.light import Paged, light_pages, read_light_page
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
 from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
@@ -31,6 +31,7 @@ __all__ = [
     "light_pages",
     "logical_type",
     "padding_bytes",
+    "read_light_page",
     "restore",
     "row_bytes",
     "sorted_type",

@@ -1,5 +1,6 @@
 """Making one canonical array from runs of the values in pages, with one copy of each byte."""
 
+from collections.abc import Callable
 from enum import IntEnum
 from functools import lru_cache
 from typing import Any, TypeAlias
@@ -31,7 +32,13 @@ class Layout(IntEnum):
     """A struct or a fixed-size list."""
 
 
-def assemble(type: pa.DataType, pages: list[Page], runs: tuple[_I64, _I64, _I64], length: int) -> pa.Array:
+def assemble(
+    type: pa.DataType,
+    pages: list[Page],
+    runs: tuple[_I64, _I64, _I64],
+    length: int,
+    allocate: Callable[[int], pa.Buffer] = pa.allocate_buffer,
+) -> pa.Array:
     """An array of a logical type, from ascending pages of that type.
 
     `runs` holds, for each run in order, its first index in the array, its first address and its length.
@@ -39,9 +46,7 @@ def assemble(type: pa.DataType, pages: list[Page], runs: tuple[_I64, _I64, _I64]
     """
     firsts, stored, lengths = (np.ascontiguousarray(each, np.int64) for each in runs)
     try:
-        level, met_nulls = _assembly.assemble(
-            shape(type), pages, firsts, stored, lengths, length, pa.allocate_buffer
-        )
+        level, met_nulls = _assembly.assemble(shape(type), pages, firsts, stored, lengths, length, allocate)
     except OverflowError:
         raise InvalidInput(TOO_LARGE) from None
     # Whatever lay under a page's own nulls was copied too.

@@ -2,10 +2,11 @@
 
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 
 from hedgerow.values import _light
-from hedgerow.values.assembly import Layout, shape
+from hedgerow.values.assembly import Layout, assemble, shape
 
 
 class Paged(NamedTuple):
@@ -29,3 +30,16 @@ def light_pages(array: pa.Array, page_bytes: int) -> Paged | None:
     packed, pages = _light.encode(offsets, data, width, count, page_bytes)
     bounds = memoryview(packed).cast("q").tolist()
     return Paged(bounds[: len(bounds) // 2], bounds[len(bounds) // 2 :], memoryview(pages)[: bounds[-1]])
+
+
+def read_light_page(type: pa.DataType, page: memoryview, count: int, most_bytes: int) -> pa.Array:
+    """Raises `ValueError` if the page is malformed, or its values would take more than `most_bytes`."""
+
+    def allocate(size: int) -> pa.Buffer:
+        nonlocal most_bytes
+        if (most_bytes := most_bytes - size) < 0:
+            raise ValueError("a light page stands for too many bytes")
+        return pa.allocate_buffer(size)
+
+    first, length = np.array([[0], [count]])
+    return assemble(type, [(0, count, page)], (first, first, length), count, allocate)

@@ -192,7 +192,7 @@ class Front:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {size:,}")
         if size <= _SMALL_BYTES:
             return await self._run(http, kind, size, caller)
-        with await self._memory.enter(size):
+        with await self._memory.enter(wire.room_for(size)):
             return await self._run(http, kind, size, caller)
 
     async def _run(self, http: Exchange, kind: type[Request[Any]], size: int, caller: Caller) -> _Answer:
