@@ -11,7 +11,7 @@ from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
-from hedgerow.cluster.journal.service import LeaderRefs
+from hedgerow.cluster.journal.service import FollowerRefs, LeaderRefs
 from hedgerow.engine.batch import Proposal
 from hedgerow.engine.commits import Commits
 from hedgerow.engine.core import LocalHomes
@@ -53,8 +53,8 @@ class ClusterHomes:
 
 
 async def log_entries(refs: JournalRefs, first: int, _: int) -> list[Segment | None]:
-    """The `Upstream` of every log but the leader's."""
-    return _SEGMENTS.decode(await refs.call("entries", b"%d" % first))
+    """The `Upstream` of the other processes' logs."""
+    return _SEGMENTS.decode(await refs.call_a_follower("entries", b"%d" % first))
 
 
 class _Reign:
@@ -63,7 +63,6 @@ class _Reign:
     def __init__(self, refs: LeaderRefs, objects: Objects) -> None:
         self.refs = refs
         self.homes = LocalHomes(refs, Commits(objects, _CACHE_BYTES))
-        self._log = Log(refs, objects, 0)
 
     async def append(self, body: bytes) -> bytes:
         return _encode(await self.homes.append(*_APPEND.decode(body)))
@@ -71,20 +70,17 @@ class _Reign:
     async def land(self, body: bytes) -> bytes:
         return _encode(await self.homes.land(_PROPOSAL.decode(body)))
 
-    async def entries(self, body: bytes) -> bytes:
-        first = int(body)
-        return _encode(self.homes.sequencer.recent(first) or await self._log.read(first))
-
 
 class LeaderHomes:
     def __init__(self, runner: Runner, objects: Objects) -> None:
         self._runner = runner
         self._objects = objects
+        self._log = Log(FollowerRefs(runner), objects, 0)
         self._reign: _Reign | None = None
 
     def handlers(self) -> Mapping[str, Handler]:
-        methods = _Reign.append, _Reign.land, _Reign.entries
-        return {method.__name__: partial(self._serve, method) for method in methods}
+        homes = {method.__name__: partial(self._serve, method) for method in (_Reign.append, _Reign.land)}
+        return {**homes, "entries": self._entries}
 
     def queues(self) -> dict[str, int]:
         reign = self._current()
@@ -93,6 +89,14 @@ class LeaderHomes:
     async def _serve(self, method: Callable[[_Reign, bytes], Awaitable[bytes]], body: bytes) -> bytes:
         reign = self._current()
         return await method(reign, body) if reign else NOT_LEADING
+
+    async def _entries(self, body: bytes) -> bytes:
+        """A follower gives those that it has, if any."""
+        first, reign = int(body), self._current()
+        if reign:
+            return _encode(reign.homes.sequencer.recent(first) or await self._log.read(first))
+        entries = await self._log.read(first) if self._runner.member.replica.is_voter else []
+        return _encode(entries) if entries else NOT_LEADING
 
     def _current(self) -> _Reign | None:
         if not (self._reign and self._reign.refs.is_current):

@@ -88,7 +88,7 @@ async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, 
         me,
         "home",
         {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()},
-        prompts=Funnel(refs.call_directly).prompts(),
+        prompts=Funnel(cluster, refs.call_directly).prompts(),
     )
     await when_available(belonging.check_disk)
     await runs.sweep()

@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from functools import partial
 from time import monotonic
 
 from msgspec import msgpack
 
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.journal.funnels import METHODS, Route
 from hedgerow.cluster.journal.protocol import NOT_LEADING, Status
@@ -20,6 +21,7 @@ from hedgerow.tasks import abandon, spawn
 _SEARCH_SECONDS = 2.5
 _RETRY_SECONDS = 0.05
 _WATCH_SECONDS = 0.2
+_HEDGE_SECONDS = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
 
@@ -35,6 +37,8 @@ class JournalRefs:
         self._peers = peers
         self._route = me and Route(cluster, me, peers)
         self._members = cluster.members()
+        ranked = peers.ranked(me.name if me else "", self._members)
+        self._nearest = sorted(ranked, key=lambda node: not me or node.zone != me.zone)
         self._leader: Node | None = None
         self._search: asyncio.Task[None] | None = None
         self._calls = 0
@@ -67,6 +71,20 @@ class JournalRefs:
                 self.reach.prove()
                 return answer
         return await self.call_directly(method, body, attempts)
+
+    async def call_a_follower(self, method: str, body: bytes) -> bytes:
+        """For facts that never change. The leader is asked if the cluster is small, or the follower slow or behind."""
+        followers = [node for node in self._nearest if node is not self._leader]
+        if not (self._route and self._route.is_large and followers):
+            return await self.call(method, body)
+
+        async def ask() -> bytes:
+            follower = self._peers.healthy_first(followers, "journal")[0]
+            if (answer := await self._peers.call(follower, "journal", method, body)) == NOT_LEADING:
+                raise Unavailable(f"{follower.name} is behind")
+            return answer
+
+        return await first_answer([ask, partial(self.call, method, body)], _HEDGE_SECONDS)
 
     async def call_directly(self, method: str, body: bytes, attempts: int = 1) -> bytes:
         self._calls += 1

@@ -17,12 +17,13 @@ from hedgerow.tasks import spawn
 
 METHODS = {method: f"journal-{method}" for method in ("get", "commit", "append", "land")}
 """The leader's frequent calls, and their names at a funnel."""
-CROWD = 1500
+CROWD = 400
 """With more transactions a second than this in the whole cluster, callers use their funnels."""
-_CORES_A_FUNNEL = 16
-_LEAST_CORES = 8
+_CORES_A_FUNNEL = 12
+_LEAST_CORES = 16
 """A smaller zone has too few callers to gather."""
-_GATHER_SECONDS = 0.002
+_SENDS_A_SECOND = 1000
+"""Of all funnels together, so that the leader's packets do not grow with the cluster."""
 _WINDOW_SECONDS = 0.5
 _AVOID_SECONDS = 1.0
 
@@ -42,6 +43,8 @@ class Route:
         funnels = funnels_of(cluster, me.zone)
         turn = [node for node in cluster.nodes if node.zone == me.zone].index(me) % max(len(funnels), 1)
         self._funnels = [me] if me in funnels else funnels[turn:] + funnels[:turn]
+        self.is_large = bool(funnels)
+        """Whether the cluster is one in which the leader must be spared."""
         self._peers = peers
         self._revision, self._seen_at = 0, 0.0
         self._crowded_until = self._avoid_until = 0.0
@@ -64,9 +67,10 @@ class Route:
 
 
 class Funnel:
-    def __init__(self, call: Callable[[str, bytes], Awaitable[bytes]]) -> None:
+    def __init__(self, cluster: Cluster, call: Callable[[str, bytes], Awaitable[bytes]]) -> None:
         """`call` makes one attempt, straight at the leader."""
         self._call = call
+        self._seconds = sum(len(funnels_of(cluster, zone)) for zone in cluster.zones()) / _SENDS_A_SECOND
         self._gathered: list[tuple[str, bytes, Reply]] = []
 
     def prompts(self) -> Mapping[str, Prompt]:
@@ -74,7 +78,7 @@ class Funnel:
 
     def _gather(self, method: str, body: bytes, reply: Reply) -> None:
         if not self._gathered:
-            asyncio.get_running_loop().call_later(_GATHER_SECONDS, self._release)
+            asyncio.get_running_loop().call_later(self._seconds, self._release)
         self._gathered.append((method, body, reply))
 
     def _release(self) -> None:

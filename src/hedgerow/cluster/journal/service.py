@@ -95,7 +95,28 @@ def _answer(reply: Reply, result: object) -> None:
     reply(Unavailable(_LOST) if result is FAILED else _encode(result))
 
 
-class LeaderRefs:
+class FollowerRefs:
+    """What a voter has seen committed. It is true of some moment, which may be long past."""
+
+    def __init__(self, runner: Runner) -> None:
+        self._member = runner.member
+
+    async def get(self, *keys: str) -> list[Entry | None]:
+        return [row and Entry(*row) for row in self._table().get(keys)]
+
+    async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
+        return [(key, Entry(*row)) for key, row in self._table().scan(start, end, limit)]
+
+    async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
+        raise Unavailable("only the leader commits")
+
+    def _table(self) -> Table:
+        if not self._member.replica.is_voter:
+            raise Unavailable("this journal has not caught up")
+        return self._member.table
+
+
+class LeaderRefs(FollowerRefs):
     """The refs for the homes in the leader's own process. They fail once their reign has ended.
 
     Reads come straight from the table, and so may be stale if the leader has just been deposed. That does for a home:
@@ -103,8 +124,8 @@ class LeaderRefs:
     """
 
     def __init__(self, runner: Runner) -> None:
+        super().__init__(runner)
         self._runner = runner
-        self._member = runner.member
         self._reign = runner.member.replica.reign
 
     @property
@@ -114,10 +135,6 @@ class LeaderRefs:
     async def get(self, *keys: str) -> list[Entry | None]:
         self._check()
         return [row and Entry(*row) for row in self._member.peek(keys)]
-
-    async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
-        self._check()
-        return [(key, Entry(*row)) for key, row in self._member.table.scan(start, end, limit)]
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         self._check()
