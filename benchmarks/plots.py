@@ -1,4 +1,4 @@
-"""Draws the plots of docs/benchmarks.md from benchmarks/results.json. It needs matplotlib."""
+"""Draws the plots of docs/reference/benchmarks.md from benchmarks/results.json. It needs matplotlib."""
 
 import json
 from pathlib import Path

@@ -33,5 +33,5 @@ Nothing but the once-a-second look stops a front that was paused through a whole
 **Values that hold revisions** (`collector/archived`, `collector/parked`) mean nothing in another ref store. They are left
 out, and one round does their work again.
 
-**Figures** are in [the manual](../docs/backup.md#cost). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
+**Figures** are in [the manual](../docs/guide/backup.md#cost). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
 same 5 MB. The likely cause is the resident op records, which the next rounds archive. On the cluster there was no such difference.

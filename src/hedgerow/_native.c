@@ -1,4 +1,4 @@
-/* The bulk work on claims: hashing ids, and the packed and stored forms that docs/format.md gives. */
+/* The bulk work on claims: hashing ids, and the packed and stored forms that docs/reference/format.md gives. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>

@@ -1,4 +1,4 @@
-"""A reader of a store's folder that follows docs/format.md, and uses none of hedgerow's code."""
+"""A reader of a store's folder that follows docs/reference/format.md, and uses none of hedgerow's code."""
 
 import sqlite3
 import struct

@@ -1,4 +1,4 @@
-"""What this release writes is what docs/format.md says, as read by code that shares nothing with it."""
+"""What this release writes is what docs/reference/format.md says, as read by code that shares nothing with it."""
 
 import json
 import re
@@ -13,7 +13,7 @@ from make_fixture import FIXTURES, write_store
 from msgspec import msgpack
 from spec_reader import Folder, siphash
 
-SPECIFICATION = (Path(__file__).parents[2] / "docs" / "format.md").read_text()
+SPECIFICATION = (Path(__file__).parents[2] / "docs" / "reference" / "format.md").read_text()
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-"""A node's logs are as docs/format.md says, and every release reads those that earlier ones wrote."""
+"""A node's logs are as docs/reference/format.md says, and every release reads those that earlier ones wrote."""
 
 import asyncio
 import tarfile

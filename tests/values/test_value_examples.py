@@ -1,4 +1,4 @@
-"""Worked examples, limits, and the golden hashes of docs/digest.md."""
+"""Worked examples, limits, and the golden hashes of docs/reference/digest.md."""
 
 from decimal import Decimal
 

@@ -1,7 +1,7 @@
 """Whether these refs and these objects belong together, and founding a store where there is neither.
 
 Writers stamp the refs now and then, and leave a mark of it among the objects. So a mark of another store, or one that
-the refs do not include, shows a mix-up. docs/mix-ups.md has the cases.
+the refs do not include, shows a mix-up. docs/operations/mix-ups.md has the cases.
 """
 
 import os

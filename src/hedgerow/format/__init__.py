@@ -1,4 +1,4 @@
-"""The stored format of docs/format.md: encoding and decoding, with no I/O."""
+"""The stored format of docs/reference/format.md: encoding and decoding, with no I/O."""
 
 from hedgerow.errors import HedgerowError
 

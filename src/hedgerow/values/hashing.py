@@ -1,4 +1,4 @@
-"""Hashes of tables and of single values. docs/digest.md specifies both, and neither may ever change."""
+"""Hashes of tables and of single values. docs/reference/digest.md specifies both, and neither may ever change."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-/* Light pages: the values of a flat column without nulls, in the forms that docs/format.md gives.
+/* Light pages: the values of a flat column without nulls, in the forms that docs/reference/format.md gives.
  * _light.c writes them. This reads any run of their values straight into an array, and trusts no bound.
  */
 #include <stdint.h>
