@@ -150,14 +150,26 @@ static PyObject *pack_claims(PyObject *self, PyObject *args) {
     return packed ? Py_BuildValue("Ny#", packed, places, (Py_ssize_t)(4 * SLOTS)) : NULL;
 }
 
+#define MIX 0x9E3779B97F4A7C15
+#define UNMIX 0xF1DE83E19937733D
+
+/* As `_scramble` in format/claims.py. */
+static inline u64 scramble(u64 value, u64 multiplier) {
+    value = (value ^ value >> 32) * multiplier;
+    value = (value ^ value >> 32) * multiplier;
+    return value ^ value >> 32;
+}
+
 static PyObject *encode_words(PyObject *self, PyObject *args) {
-    Py_buffer words, details;
-    if (!PyArg_ParseTuple(args, "y*y*", &words, &details)) return NULL;
-    Py_ssize_t count = Py_MIN(words.len, details.len) / 8;
+    Py_buffer keys, details;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "Ky*y*", &seed, &keys, &details)) return NULL;
+    Py_ssize_t count = Py_MIN(keys.len, details.len) / 8;
     u8 *first = PyMem_Malloc(19 * count + 1), *to = first;
     u64 last = 0;
     for (Py_ssize_t i = 0; first && i < count; i++) {
-        u64 word = u64_at((u8 *)words.buf + 8 * i), bits = u64_at((u8 *)details.buf + 8 * i), step = word - last;
+        u64 word = scramble(u64_at((u8 *)keys.buf + 8 * i), UNMIX) - seed;
+        u64 bits = u64_at((u8 *)details.buf + 8 * i), step = word - last;
         for (last = word; step >= 128; step >>= 7) *to++ = step | 128;
         *to++ = step;
         if (bits && !(bits & (bits - 1))) *to++ = __builtin_ctzll(bits);
@@ -165,14 +177,15 @@ static PyObject *encode_words(PyObject *self, PyObject *args) {
     }
     PyObject *result = first ? PyBytes_FromStringAndSize((char *)first, to - first) : PyErr_NoMemory();
     PyMem_Free(first);
-    PyBuffer_Release(&words); PyBuffer_Release(&details);
+    PyBuffer_Release(&keys); PyBuffer_Release(&details);
     return result;
 }
 
-/* The words and their details, each as u64. */
+/* The keys and the details, each as u64. */
 static PyObject *decode_words(PyObject *self, PyObject *args) {
     Py_buffer stored;
-    if (!PyArg_ParseTuple(args, "y*", &stored)) return NULL;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "Ky*", &seed, &stored)) return NULL;
     const u8 *at = stored.buf, *end = at + stored.len;
     Py_ssize_t count = 0, most = stored.len / 2;
     u64 *words = PyMem_New(u64, 2 * most + 1), word = 0;
@@ -181,7 +194,8 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
         for (int shift = 0, more = 1; more && (valid = end - at >= 2 && shift < 64); shift += 7)
             word += (u64)(*at & 127) << shift, more = *at++ & 128;
         if (!(valid = valid && (*at < MANY_BITS || (*at == MANY_BITS && end - at > 8)))) break;
-        words[count] = word, words[most + count++] = *at < MANY_BITS ? (u64)1 << *at : u64_at(at + 1);
+        words[count] = scramble(word + seed, MIX);
+        words[most + count++] = *at < MANY_BITS ? (u64)1 << *at : u64_at(at + 1);
         at += *at < MANY_BITS ? 1 : 9;
     }
     PyObject *result = !words ? PyErr_NoMemory()

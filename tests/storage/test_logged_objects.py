@@ -291,3 +291,19 @@ def test_a_span_is_read_from_where_its_object_is_now(tmp_path):
         asyncio.run(objects.get(name, span))
     store(other, b"data")
     assert asyncio.run(objects.get(name, span)) == b"at"
+
+
+def test_a_reader_follows_new_records_without_a_listing_and_past_a_torn_one(tmp_path, log, monkeypatch):
+    writer, reader = LoggedObjects(tmp_path), LoggedObjects(tmp_path)
+    [first] = store(writer, b"first")
+    assert reader.get_cached(first) == b"first"
+    with monkeypatch.context() as patched:
+        stored = store(writer, *noise(50, 100))
+        patched.delattr(listing.Listing, "find")
+        assert {name: reader.get_cached(name) for name in reversed(stored)} == stored
+    with log.open("ab") as file:
+        file.write(b"".join(records.frame(1, bytes(20), bytes(500)))[:200])
+    later = store(writer, *noise(50, 101))
+    assert served(reader, later) == set(later)
+    asyncio.run(writer.delete(list(stored)))
+    assert not any(map(reader.get_cached, stored))

@@ -150,14 +150,13 @@ def pack_claims(claims: Claims) -> tuple[memoryview, list[int]]:
 
 
 def encode_words(producer: str, claims: Claims) -> bytes:
-    return _native.encode_words(_words(producer, claims), np.ascontiguousarray(claims.details))
+    halves = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
+    return _native.encode_words(int(_seed(producer)), *halves)
 
 
 def decode_words(producer: str, stored: bytes | bytearray | memoryview) -> Claims:
-    words, details = _native.decode_words(stored)
-    return Claims(
-        word_keys(producer, np.frombuffer(words, np.int64)), np.frombuffer(details, np.uint64), False
-    )
+    keys, details = _native.decode_words(int(_seed(producer)), stored)
+    return Claims(np.frombuffer(keys, np.uint64), np.frombuffer(details, np.uint64), exact=False)
 
 
 def set_bits(masks: U64) -> tuple[I64, I64]:

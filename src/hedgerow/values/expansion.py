@@ -9,13 +9,13 @@ from pyarrow import types
 from hedgerow.values.layout import row_bytes
 from hedgerow.values.logical import logical_type, storage_type
 
-_WITH_OFFSETS = (types.is_string, types.is_large_string, types.is_binary, types.is_large_binary)
+_WITH_OFFSETS = {t.id for t in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary())}
 _REPEATING = (types.is_dictionary, types.is_run_end_encoded, types.is_list_view, types.is_large_list_view)
 
 
 def is_flat(t: pa.DataType) -> bool:
     """Whether an array of this type has no children, and is as large as its buffers."""
-    return (types.is_primitive(t) and not types.is_null(t)) or any(test(t) for test in _WITH_OFFSETS)
+    return t.id in _WITH_OFFSETS or (types.is_primitive(t) and not types.is_null(t))
 
 
 def fixed_bytes(t: pa.DataType) -> int:
@@ -54,6 +54,8 @@ def expanded_bytes(array: pa.Array, limit: int) -> int:
     t, n = array.type, len(array)
     if n == 0 or n > limit or types.is_null(t):
         return n
+    if is_flat(t):
+        return max(n, int(array.nbytes))
     if isinstance(t, pa.BaseExtensionType):
         return expanded_bytes(array.storage, limit)
     if types.is_struct(t):

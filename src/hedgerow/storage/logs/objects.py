@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -12,16 +11,16 @@ from pathlib import Path
 from typing import TypeAlias, TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage.folder import FolderObjects, read_cached
+from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.logs import records, writes
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
+from hedgerow.storage.logs.places import Places
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Place, Span, epoch_of, matches
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.tasks import spawn
 
 RECORDS_A_WRITE = 256
 VIEWS_KEPT = 64
-PLACES_KEPT = 50_000
 
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
@@ -40,8 +39,7 @@ class LoggedObjects(FolderObjects):
         self._waiting: list[_Put] = []
         self._is_appending = False
         self._views: dict[int, View] = {}
-        self._places: dict[str, tuple[str, int]] = {}
-        """The file and offset at which an object was last read. Only a read that is verified may rely on it."""
+        self._places = Places(self.log_file)
 
     async def put(self, name: str, data: Bytes) -> None:
         await self.start_put(name, data)
@@ -59,15 +57,18 @@ class LoggedObjects(FolderObjects):
         return stored
 
     def place(self, name: str) -> Place | None:
-        if place := self._places.get(name):
-            return os.fsencode(place[0]), place[1]
+        if record := self._places.known(name):
+            return os.fsencode(self.log_file(epoch_of(name))), record.start
         return super().place(name) if super().holds(name) else None
 
+    async def get(self, name: str, span: Span | None = None) -> Bytes:
+        """A whole object is read with the record around it, since the scrub must notice damage to either."""
+        cached = self.get_cached(name, span) if span else super().get_cached(name)
+        return await self._in_thread("read", lambda: self._get(name, span)) if cached is None else cached
+
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
-        if span and (place := self._places.get(name)):
-            data = read_cached(place[0], place[1] + span.offset, span.length)
-            if data is not None and matches(name, span, data):
-                return data
+        if (data := self._places.read(name, span)) is not None and matches(name, span, data):
+            return data
         return super().get_cached(name, span)
 
     async def sync(self, epoch: int) -> None:
@@ -167,9 +168,7 @@ class LoggedObjects(FolderObjects):
             found = listing.find(_digest(name))
             if len(found) != 1:
                 return None
-            if len(self._places) >= PLACES_KEPT:
-                self._places.clear()
-            self._places[name] = sys.intern(self.log_file(listing.log.epoch)), found[0].start
+            self._places.note(listing.log.epoch, found[0], listing.view.position.offset)
             return listing.log.read_object(found[0], offset, length)
 
         if super().holds(name):

@@ -26,8 +26,8 @@ SEAL_BYTES = 8
 _MAGIC = b"\xffhedgerw"
 _FIELDS = struct.Struct("<8s20sI8s")
 """The magic, the object's hash and length, and random bytes. Their checksum, the seal, ends header and record."""
-_HEADER_BYTES = _FIELDS.size + SEAL_BYTES
-_FRAME_BYTES = _HEADER_BYTES + SEAL_BYTES
+HEADER_BYTES = _FIELDS.size + SEAL_BYTES
+_FRAME_BYTES = HEADER_BYTES + SEAL_BYTES
 _SEARCH_BYTES = 64 << 10
 _BLOCK_BYTES = 4096
 _PUNCH_HOLE_KEEPING_SIZE = 3
@@ -45,7 +45,7 @@ class Record(NamedTuple):
     @property
     def start(self) -> int:
         """Of the object."""
-        return self.offset + _HEADER_BYTES
+        return self.offset + HEADER_BYTES
 
     @property
     def end(self) -> int:
@@ -66,6 +66,12 @@ def frame(epoch: int, digest: bytes, data: Bytes) -> tuple[bytes, Bytes, bytes]:
     fields = _FIELDS.pack(_MAGIC, digest, len(data), os.urandom(8))
     seal = xxh3_64_digest(fields, epoch)
     return fields + seal, data, seal
+
+
+def glance(header: Bytes, offset: int) -> Record | None:
+    """What a header says, if it looks like one."""
+    magic, digest, length, _ = _FIELDS.unpack_from(header)
+    return Record(digest, offset, length) if magic == _MAGIC and length <= LARGEST_BYTES else None
 
 
 @contextmanager
@@ -117,10 +123,10 @@ class LogFile:
         if length is not None:
             return self.read(record.start + offset, min(length, record.length - offset))
         data = memoryview(self.read(record.offset, record.end - record.offset))
-        header = bytes(data[:_HEADER_BYTES])
+        header = bytes(data[:HEADER_BYTES])
         if self._parse(header, record.offset) != record or data[-SEAL_BYTES:] != header[-SEAL_BYTES:]:
             return None
-        return data[_HEADER_BYTES:-SEAL_BYTES]
+        return data[HEADER_BYTES:-SEAL_BYTES]
 
     def is_intact(self, record: Record) -> bool:
         data = self.read_object(record)
@@ -133,7 +139,7 @@ class LogFile:
         """
         at, _, doubt = start
         settled = True
-        header = bytes(self.read(at, _HEADER_BYTES))
+        header = bytes(self.read(at, HEADER_BYTES))
         while header:
             record = self._parse(header, at)
             if record and record.end <= self.size:
@@ -149,7 +155,7 @@ class LogFile:
                 with self.at_rest() as settled:
                     pass
             at = self._search(at + 1)
-            header, doubt = bytes(self.read(at, _HEADER_BYTES)), at + LARGEST_BYTES
+            header, doubt = bytes(self.read(at, HEADER_BYTES)), at + LARGEST_BYTES
 
     @contextmanager
     def at_rest(self) -> Iterator[bool]:
@@ -172,17 +178,16 @@ class LogFile:
         fields = header[: _FIELDS.size]
         if xxh3_64_digest(fields, self.epoch) != header[_FIELDS.size :]:
             return None
-        magic, digest, length, _ = _FIELDS.unpack(fields)
-        return Record(digest, offset, length) if magic == _MAGIC and length <= LARGEST_BYTES else None
+        return glance(fields, offset)
 
     def _search(self, at: int) -> int:
         """Where the next header starts, or else the end of the log."""
         while at < self.size:
             with suppress(OSError):
                 at = os.lseek(self.descriptor, at, os.SEEK_DATA)
-            chunk, found = bytes(self.read(at, _SEARCH_BYTES + _HEADER_BYTES)), -1
+            chunk, found = bytes(self.read(at, _SEARCH_BYTES + HEADER_BYTES)), -1
             while (found := chunk.find(_MAGIC, found + 1)) >= 0:
-                if self._parse(chunk[found : found + _HEADER_BYTES], 0):
+                if self._parse(chunk[found : found + HEADER_BYTES], 0):
                     return at + found
             at += _SEARCH_BYTES
         return self.size
