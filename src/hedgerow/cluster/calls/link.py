@@ -23,7 +23,7 @@ RECONNECT_SECONDS = 4
 CALL_SECONDS = 300
 """Ends a call whose handler hangs while the peer answers pings."""
 HOME_WATCH_SECONDS = 5
-"""A home is pinged for this long after a call. Otherwise a merge that a failure has already delayed would
+"""A home is pinged for this long after calls this close. Otherwise one that a failure has already delayed would
 wait again, to learn that the home failed too. A process uses few homes, and many nodes in their other roles."""
 HOME_RECOVERY_SECONDS = 3
 """A home answers pings before its own connections have recovered. So after it was suspect, other homes come
@@ -52,7 +52,7 @@ class Link:
         """The start and the reply of each call, oldest first."""
         self._unsent: dict[int, tuple[bytes, Bytes]] = {}
         """The calls that wait for a connection."""
-        self._heard = self._watch_until = 0.0
+        self._heard = self._called_at = self._watch_until = 0.0
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
         self._suspect_since = self._recovered_at = 0.0
         self._recovery_seconds = HOME_RECOVERY_SECONDS if role == "home" else 0
@@ -71,7 +71,9 @@ class Link:
         reply: asyncio.Future[bytes] = loop.create_future()
         number = next(self._numbers) % 2**32
         now = monotonic()
-        self._calls[number], self._watch_until = (now, reply), now + self._watch_seconds
+        if now - self._called_at < self._watch_seconds:
+            self._watch_until = now + self._watch_seconds
+        self._calls[number], self._called_at = (now, reply), now
         if self._connection:
             self._connection.send(Kind.CALL, number, method.encode(), body)
         else:
@@ -180,7 +182,8 @@ class Link:
                     if now - start > CALL_SECONDS:
                         self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
                 # A home has been under watch all along, so a new call does not start the count afresh.
-                oldest = 0 if self._watch_seconds else next((start for start, _ in self._calls.values()), now)
+                starts = (start for start, _ in self._calls.values())
+                oldest = 0 if before < self._watch_until else next(starts, now)
                 if not self.suspect and max(oldest, self._heard) > before:
                     silence = unanswered = 0.0
                     continue

@@ -129,7 +129,7 @@ class Follower:
         if asked_in_pass == self._pass:
             source.scans_when_first_seen.setdefault(page.whole, page.scans)
         offered = np.frombuffer(page.names, RECORD)
-        source.lacking = set(await self._find_lacking(offered))
+        source.lacking = set(await self._find_lacking(offered) if len(offered) else ())
         if source.lacking:
             await self._fetch_all(source)
             await self._find_lacking(offered)  # Enters the new copies in the catalog.

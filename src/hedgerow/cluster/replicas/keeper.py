@@ -135,7 +135,7 @@ class Keeper:
 
     async def _hand_over(self) -> None:
         """Drop the copies that other machines own, once they have fetched them."""
-        counts = await self._in_thread(self._catalog.misplaced_counts.copy)
+        counts = self._catalog.misplaced_counts.copy()
         for epoch in (epoch for epoch, count in counts.items() if count):
             names = await self._in_thread(self._catalog.misplaced, epoch)
             for start in range(0, len(names), HAND_OVER_BATCH):
