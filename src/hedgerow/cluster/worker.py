@@ -171,8 +171,6 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     belonging = Belonging(me, refs)
     # What the journal's process remembers lasts for one reign, and no history changes within one.
     watching = [] if role == "journal" else [_end_with_history(belonging)]
-    if os.environ.get("BLOBS_IN") == role:
-        watching.append(run_blobs(cluster, me, peers, refs, belonging))
     await asyncio.gather(_ROLES[role](cluster, me, peers, refs, belonging), *watching)
 
 

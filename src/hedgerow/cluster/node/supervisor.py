@@ -37,14 +37,7 @@ log = logging.getLogger(__name__)
 def worker_roles(me: Node) -> list[str]:
     """All but the journal, which starts once its founding is done."""
     blobs = max(1, me.cores // 4) if me.storage else 0
-    if os.environ.get("BLOBS_IN"):
-        blobs = 0
-    return (
-        ["front"] * int(os.environ.get("FRONTS", me.cores))
-        + ["blobs"] * blobs
-        + ["index"] * me.index
-        + ["home", "keeper"]
-    )
+    return ["front"] * me.cores + ["blobs"] * blobs + ["index"] * me.index + ["home", "keeper"]
 
 
 def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str]] = worker_roles) -> None:
