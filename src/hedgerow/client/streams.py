@@ -26,6 +26,8 @@ U = TypeVar("U")
 
 BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
+_WINDOW = 2
+"""A plain scan's batches are this much larger, as large as a full segment. Their number bounds its speed."""
 _BATCH_PIECES = 2048
 _PREFETCH = 8
 _MOST_PREFETCH = 16
@@ -46,7 +48,7 @@ class Source:
 
     def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows from `start` to `stop`."""
-        windows = _windows(self._pieces(start, stop, columns), BATCH_ROWS, BATCH_BYTES)
+        windows = _windows(self._pieces(start, stop, columns), _WINDOW * BATCH_ROWS, _WINDOW * BATCH_BYTES)
         requests = (messages.Read(self.commit, window, columns, self.session.is_remote) for window in windows)
         for answer in prefetch(
             self.session.exchange, requests, most=_MOST_PREFETCH if self.session.is_remote else 0

@@ -71,6 +71,8 @@ class Runs(NamedTuple):
     @classmethod
     def of(cls, addresses: I64) -> "Runs":
         """From the stored address for each row, or 0."""
+        if len(addresses) == 1 and addresses[0]:
+            return cls(np.zeros(1, np.int64), addresses, np.array([1]))
         present = np.flatnonzero(addresses != 0)
         return cls(present, addresses[present], np.ones(len(present), np.int64))._fused()
 

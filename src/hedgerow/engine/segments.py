@@ -17,7 +17,7 @@ from hedgerow.engine.pages import Fetch, Pages, Visit
 from hedgerow.engine.rowset import Runs
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
-from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
+from hedgerow.format.segment import MAX_ROWS, PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.objects import Objects
 from hedgerow.tasks import Cache, abandon, map_eagerly, offload
 
@@ -164,6 +164,10 @@ class Segments:
         return await _arrays(sum(map(_used_bytes, visits)), pages, runs, count, types)
 
     async def _visits(self, packed: Runs) -> list[Visit]:
+        if len(packed.stored) == 1:  # As for one id, whose time is mostly that of small NumPy calls.
+            (number, start), length = divmod(int(packed.stored[0]), MAX_ROWS), int(packed.lengths[0])
+            segment = (await self.entries([number]))[number]
+            return [Visit(segment, number << POSITION_BITS, [start], [start + length], length)]
         firsts = run_starts(packed.stored >> POSITION_BITS)
         numbers = (packed.stored[firsts] >> POSITION_BITS).tolist()
         segments = await self.entries(numbers)
@@ -247,6 +251,8 @@ def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
 
 def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
     """The visits in groups whose pages can be held at once, judged by the bytes in them that are of no use."""
+    if len(visits) == 1:
+        return [visits]
     most_bytes = min(max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES), _MOST_SPARE_BYTES)
     spares = [_spare_bytes(visit, columns) for visit in visits]
     if sum(spares) <= min(4 * sum(map(_used_bytes, visits)), _MOST_SPARE_BYTES):

@@ -101,7 +101,7 @@ async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: l
     schema = select(version, columns)
     checked = checked_ids(values.canonical(ids))
     addresses, back = _sorted(await _locate(engine, version, checked))
-    stored = pa.schema([*select(version, ["id"]), *(field for field in schema if field.name != "id")])
+    stored = schema if "id" in columns else schema.append(pa.field("id", pa.string()))
     count, found = await _answer(engine, version, addresses, back, stored, bundled=False)
     if not found["id"].equals(checked.slice(0, count)):
         numbers = distinct(addresses >> POSITION_BITS).tolist()
@@ -209,7 +209,7 @@ def _divided(piece: Piece, ends: I64) -> list[Piece]:
 
 def _sorted(numbers: I64) -> tuple[I64, I64 | None]:
     """The distinct numbers in order, and where each one given is among them unless they were in order."""
-    if (numbers[1:] > numbers[:-1]).all():
+    if len(numbers) == 1 or (numbers[1:] > numbers[:-1]).all():
         return numbers, None
     return np.unique(numbers, return_inverse=True)
 
@@ -218,12 +218,13 @@ async def _answer(
     engine: Engine, version: Version, addresses: I64, back: I64 | None, schema: pa.Schema, bundled: bool
 ) -> tuple[int, dict[str, pa.Array]]:
     """Read `addresses[back]` as far as one answer goes. Returns how many rows that is, and their columns."""
-    rows, row_types = RowSet.of(addresses), selection.row_types(schema)
-    keys = await selection.find_keys(engine, version, schema, rows)
+    row_types = selection.row_types(schema)
+    rows = RowSet.of(addresses) if len(row_types) < len(schema) else None
+    keys = [] if rows is None else await selection.find_keys(engine, version, schema, rows)
     count = len(addresses if back is None else back)
     for closely in (False, True) if count > 1 else ():
         sizes = await selection.varying_bytes(engine, addresses >> POSITION_BITS, row_types, closely)
-        sizes += await selection.key_bytes(engine, keys, len(rows), closely) + selection.fixed_bytes(schema)
+        sizes += await selection.key_bytes(engine, keys, len(sizes), closely) + selection.fixed_bytes(schema)
         fit = int(np.cumsum(sizes if back is None else sizes[back]).searchsorted(_ANSWER_BYTES)) + 1
         if fit >= count:
             break
@@ -231,7 +232,9 @@ async def _answer(
             first = addresses[:fit] if back is None else addresses[back[:fit]]
             return await _answer(engine, version, *_sorted(first), schema, bundled)
     found = await engine.segments.take(addresses if back is None else addresses[back], row_types)
-    return count, found | await selection.read_keys(engine, keys, rows, bundled, back)
+    if rows is not None:
+        found |= await selection.read_keys(engine, keys, rows, bundled, back)
+    return count, found
 
 
 async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
@@ -241,9 +244,10 @@ async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
 async def ranges_of(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
     """The ranges of addresses that the pieces cover: where they start, and where they stop."""
     refusal = f"a read takes ascending pieces of the commit, of at most {MAX_READ_ROWS:,} rows in all"
-    if not wanted or not all(0 < n <= version.manifest.last and 0 <= a < b <= ROWS for n, a, b, _ in wanted):
+    last = version.manifest.last
+    if not wanted or not all(0 < n <= last and 0 <= a < b <= ROWS for n, a, b, _ in wanted):
         raise InvalidInput(refusal)
-    numbers, starts, stops = np.array([piece[:3] for piece in wanted]).T
+    numbers, starts, stops = np.array(list(zip(*wanted, strict=True))[:3])
     too_long = (stops > await version.states(numbers) & ROWS).any()
     bases = numbers << POSITION_BITS
     if (
