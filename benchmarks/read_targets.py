@@ -209,7 +209,9 @@ def main(rows: int, rounds: int, only: list[str], keep: str | None) -> None:
         found = [
             row
             for part in only
-            for row in (against_peers(root, rows, rounds) if part == "peers" else against_plain_shape(root, part))
+            for row in (
+                against_peers(root, rows, rounds) if part == "peers" else against_plain_shape(root, part)
+            )
         ]
     click.echo(f"{rows:,} rows, {os.cpu_count()} cores, load average {os.getloadavg()[0]:.0f}")
     echo_table(("read", "ms", "against", "ms", "ratio", "target"), [row.cells() for row in found])

@@ -9,7 +9,9 @@ import pytest
 import hedgerow
 from hedgerow import values
 from hedgerow.engine import pages, segments
+from hedgerow.engine.reading import reads
 from hedgerow.format import segment
+from hedgerow.service import messages
 from hedgerow.tasks import map_eagerly
 
 ROWS = 6000
@@ -78,3 +80,28 @@ def test_an_eager_map_overlaps_work_that_waits_and_stops_at_a_failure():
         assert (max(begun), running) == (50, set())
 
     asyncio.run(check())
+
+
+def test_stretches_of_tiny_writes_read_as_they_were_written(tmp_path, monkeypatch):
+    monkeypatch.setattr(reads, "_MANY_PIECES", 4)
+    monkeypatch.setattr(reads, "_PIECES_A_PAGE", 25)
+    store, sizes = hedgerow.connect(tmp_path), [3] * 20 + [500, 2, 2, 500] + [4] * 20
+    main, count = store.create_branch("main"), 0
+    for size in sizes:
+        ids = [f"s{n}" for n in range(count, count + size)]
+        main.import_rows({"id": ids, "n": range(count, count := count + size)})
+        main.attach("p", {"id": ids, "text": ids})
+    main.remove(["s4", "s6", "s7", "s8", f"s{count - 2}"])
+    snapshot, kept = store.snapshot("main"), [n for n in range(count) if n not in (4, 6, 7, 8, count - 2)]
+    table = pa.table({"id": [f"s{n}" for n in kept], "n": kept, "p/text": [f"s{n}" for n in kept]})
+    listed = store.session.call(messages.ListPieces(snapshot.id, 0, len(kept), ["n"]))
+    assert [segment == 0 for segment, *_ in listed] == [True] + [False] * 6
+    for columns in ["n"], ["p/text", "id"], ["id", "n"], ["n"]:
+        for start in 0, 1, 50, 1070:
+            scanned = snapshot.scan(columns, start=start).read_all()
+            assert same_bytes(scanned, table.select(columns)[start:])
+            for chunk in scanned[columns[0]].chunks:  # What a reader does to its arrays is its own affair.
+                np.frombuffer(chunk.buffers()[-1], np.uint8)[:] = 0
+    for pieces in [(0, 0, len(kept), 0)], [(0, 0, len(kept) + 1, 0)], [(0, 5, 9, 0), (0, 0, 6, 0)]:
+        with pytest.raises(hedgerow.InvalidInput, match="piece"):
+            store.session.fetch(messages.Read(snapshot.id, pieces, ["n"]))

@@ -28,7 +28,9 @@ BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
 _WINDOW = 2
 """A plain scan's batches are this much larger, as large as a full segment. Their number bounds its speed."""
-_BATCH_PIECES = 2048
+_BATCH_PIECES = 1024
+_JOINED_PIECES = 256
+"""What a piece that stands for many tiny segments counts as."""
 _PREFETCH = 8
 _MOST_PREFETCH = 16
 _MOST_THREADS = 512
@@ -141,15 +143,14 @@ def _searches(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
 def _windows(pieces: Iterable[Piece], most_rows: int, most_bytes: int | None) -> Iterator[list[Piece]]:
     """Group pieces into requests."""
     window: list[Piece] = []
-    rows = size_bytes = 0
+    rows = size_bytes = count = 0
     for piece in pieces:
-        _, first, last, piece_bytes = piece
-        rows, size_bytes = rows + last - first, size_bytes + piece_bytes
-        if window and (
-            rows > most_rows or len(window) >= _BATCH_PIECES or (most_bytes and size_bytes > most_bytes)
-        ):
+        segment, first, last, piece_bytes = piece
+        weight = 1 if segment else _JOINED_PIECES
+        rows, size_bytes, count = rows + last - first, size_bytes + piece_bytes, count + weight
+        if window and (rows > most_rows or count > _BATCH_PIECES or (most_bytes and size_bytes > most_bytes)):
             yield window
-            window, rows, size_bytes = [], last - first, piece_bytes
+            window, rows, size_bytes, count = [], last - first, piece_bytes, weight
         window.append(piece)
     if window:
         yield window

@@ -11,7 +11,7 @@ from hedgerow.request import Access, IfProtected, Position, Request
 MAX_DELETES = 500
 
 Piece: TypeAlias = tuple[int, int, int, int]
-"""A segment's number, a start and a stop among its rows, and their size in bytes."""
+"""A segment's number, a start and a stop among its rows, and their size in bytes. See `reads.Piece`."""
 Sparse: TypeAlias = tuple[bytes, bytes, bytes]
 """As in `values.sparse`."""
 

@@ -1,7 +1,7 @@
 """Reading the content of a commit."""
 
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -26,13 +26,20 @@ _PIECES_A_PAGE = 2048
 _WIDE_PAGE_BYTES = 4 << 30
 _PIECE_BYTES = 40 << 20
 """Above a segment's usual size, so that only keys and absent columns divide one."""
+_TINY_ROWS = 128
+_TINY_BYTES = 8 << 10
+_MANY_PIECES = 64
+_MOST_JOINED = 64
 _ANSWER_BYTES = 128 << 20
 _SAMPLE_STEP = 1024
 """A batch of `enrich`, by default."""
 
 
 class Piece(NamedTuple):
-    """Consecutive rows of one segment, counted among those that the commit holds."""
+    """Consecutive rows of one segment, counted among those that the commit holds.
+
+    Segment 0 stands for many tiny ones, and its rows are counted in scan order.
+    """
 
     segment: int
     start: int
@@ -65,7 +72,7 @@ async def pieces(
     widths = await selection.varying_bytes(engine, numbers, row_types, "payload" not in row_types)
     widths += selection.fixed_bytes(schema)
     if not has_keys and (widths * counts).max() <= _PIECE_BYTES:
-        return _pieces(numbers, starts, stops, widths * (stops - starts))
+        return _joined(start, numbers, starts, stops, widths * (stops - starts))
     if not has_keys:
         page = slice(np.cumsum(counts).searchsorted(MAX_READ_ROWS // 2) + 1)
         numbers, starts, stops, counts, widths = (a[page] for a in (numbers, starts, stops, counts, widths))
@@ -74,6 +81,8 @@ async def pieces(
     sizes = np.repeat(widths, counts) + await selection.key_bytes(engine, found, len(rows))
     ends = np.concatenate([[0], np.cumsum(sizes)])
     firsts = np.cumsum(counts) - counts
+    if (ends[firsts + counts] - ends[firsts]).max() <= _PIECE_BYTES:
+        return _joined(start, numbers, starts, stops, ends[firsts + stops] - ends[firsts + starts])
     return [
         piece
         for whole, first, count in zip(_pieces(numbers, starts, stops, counts), firsts, counts, strict=True)
@@ -198,6 +207,23 @@ def _pieces(*columns: I64) -> list[Piece]:
     return list(map(Piece, *(column.tolist() for column in columns)))
 
 
+def _joined(start: int, numbers: I64, starts: I64, stops: I64, sizes: I64) -> list[Piece]:
+    """The pieces from row `start` on, with one for each long stretch of tiny ones."""
+    counts = stops - starts
+    is_tiny = (counts <= _TINY_ROWS) & (sizes <= _TINY_BYTES)
+    edges = np.flatnonzero(np.diff(is_tiny, prepend=False, append=False)).reshape(-1, 2)
+    table, is_kept = np.stack([numbers, starts, stops, sizes]), np.ones(len(numbers), bool)
+    for first, last in edges[edges[:, 1] - edges[:, 0] >= _MANY_PIECES].tolist():
+        table[:, first] = (
+            0,
+            start + counts[:first].sum(),
+            start + counts[:last].sum(),
+            sizes[first:last].sum(),
+        )
+        is_kept[first + 1 : last] = False
+    return _pieces(*table[:, is_kept])
+
+
 def _divided(piece: Piece, ends: I64) -> list[Piece]:
     """Divide a piece, given a running total of bytes before each row of its segment and after the last."""
     cuts = [piece.start, piece.stop]
@@ -244,19 +270,34 @@ async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
 async def ranges_of(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:
     """The ranges of addresses that the pieces cover: where they start, and where they stop."""
     refusal = f"a read takes ascending pieces of the commit, of at most {MAX_READ_ROWS:,} rows in all"
-    last = version.manifest.last
-    if not wanted or not all(0 < n <= last and 0 <= a < b <= ROWS for n, a, b, _ in wanted):
-        raise InvalidInput(refusal)
-    numbers, starts, stops = np.array(list(zip(*wanted, strict=True))[:3])
-    too_long = (stops > await version.states(numbers) & ROWS).any()
-    bases = numbers << POSITION_BITS
+    last, rows = version.manifest.last, version.manifest.rows
     if (
-        too_long
-        or ((bases + starts)[1:] < (bases + stops)[:-1]).any()
-        or (stops - starts).sum() > MAX_READ_ROWS
+        not wanted
+        or not all(0 <= n <= last and 0 <= a < b <= (ROWS if n else rows) for n, a, b, _ in wanted)
+        or sum(not piece.segment for piece in wanted) > _MOST_JOINED
+        or sum(b - a for _, a, b, _ in wanted) > MAX_READ_ROWS
     ):
         raise InvalidInput(refusal)
+    listed: list[I64] = []
+    for is_joined, group in groupby(wanted, lambda piece: not piece.segment):
+        if is_joined:
+            listed += [await _parted(version, *piece[1:3]) for piece in group]
+        else:
+            listed.append(np.array([piece[:3] for piece in group]).T)
+    numbers, starts, stops = np.concatenate(listed, axis=1)
+    too_long = (stops > await version.states(numbers) & ROWS).any()
+    bases = numbers << POSITION_BITS
+    if too_long or ((bases + starts)[1:] < (bases + stops)[:-1]).any():
+        raise InvalidInput(refusal)
     return await _addresses(version, numbers, starts, stops)
+
+
+async def _parted(version: Version, start: int, stop: int) -> I64:
+    """The numbers, starts and stops of the pieces that one of segment 0 stands for."""
+    found = (await _segments(version, start, stop))[:3]
+    if (found[2] - found[1]).sum() < stop - start:
+        raise InvalidInput(f"a piece may stand for at most {_PIECES_A_PAGE:,} segments")
+    return found
 
 
 async def _addresses(version: Version, numbers: I64, starts: I64, stops: I64) -> tuple[I64, I64]:
