@@ -77,7 +77,7 @@ def copy_with_stops(source, pin, target):
 
 def test_stopped_anywhere_it_resumes(store, n, pin, laptop, monkeypatch):
     monkeypatch.setattr(copying, "_STEP_BYTES", 1)
-    monkeypatch.setattr(streams, "BATCH_ROWS", 1)
+    monkeypatch.setattr(streams, "WINDOW_ROWS", 1)
     assert_same(copy_with_stops(store, n.run, laptop), pin)
     assert sum(commit.added for commit in laptop.log(n.run)) == 4 + 3 + 2
 
@@ -85,7 +85,7 @@ def test_stopped_anywhere_it_resumes(store, n, pin, laptop, monkeypatch):
 @pytest.mark.parametrize("older_message", [None, "Copying from step 2"])
 def test_a_rerun_starts_at_the_step_that_was_under_way(store, n, pin, laptop, monkeypatch, older_message):
     monkeypatch.setattr(copying, "_STEP_BYTES", 1)
-    monkeypatch.setattr(streams, "BATCH_ROWS", 1)
+    monkeypatch.setattr(streams, "WINDOW_ROWS", 1)
     with pytest.raises(ZeroDivisionError):
         store.copy(n.run, laptop, progress=lambda done: 1 / (3 - done))
     if older_message:

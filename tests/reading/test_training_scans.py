@@ -36,6 +36,7 @@ def load(store, n):
 def loaded(store, n, monkeypatch):
     for module in streams, scans:
         monkeypatch.setattr(module, "BATCH_ROWS", 1000)
+    monkeypatch.setattr(streams, "WINDOW_ROWS", 1000)
     return load(store, n)
 
 
@@ -163,7 +164,7 @@ def test_an_error_in_mid_scan_is_raised_as_itself(loaded, monkeypatch):
 def test_large_keys_make_small_batches_and_others_do_not(embedded, n, monkeypatch):
     monkeypatch.setattr(reads, "_PIECE_BYTES", 1 << 20)
     monkeypatch.setattr(reads, "_ANSWER_BYTES", 1 << 20)
-    monkeypatch.setattr(streams, "BATCH_BYTES", 1 << 20)
+    monkeypatch.setattr(streams, "WINDOW_BYTES", 1 << 20)
     monkeypatch.setattr(scans, "_JOINED_BYTES", 1 << 20)
     _, table = load(embedded, n)
     blobs = pa.array([bytes([i % 256]) * 10_000 if 5000 <= i < 5500 else None for i in range(ROWS)])

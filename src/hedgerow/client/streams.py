@@ -26,8 +26,9 @@ U = TypeVar("U")
 
 BATCH_ROWS = 1 << 18
 BATCH_BYTES = 16 << 20
-_WINDOW = 2
-"""A plain scan's batches are this much larger, as large as a full segment. Their number bounds its speed."""
+WINDOW_ROWS = 1 << 19
+WINDOW_BYTES = 32 << 20
+"""A plain scan's batches may be as large as a full segment, since its time goes with their number."""
 _BATCH_PIECES = 1024
 _JOINED_PIECES = 256
 """What a piece that stands for many tiny segments counts as."""
@@ -50,7 +51,7 @@ class Source:
 
     def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows from `start` to `stop`."""
-        windows = _windows(self._pieces(start, stop, columns), _WINDOW * BATCH_ROWS, _WINDOW * BATCH_BYTES)
+        windows = _windows(self._pieces(start, stop, columns), WINDOW_ROWS, WINDOW_BYTES)
         requests = (messages.Read(self.commit, window, columns, self.session.is_remote) for window in windows)
         for answer in prefetch(
             self.session.exchange, requests, most=_MOST_PREFETCH if self.session.is_remote else 0
