@@ -309,5 +309,5 @@ async def _addresses(version: Version, numbers: I64, starts: I64, stops: I64) ->
     cuts = [(bases + starts)[~is_masked], (bases + stops)[~is_masked]]
     for at in np.flatnonzero(is_masked).tolist():
         cuts.append(masks.between(await version.cuts(int(numbers[at])), starts[at], stops[at]) + bases[at])
-    ordered = np.sort(np.concatenate(cuts))
+    ordered = np.sort(np.concatenate(cuts), kind="stable")
     return ordered[::2].copy(), ordered[1::2].copy()
