@@ -76,7 +76,7 @@ def merge_for_ever(target, name, merges):
 def ranks(store, name):
     context, target = multiprocessing.get_context("fork"), store.session.target
     store.snapshot(name).head(1, where="id == '0'")  # So that the ranks inherit what a filter imports.
-    start, times, merges = context.Barrier(RANKS + 1), context.Array("d", RANKS), context.Value("q")
+    start, times, merges = context.Barrier(RANKS + 1), context.Array("d", RANKS), context.RawValue("q")
     where = new_filter()
     merger = context.Process(target=merge_for_ever, args=(target, name, merges), daemon=True)
     readers = [
@@ -86,12 +86,14 @@ def ranks(store, name):
     for process in merger, *readers:
         process.start()
     start.wait(120)
-    began, before = time.monotonic(), merges.value
+    before = merges.value
     start.wait(120)
     merger.terminate()
-    first, last = min(times) - began, max(times) - began
+    for process in merger, *readers:
+        process.join()
+    first, last = min(times), max(times)
     print(
-        f"{RANKS} ranks: first {first:.2f} s, last {last:.2f} s, with {merges.value - before} merges meanwhile"
+        f"{RANKS} ranks: the last {last - first:.2f} s after the first, {merges.value - before} merges meanwhile"
     )
 
 

@@ -14,8 +14,8 @@ so finding batch k means planning all the windows before it. That is 0.5 s for a
 
 No scheme is exact without one look at every duration, since the unseen windows may hold anything. The chosen one puts that look
 last. It is free for a reader that planned every window anyway, and took 11 s at 20 million rows for one that planned none.
-**With thousands of readers at 800 million rows, that is the weak point:** each would spend minutes at the end of an epoch, all on the same
-question. The cure is to count a pin's spills once, near the data, and share the answer. The sequence would not change.
+With thousands of readers at 800 million rows, each would have spent minutes on the same question. So the store now counts an epoch's spills
+once, [as it does filters](shared-filters.md), and the sequence is the same.
 
 ## Why not a margin
 

@@ -14,6 +14,7 @@ from hedgerow.client import scans, shuffle, streams
 from hedgerow.client.session import Session
 from hedgerow.engine.reading import reads
 from hedgerow.service import messages
+from hedgerow.values import row_bytes
 
 ROWS = 9000
 WHERE = (pc.field("p/score") > 0.7) & (pc.field("lang") != "fr")
@@ -208,3 +209,15 @@ def test_polars_and_pandas_read_a_snapshot(embedded, n):
     pin, table = load(embedded, n)
     assert pytest.importorskip("polars").DataFrame(pin).to_dict(as_series=False) == table.to_pydict()
     assert pytest.importorskip("pandas").DataFrame.from_arrow(pin).equals(table.to_pandas())
+
+
+def test_sampled_sizes_are_those_of_single_rows(embedded, n):
+    """They decide a shuffle's default buffer, and so its order."""
+    nulls = np.arange(40) % 3 == 0
+    columns = {"t": np.array(["x" * at for at in range(40)]), "i": np.arange(40), "b": np.arange(40) > 9}
+    data = {name: pa.array(column, mask=nulls) for name, column in columns.items()}
+    embedded.create_branch(n.main).import_rows({"id": list(map(str, range(40))), "z": pa.nulls(40), **data})
+    snapshot = embedded.snapshot(n.main)
+    rows = [snapshot.take([40 * at // 16]) for at in range(16)]
+    singly = {name: sum(row_bytes(row[name])[0] for row in rows) // 16 for name in snapshot.schema.names}
+    assert scans.sample_bytes(snapshot._source, snapshot.schema) == singly

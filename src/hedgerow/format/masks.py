@@ -20,7 +20,9 @@ def cuts_of(held: Mask) -> I64:
 
 
 def holds(cuts: I64, positions: I64) -> Mask:
-    if 1000 < len(cuts) < 4 * len(positions) and cuts[-1] <= CUT_MASK:  # A table is then quicker than searches.
+    if (
+        1000 < len(cuts) < 4 * len(positions) and cuts[-1] <= CUT_MASK
+    ):  # A table is then quicker than searches.
         lengths = np.diff(cuts, prepend=0, append=cuts[-1] + 1)
         found: Mask = np.repeat(np.arange(len(lengths)) & 1 != 0, lengths).take(positions, mode="clip")
         return found
