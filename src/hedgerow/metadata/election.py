@@ -63,6 +63,11 @@ class Election:
             }
         )
 
+    def is_outdone(self) -> bool:
+        """Whether another member has a better journal of this store."""
+        mine = self.reports[self._me]
+        return any(r.tail > mine.tail and not are_foreign(r.store, mine.store) for r in self.reports.values())
+
     def has_won(self) -> bool:
         return self._is_quorum(self.fenced)
 

@@ -15,7 +15,7 @@ emptied, damaged, or put back to last week while its process was not running.
 4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members, of
    which a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
-   that they have promised no later epoch.
+   that they have promised no later epoch. A quick read, of `REIGN`, leaves that to the commit that follows it.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
@@ -301,6 +301,9 @@ class Replica:
 
     def _consider(self, election: Election) -> None:
         election.hear(self.me, self._report(self.me))
+        if self.reign and not election.epoch and election.is_outdone():
+            # A later epoch has been won. Those who still follow us would keep its members from a quorum.
+            return self._stand_down()
         if election.epoch or not election.could_win():
             return
         if self.reign or len(self._members) == 1:
