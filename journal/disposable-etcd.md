@@ -62,6 +62,14 @@ The supervisor's read every 2 s adds 0.001.
 Without the workers, the journal takes 0.004, and the node 0.017. So the rest is the workers' timers, and their reads of the refs about once a second, each of
 which the leader confirms with the followers. A call that waits for the refs to change would remove those reads. It was not built.
 
+## What the real processes showed
+
+- **A replaced machine never caught up.** Members send letters to the address in their own cluster file, so those that had not restarted answered the dead machine.
+  A member's greeting now carries its address.
+- **Damage to several frames at the end of a journal passed for a torn write,** since no good frame followed. A bad frame that is followed by any frame is now damage.
+- **One five-node fault run failed.** `history` disagreed with a scan, which also happened in a folder with no faults, and was not seen after `history` was rewritten. And 197 damaged
+  copies counted as unrepaired: the one `check` that found them took 64 s of the 60 allowed, and the log shows 197 restored at that time. The limit was left as it is.
+
 ## Later releases
 
 3.4.23 and 3.5.16 were run. For 3.6.14 and 3.7.1 we read the flags and the gateway in the source. 3.7 drops every `--experimental-` flag. We used one,
