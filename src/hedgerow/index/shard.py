@@ -133,7 +133,7 @@ class Shard(Index):
             try:
                 families, sources = self._families, self._cover.sources.for_rivals_of(own_object, upto)
                 found = Matches.unpack(await self._search(sources, claims))
-                return found._replace(twins=families.of(found.holders())) if families else found
+                return found._replace(twins=families.of(found.numbers())) if families else found
             except Damaged as damage:
                 self._drop(damage)
 

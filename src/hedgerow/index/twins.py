@@ -68,7 +68,13 @@ class Roster:
         return distinct(self.twins[0])
 
     def has_all(self, numbers: I64) -> bool:
-        return bool(np.isin(numbers, self._holders[2]).all())
+        return bool(
+            (self._numbers.searchsorted(numbers, "right") > self._numbers.searchsorted(numbers)).all()
+        )
+
+    @cached_property
+    def _numbers(self) -> I64:
+        return np.sort(self._holders[2])
 
 
 class Families:
@@ -78,13 +84,17 @@ class Families:
         self._twins: dict[int, list[int]] = {}
         self._holder_of = np.zeros(0, np.int64)
         """By number: the holder last noted, so that rosters which repeat each other cost little."""
+        self._has_twins = np.zeros(0, bool)
+        """By number. The last is never set, and stands for all later ones."""
 
     def __bool__(self) -> bool:
         return bool(self._twins)
 
     def note(self, twins: I64) -> None:
-        if (lacking := int(twins.max(initial=0)) + 1 - len(self._holder_of)) > 0:
-            self._holder_of = np.pad(self._holder_of, (0, lacking + len(self._holder_of) // 2))
+        if (lacking := int(twins.max(initial=0)) + 2 - len(self._holder_of)) > 0:
+            more = 0, lacking + len(self._holder_of) // 2
+            self._holder_of, self._has_twins = np.pad(self._holder_of, more), np.pad(self._has_twins, more)
+        self._has_twins[twins[0]] = True
         for holder, twin in twins[:, self._holder_of[twins[1]] != twins[0]].T.tolist():
             family = self._twins.setdefault(holder, [])
             if not self._holder_of[twin] or twin not in family:
@@ -100,8 +110,9 @@ class Families:
                 del self._twins[holder]
 
     def of(self, numbers: I64) -> I64:
-        """The twins of these distinct segments, as `Matches` has them."""
-        if not (holders := sorted(self._twins.keys() & numbers.tolist())):
+        """The twins of these segments, as `Matches` has them."""
+        marked = distinct(numbers[self._has_twins.take(numbers, mode="clip")])
+        if not (holders := [holder for holder in marked.tolist() if holder in self._twins]):
             return NO_TWINS
         families = [self._twins[holder] for holder in holders]
         return np.stack([np.repeat(holders, list(map(len, families))), np.concatenate(families)])
