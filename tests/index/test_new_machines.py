@@ -55,6 +55,7 @@ def zone(tmp_path, monkeypatch):
     monkeypatch.setattr(table, "FULL_SEGMENTS", 10)
     monkeypatch.setattr(cover, "MOST_SHARED_CLAIMS", 500)
     monkeypatch.setattr(copying, "_LEAST_SEGMENTS", 20)
+    monkeypatch.setattr(copying, "_PAUSE_SECONDS", 0)
     monkeypatch.setattr(copying, "_PART_BYTES", 2000)
     monkeypatch.setattr(os, "fsync", lambda _: None)
     monkeypatch.setattr(os, "fdatasync", lambda _: None)

@@ -101,9 +101,9 @@ class Shard(Index):
         for span in (*spans, *((path, 0, 1 << 62) for path in self._runs), *spans):
             await asyncio.to_thread(read, *span)
 
-    def offer(self) -> list[Extent]:
-        """The runs that other shards may copy from its folder. Some may be of slots that it no longer holds."""
-        return [Extent.of(path.name) for path in self._files()] if self._is_tied else []
+    def offer(self) -> list[Extent] | None:
+        """The runs that others may copy, once it knows that they are of this log. Some may be of other slots."""
+        return [Extent.of(path.name) for path in self._files()] if self._is_tied else None
 
     def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
         return self._cover.worth_copying(offered)

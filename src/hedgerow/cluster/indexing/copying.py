@@ -22,9 +22,10 @@ _LEAST_SEGMENTS = 2048
 """A shard that lacks fewer reads them from the log."""
 _OFFER_SECONDS = 2
 _ROUNDS = 3
-"""A run may be merged away while it is copied."""
+"""A run may be merged away while it is copied, and the other nodes may be starting too."""
+_PAUSE_SECONDS = 0.5
 _PART_BYTES = 4 << 20
-_OFFER = msgspec.msgpack.Decoder(list[Extent])
+_OFFER = msgspec.msgpack.Decoder(list[Extent] | None)
 _READ = msgspec.msgpack.Decoder(tuple[str, Extent, int])
 
 logger = logging.getLogger(__name__)
@@ -46,14 +47,16 @@ class Copier:
         """Whatever fails is left to be read from the log."""
         scratch = self._folder / "copy.tmp"
         for _ in range(_ROUNDS):
+            offers = await asyncio.gather(*map(self._ask, self._others))
             holders: dict[Extent, Node] = {}
-            for node, offer in zip(
-                self._others, await asyncio.gather(*map(self._ask, self._others)), strict=True
-            ):
-                holders = dict.fromkeys(offer, node) | holders
+            for node, offer in zip(self._others, offers, strict=True):
+                holders = dict.fromkeys(offer or (), node) | holders
             wanted = self._shard.worth_copying(holders)
             if max((each.last for each in wanted), default=0) - self._shard.position < _LEAST_SEGMENTS:
-                return
+                if self._shard.position or None not in offers:
+                    return
+                await asyncio.sleep(_PAUSE_SECONDS)
+                continue
             logger.info("copying %d of the index's files from other nodes", len(wanted))
             for extent in wanted:
                 try:
@@ -63,13 +66,14 @@ class Copier:
                     logger.info("the index's file %s was not copied: %s", extent.name(), error)
                     scratch.unlink(missing_ok=True)
 
-    async def _ask(self, node: Node) -> list[Extent]:
+    async def _ask(self, node: Node) -> list[Extent] | None:
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_OFFER_SECONDS):
-                return _OFFER.decode(
+                offer: list[Extent] | None = _OFFER.decode(
                     await self._peers.call(node, "index", "offer", self._folder.name.encode())
                 )
-        return []
+                return offer
+        return None
 
     async def _fetch(self, node: Node, extent: Extent, scratch: Path) -> None:
         """A run's own checksums show whether it came whole. Each part is synced, so others' fsyncs never wait long."""

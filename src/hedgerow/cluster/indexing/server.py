@@ -39,6 +39,8 @@ _MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once."""
 _WAIT_SECONDS = 5
 _FOLLOW_SECONDS = 0.25
+_COPY_SECONDS = 600
+"""A shard that loses files copies them at most this often, since the copies may be damaged too."""
 _HANDOVER_SECONDS = 3600
 """The files of slots that have gone to another machine are kept for this long, for it to copy."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
@@ -94,6 +96,7 @@ class ShardServer:
         self._feed = _HearingFeed(log, self._slots, pause_seconds)
         self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
         self._copier = Copier(cluster, me, peers, self._shard, folder)
+        self._furthest = 0
         for other in set(folder.parent.iterdir()) - {folder}:
             shutil.rmtree(other, ignore_errors=True)
 
@@ -111,18 +114,21 @@ class ShardServer:
 
     async def follow(self) -> None:
         """Keep up with the log between probes, so that the shard can take over from another zone's at once."""
-        has_started = False
+        asyncio.get_running_loop().call_later(_HANDOVER_SECONDS, self._shard.delete_others)
+        warming, next_copy = None, 0.0
         while True:
             before = self._shard.position
             try:
                 await self._shard.advance()
-                if not has_started:
-                    has_started = True
-                    await self._copier.copy()
-                    spawn(self._shard.warm())
-                    asyncio.get_running_loop().call_later(_HANDOVER_SECONDS, self._shard.delete_others)
             except Unavailable as error:
                 logger.warning("the index waits at segment %d: %s", before, error)
+            else:
+                has_lost_files = self._furthest - self._shard.position > _MAX_LAG
+                if (not warming or has_lost_files) and monotonic() > next_copy:
+                    next_copy = monotonic() + _COPY_SECONDS * has_lost_files
+                    await self._copier.copy()
+                warming = warming or spawn(self._shard.warm())
+            self._furthest = max(self._furthest, self._shard.position)
             if self._shard.position - before < 32:
                 await asyncio.sleep(_FOLLOW_SECONDS)
 
@@ -131,6 +137,7 @@ class ShardServer:
 
     async def _rebuild(self, _: bytes) -> bytes:
         await self._shard.rebuild()
+        self._furthest = 0  # The others may be wrong too, so nothing is copied from them.
         return b""
 
     async def _probe(self, body: bytes) -> bytes:
