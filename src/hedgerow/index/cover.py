@@ -17,7 +17,7 @@ from hedgerow.index.run import Extent, Run
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Table
 
-FAN_IN = 6
+FAN_IN = 4
 MOST_SHARED_CLAIMS = 1 << 25
 """A larger merge is made a slot at a time, so that it needs little spare disk and memory."""
 MOST_RUN_CLAIMS = 200_000_000
@@ -134,7 +134,7 @@ def due_to_merge(sizes: list[int]) -> slice:
     for start, size in enumerate(sizes):
         stop = bisect(sums, sums[start] + MOST_RUN_CLAIMS) - 1
         newer = sums[stop] - sums[start + 1]
-        if size * (FAN_IN - 1.5) <= newer or (stop - start >= FAN_IN and size * 1.5 <= newer):
+        if size * (FAN_IN - 1) <= newer or (stop - start > FAN_IN and size <= newer):
             return slice(start, stop)
     return slice(0, 0)
 
