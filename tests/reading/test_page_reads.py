@@ -12,6 +12,7 @@ from hedgerow.engine import pages, segments
 from hedgerow.engine.reading import reads
 from hedgerow.format import segment
 from hedgerow.service import messages
+from hedgerow.storage.folder import FolderObjects
 from hedgerow.tasks import map_eagerly
 
 ROWS = 6000
@@ -24,8 +25,11 @@ def same_bytes(got, expected):
     )
 
 
+@pytest.mark.parametrize("is_local", [True, False])
 @pytest.mark.parametrize("seed", range(3))
-def test_any_rows_read_as_they_were_written(tmp_path, monkeypatch, seed):
+def test_any_rows_read_as_they_were_written(tmp_path, monkeypatch, seed, is_local):
+    if not is_local:
+        monkeypatch.setattr(FolderObjects, "place", lambda *_: None)
     monkeypatch.setattr(segment, "PAGE_BYTES", 700)
     monkeypatch.setattr(segments, "_SLAB_SEGMENTS", 3)
     monkeypatch.setattr(pages, "_READ_BYTES", 3000)

@@ -1,4 +1,7 @@
-"""Fetching the pages of segments, and keeping those that are worth their memory."""
+"""Fetching the pages of segments: in one native call if this machine has them at hand, and else one by one.
+
+Those fetched one by one are kept if they are worth their memory.
+"""
 
 import time
 from collections.abc import Callable, Sequence

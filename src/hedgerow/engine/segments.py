@@ -50,8 +50,8 @@ class Segments:
         self._log = log
         self._objects = objects
         self._headers: Cache[Header] = Cache(cache_bytes // 4)
-        self._pages = Pages(objects, cache_bytes // 2)
-        self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 4)
+        self._pages = Pages(objects, cache_bytes * 5 // 8)
+        self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 8)
         """What reads took from many small segments, by the addresses and the columns."""
         self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool], int] = {}
         self._kinds: list[Kind] = []
