@@ -82,3 +82,5 @@ address for each row only for replaced values. Runs of two or three rows, as und
 and no count. We chose a first pass over the filter's columns, kept as a bitmap. The alternative was not measured.
 
 **The shuffle's sizes** come from sampled values, not from storage estimates, so that tuning those never changes an order.
+
+The native call was built later: see [reading pages in one native call](native-page-reads.md).
