@@ -5,7 +5,7 @@ puts each batch into etcd. Every member, the leader too, takes it from a watch o
 leader, which answers once a majority has. All else is the real journal. etcd does not sync, which favours this side.
 
     pip install aetcd
-    PYTHONPATH=experiments/etcd_orders_batches python benchmarks/journal.py FOLDER
+    PYTHONPATH=$PWD/experiments/etcd_orders_batches python benchmarks/journal.py FOLDER
 """
 
 import sys
