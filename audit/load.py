@@ -1,0 +1,341 @@
+"""The clients' load. It knows nothing of faults, and needs only a URL and an administrator's token."""
+
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import secrets
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+import pyarrow as pa
+
+import hedgerow
+
+from .client import PATIENCE, Client, command, family_of, plain
+from .samples import KEYS, NULL
+
+LOST = {"error": "Unavailable"}
+
+
+class GaveUp(Exception):
+    """A job leaves its branch, perhaps with a request still on its way."""
+
+
+class Load(Client):
+    def __init__(self, url, tokens, folder, run, seconds, pace):
+        super().__init__(url, tokens, folder)
+        self.folder, self.run, self.seconds, self.pace = folder, run, seconds, pace
+        self.trunks, self.sent, self.landed, self.pins = [], [], [], []
+
+    def start(self):
+        self.began = time.monotonic()
+        self.until = self.began + self.seconds
+
+    def do(self, op, token="admin", **request):
+        """Sends a request, at times first with little patience or to one node alone."""
+        dice = random.random()
+        if dice < 0.25:
+            store = self.store(token, 0.02) if dice < 0.05 else self.one_node(token, 1.0)
+            answer = self.send(op, request, token, store)
+            if answer == LOST and random.random() < 0.2:
+                raise GaveUp
+        if dice >= 0.25 or answer == LOST:
+            answer = self.settle(op, request, token)
+        if answer == LOST:
+            raise GaveUp
+        self.sent.append((op, request, token))
+        return answer
+
+    def trunk(self, kind, lifetime):
+        """Trunks are replaced as time passes, which keeps them small enough to read whole."""
+        number = int((time.monotonic() - self.began) / lifetime)
+        name = f"{self.run}/{kind}{number // 2}/trunk{number}"
+        if name not in self.trunks:
+            self.do(f"{name}/create", do="create", ref=name, source=None)
+            if kind == "bulk":
+                self.do(f"{name}/protect", do="protect", ref=name)
+            else:
+                rows = {"blocks": list(range(8)), "value": 0, "replace": False}
+                self.do(f"{name}/rows", do="import", ref=name, **rows)
+                self.do(f"{name}/keys", do="attach", ref=name, keys=["a"], **rows)
+            self.trunks.append(name)
+        return name
+
+    def fork(self, trunk, name, token):
+        self.do(f"{name}/create", token, do="create", ref=name, source=trunk)
+        return {"ref": name, "via": [f"{name}/create", trunk]}
+
+    def bulk_job(self):
+        """Imports a range that others overlap, perhaps beside a twin, and merges it into a protected trunk."""
+        trunk = self.trunk("bulk", 40)
+        first = int((time.monotonic() - self.began) % 40 * 5) + random.randrange(12)
+        blocks, name = list(range(first, first + random.randint(1, 6))), f"{trunk}-{secrets.token_hex(5)}"
+        dice, keys = random.random(), random.sample(KEYS, random.randint(1, 2))
+
+        def job(name):
+            at = self.fork(trunk, name, "writer") | {"blocks": blocks, "replace": False, "value": 0}
+            self.do(f"{name}/rows", "writer", do="import", **at)
+            self.do(f"{name}/keys", "writer", do="attach", keys=keys, **at)
+            if 0.25 < dice < 0.3:
+                self.do(f"{name}/remove", "writer", do="remove", **at | {"blocks": blocks[:1]})
+            elif 0.3 < dice < 0.4:
+                changed = {"replace": True, "value": random.randrange(2, 10**9)}
+                self.do(f"{name}/replace", "writer", do="attach", keys=keys, **at | changed)
+            if dice < 0.9:
+                merge = {"do": "merge", "ref": trunk, "source": name, "prefer": None}
+                if self.do(f"{name}/merge", "writer", **merge) == {"error": "Unauthorized"}:
+                    self.do(f"{name}/merge-as-admin", **merge)
+            if (
+                "error" in self.do(f"{name}/delete", "writer", do="delete", ref=name, force=False)
+                and dice < 0.98
+            ):
+                self.do(f"{name}/force", do="delete", ref=name, force=True)
+
+        if dice > 0.25:
+            return job(name)
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(job, [name, name if dice < 0.15 else name + "-twin"]))
+
+    def contested_job(self):
+        """Replaces, removes and reverts on a dozen samples."""
+        trunk = self.trunk("few", 6)
+        name = f"{trunk}-{secrets.token_hex(5)}"
+        at = self.fork(trunk, name, "admin")
+        for step in range(random.randint(1, 3)):
+            action = random.choice(
+                ["import", "import", "attach", "attach", "attach", "remove", "detach", "merge"]
+            )
+            replace = random.random() < 0.5
+            request = at if random.random() < 0.9 else {"ref": trunk}
+            request = request | {
+                "blocks": random.sample(range(12 if action == "import" else 9), random.randint(1, 2))
+            }
+            request |= {"keys": random.sample(KEYS, random.randint(1, 2)), "replace": replace}
+            fresh = random.randrange(2, 10**9)
+            request["value"] = fresh if replace else random.choice([0, 0, 1 if action == "import" else NULL])
+            if action == "merge":
+                request = {"ref": name, "source": trunk, "prefer": None}
+            self.do(f"{name}/{step}", do=action, **request)
+        self.read(self.store("reader"), name, how="scan")
+        answer = self.do(f"{name}/merge", do="merge", ref=trunk, source=name, prefer=None)
+        if "error" in answer and random.random() < 0.7:
+            prefer = random.choice(["into", "source"])
+            answer = self.do(f"{name}/prefer", do="merge", ref=trunk, source=name, prefer=prefer)
+        if "error" in self.do(f"{name}/delete", do="delete", ref=name, force=False):
+            self.do(f"{name}/force", do="delete", ref=name, force=True)
+        if "id" in answer:
+            self.read(self.store("reader"), answer["id"], family_of(trunk))
+            if random.random() < 0.15:
+                undone = self.do(f"{name}/revert", do="revert", ref=trunk, commit=answer["id"])
+                if "id" in undone and random.random() < 0.3:
+                    self.do(f"{name}/revert-again", do="revert", ref=trunk, commit=undone["id"])
+
+    def watcher(self):
+        """Asks one node for a head, as often as it can."""
+        if self.trunks:
+            self.head(self.one_node(timeout=0.7), random.choice(self.trunks[-2:]))
+
+    def researcher(self):
+        if not self.trunks:
+            return
+        trunk, dice = random.choice(self.trunks[-3:]), random.random()
+        if dice < 0.2:  # processes race for a pin's name
+            name = f"{trunk}-pin{int(time.monotonic() - self.began) // 2}"
+            request = {"source": trunk}
+            if dice < 0.07 and (head := self.head(self.store("reader"), trunk)):
+                request = {"source": head, "version": 0}
+            if "head" in self.do(f"{name}/{secrets.token_hex(4)}", "writer", do="pin", ref=name, **request):
+                self.pins.append(name)
+                self.read(self.store("reader"), name, how="digest")
+                if "/few" in trunk:
+                    self.do(f"{name}/merge", do="merge", ref=trunk, source=name, prefer=None)
+        elif dice < 0.5 and self.pins:
+            self.read(self.one_node(), random.choice(self.pins))
+        elif dice < 0.65:
+            self.read(self.one_node(), trunk)
+        elif dice < 0.7:
+            self.record("refs", lambda: self.listing(self.one_node()))
+        else:
+            op, request, token = random.choice(self.sent)
+            self.record("result", lambda: self.one_node().result(op), op=op)
+            self.send(op, request, token, self.one_node(token))
+
+    def listing(self, store):
+        return {"refs": {ref.name: ref.head for ref in store.refs() if ref.name.startswith(self.run)}}
+
+    def trespasser(self):
+        """Sends what must be refused, whatever has failed."""
+        bulk, name = self.trunk("bulk", 40), f"{self.run}/bulk/{secrets.token_hex(5)}"
+        create = {"do": "create", "ref": name, "source": None}
+        cases = [
+            ("admin", {"do": "import", "ref": bulk, "blocks": [999], "value": 0, "replace": False}),
+            ("admin", {"do": "delete", "ref": bulk, "force": True}),
+        ]
+        if len(self.tokens) > 1:
+            cases += [("reader", create), ("writer", create | {"ref": "outside" + name})]
+            cases += [("expired", create)] * (time.monotonic() > self.began + 10)
+        token, request = random.choice(cases)
+        self.send(name, request, token, self.one_node(token), must="Unauthorized")
+        self.send(f"{bulk}/create", create, "admin", self.one_node("admin"), must="OpIdReused")
+
+    def keeper_of_tokens(self):
+        if len(self.tokens) > 1:
+            name = f"{self.run}-{secrets.token_hex(4)}"
+            made = command("token", "create", name, "--store", self.url)
+            if made.returncode == 0:
+                self.tokens[name] = made.stdout.strip()
+                self.record("token", lambda: self.one_node(name).pins() and None, must=None)
+                if command("token", "revoke", name, "--store", self.url).returncode == 0:
+                    time.sleep(2)
+                    for node in self.nodes:
+                        store = self.store(name, 1.0, node)
+                        self.record("token", lambda store=store: store.pins() and None, must="Unauthorized")
+
+    def gardener(self):
+        """Enriches, beside other processes, with a function that never gives the same answer twice."""
+        name = f"garden-{self.run}/{int(time.monotonic() - self.began) // 30}"
+        store, new = self.store(), [secrets.token_hex(6) for _ in range(20)]
+
+        def draw(rows):
+            return pa.table(
+                {"id": rows["id"], "x": (x := [random.getrandbits(60) for _ in rows["id"]]), "y": x}
+            )
+
+        def call():
+            store.create_branch(name, exist_ok=True).import_rows({"id": new})
+            store.enrich(name, "g", ["x", "y"], draw, batch_size=8)
+            return {"rows": [list(r.values()) for r in store.snapshot(name).scan().read_all().to_pylist()]}
+
+        self.record("garden", call, ref=name, new=new)
+
+    def collector(self):
+        self.record("gc", lambda: self.store().gc() and None)
+
+    def archivist(self):
+        folder = self.folder / "backup"
+
+        def call():
+            self.store().backup(folder)
+            return self.listing(hedgerow.connect(str(folder)))
+
+        refs = self.record("refs", call, instant=True).get("refs", {})
+        for name in random.sample(sorted(refs), min(4, len(refs))):
+            self.read(hedgerow.connect(str(folder)), refs[name], family_of(name), "digest", backup=True)
+
+    def repeat(self, role, rest):
+        for turn in itertools.count():
+            if turn and time.monotonic() > self.until:
+                return
+            try:
+                getattr(self, role)()
+            except GaveUp:
+                pass
+            except Exception:
+                self.record("role", lambda: {"error": "Crash"}, text=traceback.format_exc())
+            time.sleep(max(0, min(random.uniform(0, 2 * rest), self.until - time.monotonic())))
+
+
+def process(number, ready, *arguments):
+    load = Load(*arguments)
+    ready.wait()
+    load.start()
+    rests = {"bulk_job": 0.5, "contested_job": 0.4, "watcher": 0.1, "researcher": 0.4}
+    roles = [(role, rest / load.pace) for role, rest in rests.items()] * 2 + [
+        ("trespasser", 2),
+        ("gardener", 4),
+    ]
+    roles += [[("collector", 6), ("keeper_of_tokens", 10)], [("archivist", 8)], []][min(number, 2)]
+    threads = [threading.Thread(target=load.repeat, args=role) for role in roles]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+
+
+def events(folder):
+    lines = (line for path in folder.glob("calls-*.jsonl") for line in path.read_text().splitlines())
+    return sorted(map(json.loads, lines), key=lambda event: event["start"])
+
+
+def make_tokens(url, run):
+    tokens = {"admin": os.environ.get("HEDGEROW_TOKEN")}
+    writer = ["--access", "write", "--refs", f"{run}/*", "--expires"]
+    for name, options in {"reader": [], "writer": [*writer, "3h"], "expired": [*writer, "1s"]}.items():
+        if url.startswith("hedgerow://"):
+            made = command("token", "create", f"{run}-{name}", *options, "--store", url, check=True)
+            tokens[name] = made.stdout.strip()
+    return tokens
+
+
+def work(url, folder, seconds, processes=2, pace=1.0, started=lambda: None):
+    """Runs the load, and returns what `conclude` needs."""
+    run = "audit" + secrets.token_hex(3)
+    tokens = make_tokens(url, run)
+    arguments = (url, tokens, folder, run, seconds, pace)
+    spawn = multiprocessing.get_context("spawn")
+    ready = spawn.Barrier(processes + 1, timeout=PATIENCE)
+    children = [spawn.Process(target=process, args=(n, ready, *arguments)) for n in range(processes)]
+    for child in children:
+        child.start()
+    ready.wait()
+    started()
+    for child in children:
+        child.join()
+    load = Load(*arguments)
+    load.record(
+        "load", lambda: {"error": "Crash"} if any(c.exitcode for c in children) else None, unix=time.time()
+    )
+    return load
+
+
+def conclude(load):
+    """Once the faults have ended: settles every open request, and reads everything once more."""
+    requests, answered = {}, set()
+    for event in events(load.folder):
+        if event["kind"] == "op":
+            if event.get("must") != "OpIdReused":
+                requests[event["op"]] = event
+            if event["answer"] != LOST:
+                answered.add(event["op"])
+    store = load.store()
+    with ThreadPoolExecutor(8) as pool:
+        unsettled = [e for op, e in requests.items() if op not in answered and "must" not in e]
+        list(pool.map(lambda e: load.settle(e["op"], e["request"], e["by"]), unsettled))
+        load.collector()
+        list(pool.map(lambda op: load.record("result", lambda: store.result(op), op=op), requests))
+        refs = load.record("refs", lambda: load.listing(store), last=True).get("refs", {})
+        list(pool.map(lambda ref: load.read(load.one_node(timeout=60.0), ref, how="digest", last=True), refs))
+
+    def log(ref, merged):
+        return {"log": [plain(commit) for commit in store.log(ref, merged=merged)]}
+
+    trunks = [ref for ref in refs if "-" not in ref]
+    for ref in trunks:
+        for merged in (False, True):
+            load.record("log", lambda ref=ref, merged=merged: log(ref, merged), ref=ref, merged=merged)
+
+    def restore():
+        store.backup(load.folder / "backup", verify=True)
+        hedgerow.restore(str(load.folder / "backup"), str(load.folder / "restored"))
+        return load.listing(hedgerow.connect(str(load.folder / "restored")))
+
+    if "refs" in load.record("refs", restore, instant=True, last=True):
+        restored = hedgerow.connect(str(load.folder / "restored"))
+        for ref in trunks:
+            load.read(restored, ref, how="digest", last=True)
+        for op in random.sample(sorted(requests), min(200, len(requests))):
+            load.record("result", lambda op=op: restored.result(op), op=op)
+
+    def inspect():
+        for _ in range(3):  # the first look has damaged copies repaired
+            store.gc()
+            report = json.loads(command("check", "--json", "--store", load.url).stdout)
+            if not any(report.get(name) for name in ("missing", "damaged", "orphaned", "error")):
+                break
+        return {"report": report}
+
+    load.record("check", inspect)
