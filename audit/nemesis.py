@@ -23,6 +23,15 @@ from .client import command
 
 CLONE_NEWNET = 0x40000000
 RECOVERY = 180  # seconds in which a cluster must be whole again, with no operator
+# libfaketime shifts the deadlines of monotonic sleeps too, which breaks time.sleep. This is loaded ahead of it.
+TRUE_SLEEP = """
+#include <errno.h>
+#include <sys/syscall.h>
+long syscall(long, ...);
+int clock_nanosleep(int clock, int flags, const void *until, void *left) {
+    return syscall(SYS_clock_nanosleep, clock, flags, until, left) ? errno : 0;
+}
+"""
 
 
 def shell(*line, **options):
@@ -50,8 +59,9 @@ class Node:
         self.clock.with_suffix(".next").replace(self.clock)
 
     def start(self):
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         faked = {
-            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "LD_PRELOAD": f"{self.folder / 'sleep.so'}:{library}",
             "FAKETIME_TIMESTAMP_FILE": str(self.clock),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
@@ -96,6 +106,7 @@ class Nemesis:
             command("cluster", "down", place, check=True)
         self.url, os.environ["HEDGEROW_TOKEN"] = facts["url"], facts["token"]
         self.nodes = [Node(folder, number, entry) for number, entry in enumerate(facts["nodes"])]
+        shell("cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "sleep.so", input=TRUE_SLEEP)
         self.minority = size // 2
         self.skewed = random.sample(self.nodes, self.minority)
         self.behind, self.damaged = (
