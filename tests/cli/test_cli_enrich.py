@@ -36,3 +36,16 @@ def test_it_gives_up_on_workers_that_keep_dying_after_some_progress_with_no_term
     )
     assert done.returncode == 1
     assert "26 workers in a row died, the last with status 9" in done.stderr
+
+
+def test_it_speaks_of_a_filter_only_if_there_is_one(tmp_path):
+    hedgerow.connect(tmp_path / "store").create_branch("main").import_rows({"id": list("abc")})
+    (tmp_path / "echo.py").write_text("def fn(rows):\n    return {'id': rows['id'], 'y': rows['id']}\n")
+
+    def enrich(*more):
+        arguments = "enrich main --store store --producer p --keys y --fn echo:fn"
+        command = [sys.executable, "-m", "hedgerow", *arguments.split(), *more]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True).stdout
+
+    assert enrich("--where", "id=='a'") == "Enriched 1 samples. Nothing is missing where the filter passes.\n"
+    assert enrich() == "Enriched 2 samples. Nothing is missing.\n"

@@ -78,7 +78,7 @@ def enrich(
     )
     rows, before = store.snapshot(trunk).count(), covered()
     with tqdm(
-        total=rows if filter is None else None,
+        total=rows if where is None else None,
         initial=before,
         unit=" samples",
         unit_scale=True,
@@ -93,7 +93,7 @@ def enrich(
     if as_json:
         echo_json(report)
     else:
-        scope = "" if filter is None else " where the filter passes"
+        scope = "" if where is None else " where the filter passes"
         rest = f"{skipped:,} lack a key in --columns, and stay missing" if skipped else "Nothing is missing"
         click.echo(f"Enriched {covered() - before:,} samples. {rest}{scope}.")
 
