@@ -1,4 +1,4 @@
-"""Draws the plots of docs/reference/benchmarks.md from benchmarks/results.json. It needs matplotlib."""
+"""Draws the plots of journal/figures-up-to-0.3.0.md from benchmarks/results.json. It needs matplotlib."""
 
 import json
 from pathlib import Path
@@ -7,7 +7,7 @@ from matplotlib import pyplot
 
 HERE = Path(__file__).parent
 RESULTS = json.loads((HERE / "results.json").read_text())
-FOLDER = HERE.parent / "docs" / "plots"
+FOLDER = HERE.parent / "journal" / "plots"
 
 
 def latency_against_load() -> None:

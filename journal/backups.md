@@ -33,5 +33,13 @@ Nothing but the once-a-second look stops a front that was paused through a whole
 **Values that hold revisions** (`collector/archived`, `collector/parked`) mean nothing in another ref store. They are left
 out, and one round does their work again.
 
-**Figures** are in [the manual](../docs/guide/backup.md#cost). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
+**Figures** are in [the manual](figures-by-feature.md#backups). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
 same 5 MB. The likely cause is the resident op records, which the next rounds archive. On the cluster there was no such difference.
+
+## Limits as built
+
+- Each run reads the ref store whole, which the collector keeps to some tens of MB. With 45 MB, that took 2.5 s.
+- After a full collection or a stopped run, the next run lists the backup and reads its op records, to delete what is
+  no longer needed. That reads nothing more from the store.
+- A backup that is slower than the writers, beside forced deletes and full collections, fails after 20 passes.
+- One process copies eight objects at a time.

@@ -13,7 +13,7 @@ Deleting from the nodes' logs, which was the other suspect, stayed under 2 s.
 
 A collection also made one call at a time, each behind every writer's. It now has eight under way. The two changes were measured
 together. With etcd holding the refs, and 120 cycles a second, the last of a 150 s run took 17.8 s before and 6.5 s after.
-[The manual](../docs/operations/garbage.md#beside-writers) has the figures with the journal.
+[The manual](figures-by-feature.md#collecting-beside-writers) has the figures with the journal.
 
 **Pruning** made one request for each branch, with two reads and a transaction, in series. A bulk delete with its own rules was
 rejected, since those rules are subtle. Instead each delete runs as before on an engine that pools its calls. A failed group is halved until the

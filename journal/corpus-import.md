@@ -1,7 +1,7 @@
 # Importing a corpus
 
 All times are for 100,000 clips of 8 kB, on a 32-core machine shared with other jobs. Its load average was between 20
-and 110, so only figures from the same run compare. The current ones are in `docs/reference/command-line.md`.
+and 110, so only figures from the same run compare. Later ones are in `figures-by-feature.md`.
 
 ## Two passes
 

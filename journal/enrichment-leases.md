@@ -33,3 +33,35 @@ was meant to cover. The test on a turned clock caught it. Each late heartbeat no
 
 **Not solved.** If only the home's process restarts, and it takes its own run back, the deposits on the standby go
 unused. A worker killed at that moment can cost two batches.
+
+## As built
+
+Workers find the missing samples from the index, newest rows first, and stop looking once they have found as many
+as the branch's counts say are missing. A coordinator leases them out in batches. It is in the memory of one node, or
+in a file for a store in a folder. Leases only save compute: a worker reads again what is missing before it
+computes, and the commit keeps what is there.
+
+While `fn` runs, other threads read the next batch and commit the last. Before `fn` starts on a batch, the last
+result is copied to the coordinator, so that it outlives the worker. A result over 4 MiB is committed first instead,
+so `fn` waits for that commit.
+
+## Each failure, with its thresholds
+
+| what happens | result |
+| --- | --- |
+| A worker is killed or paused. | Others take its batches after 8 seconds. Only the batch that `fn` was computing is computed again. |
+| On a folder, a worker is paused in the middle of a commit. | It holds SQLite's lock, so all writes wait until it goes on or is killed. A cluster has no such lock. |
+| A batch takes hours. | The worker keeps it, even if native code holds the interpreter's lock: a small child process then sends its heartbeats. |
+| SIGTERM, with `enrich` in the main thread. | The batch in progress is finished and saved, the rest is handed back, and `SystemExit(143)` is raised. |
+| `fn` raises. | The batch is halved until the bad samples are alone, and each is tried 3 times. The rest is finished. |
+| `fn` kills its process. | After two deaths the batch is split, and the parts run one at a time. A sample is given up on after 4 to 6 deaths in all. |
+| `fn` fails on 48 samples in a row. | It is tried on a sample that it managed before. If that fails too, or there is none, the worker stops with the error. |
+| `fn` returns missing, extra or repeated ids or columns. | `InvalidInput`, which names them. Nothing of that batch is saved. |
+| Rows are removed or corrected during the run. | It is no error. A result is dropped if its row is gone or has another payload, and the next run computes what is missing. |
+| Values are detached. | The next run computes them again. A batch that was read before the `detach` does not bring them back. |
+| A node dies. | Workers carry on. If it coordinated the run, no new batch starts for about 10 seconds. |
+| The store is overloaded. | Leases lengthen, up to 60 seconds, while heartbeats arrive late. |
+
+When samples were given up on, every worker ends with `EnrichmentFailed`. Its `total` counts them, `failures` maps
+the first 1,000 ids to their reasons, and `report` is the worker's report. They stay missing, and the next run tries
+them again.

@@ -86,3 +86,23 @@ So objects over 8 MiB were written with `O_DIRECT`, and the body joined in a poo
 
 The guess that CPU was the limit was wrong. Runs start near or above `dd`'s 1.4 to 1.7 GB/s, and most fall to half or less as
 the virtual disk stalls. Direct writes moved no more, stalled longer and would make first reads cold, so they were taken out.
+
+## As built
+
+| objects | where | how they are written |
+| --- | --- | --- |
+| On a node, up to 2 MiB | Records in `objects/<epoch>/log` | Each process appends all that arrived during its last write, in one synchronous write. |
+| Larger ones, and all in an embedded store | A file each, `objects/<epoch>/<name>` | Under `objects/incoming/`, then fsynced and renamed, and the folder is fsynced. |
+
+- Beside a log is its `index`, 32 bytes an object, which is made again if it is lost or damaged. A process keeps in
+  memory only the records that an index has yet to take in, usually 512 at most.
+- Deleting a record zeroes it, and frees the blocks that hold nothing else. A log goes with its last object. Logs are
+  sparse files, so measure them with `du`.
+- What a crashed writer leaves in `incoming/` is removed once it is five minutes old. A record that it cut short stays
+  as long as its log.
+- A node reads the files that earlier releases wrote.
+
+A disk refuses objects when less than 1 GiB is free (a tenth, if it is smaller than 10 GiB), which leaves room
+for the journal. The other zones take the writes, and the node catches up when it has room.
+
+A node's `repair/` folder holds only working notes, and needs no backup.

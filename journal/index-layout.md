@@ -69,3 +69,39 @@ Present ids took 840-920 ms until a slow batch made the next one start its reads
   buckets' prefetches among the unpacking made present ids 40 to 60% slower.
 - Only reasoned: one table in memory from every key to its run would make a probe one miss, but each process would have to build
   it at start-up, which an embedded command cannot afford.
+
+## The layout of 0.4.0
+
+A claim's key puts it in one of 32 **slots**, which a zone's machines share. Each machine's part is a **shard**.
+
+A shard hashes the newest claims into a **table** in memory. A full table becomes an immutable file, a **run**, and runs are
+merged about four at a time. In a folder, a table is full at a million claims or 1,024 segments. On a node it grows with the
+index, from 4 to 16 million claims. A restart reads only the table's segments again. A merge of more than 32 million claims
+is made a slot at a time, so it needs little spare room.
+
+| part of a run | bytes | read by |
+| --- | --- | --- |
+| tags of ids | 3.3 a row | every probe of ids, one cache line in each run |
+| entries of ids | 10.7 a row, or 12.8 where segments differ much in size | probes that find their tag, as one absent id in 3,000 does |
+| filter and directory of values | 3.3 a scattered value | every probe of values |
+| packed values | 10 a scattered value, or 18 for 64 neighbours | probes that pass the filter |
+
+A run keeps 86 bits of each id's keyed hash. So the chance that it takes an absent id for one of 800 million others is one in
+10¹⁷, and it stays under one in 10¹⁵ up to 77 billion. Calls about the values of an id, such as `attach`, rest on that alone.
+`get`, imports, removals and merges of rows also read the stored id, and refuse a row that is taken for another.
+
+**Twins** are segments that make the same claims, as the copies of a rerun do. The index keeps the claims of one, and only the
+numbers of the others. A probe returns those numbers beside its matches, and the engine looks only at the twins that the commit holds.
+
+Runs are read through the page cache. Every probe needs the tags and filters, which are under a quarter of the index. If only they
+fit, importing new rows hardly touches the disk, and finding a row that exists costs one read. Merges write at the disk's pace, so
+they do not hold up the fsyncs of objects and the journal.
+
+A probe that has no answer after 0.6 s also goes to the next zone. That stops while over a tenth of a shard's probes are
+slow, so that overload does not feed itself; callers then wait for a shard that is alive but slow.
+
+Every part of a run has checksums that are tested on each use, and anchors tie the runs to the log
+that they were made from. A run that is damaged, lost in a power cut or of an older layout is deleted.
+
+A machine that is added at the end of the cluster file takes an even share of its zone's slots, and no other slot moves. A shard
+that lacks much of its slots copies their runs from other nodes, and reads the rest from the log. Meanwhile another zone answers.

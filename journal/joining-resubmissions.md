@@ -28,3 +28,14 @@ values with `prefer`. It is resubmitted six times, 0.5 s apart, to the three nod
 
 What is left is the first few seconds on the other two nodes, before the claim exists. `tests/simulation/test_joining.py` shows that a failover
 from a dead process loses no time. One who had already joined it loses up to 3 s.
+
+## As built
+
+A resubmission waits for the attempt that is running, and then gets its answer. If that attempt fails, the resubmission takes over.
+
+| where the first attempt is | what a resubmission does |
+| --- | --- |
+| In the same process of a node, or of a program that has a folder open | It waits. |
+| In another process, for over 2 s | It waits while that process shows life, which it does every 2 s. After 3 s of silence it takes over. |
+| In another process, for under 2 s | Both run. If they take longer than 2 s, one gives way within about 2 s more. |
+| On a node that has left the client without an answer | It starts at once, so a failover loses no time, and gives way if the first shows life. |

@@ -75,3 +75,23 @@ With the anchors believed blindly, 20 s of `another store's index` gave 3 violat
 
 Races to found and stamp a store, with one call in ten lost or late, were clean in 600 seeds of each of three simulations:
 one store's processes, two clusters on one set of refs, and two on one bucket. The tests run 40 of each.
+
+## As built
+
+**Marks.** A writer counts a *stamp* in the refs, and then leaves a mark of it among the objects.
+The mark names the store, its history and the count, and replaces the one before. So a mark that the refs do not
+know was made by another store, or by newer refs. The marks are compared with the refs when a store is opened, at each
+stamp, and before each deletion. Refs that have gone back start a new history, so that they never catch up with such a mark.
+
+| | it stamps |
+| --- | --- |
+| a folder | Before a process's first write, and before any write that comes a second or more after the last stamp. A reader writes nothing. |
+| a cluster | When a node starts, and once a second while segments are written. With over 10 nodes, it waits a tenth of a second for each. Each new epoch is stamped too. |
+
+A store that 0.3.0 wrote has no marks. It opens if an object that its refs name is there, and its next write marks it.
+
+**Anchors.** Beside the index's files are a few empty ones, whose names say which object the log had at some number.
+If the log has another there, or ends earlier, the index is rebuilt. Files that no anchor covers are made again.
+
+**Checks of the index.** `get` reads each row's id, and never returns a row under another. `check` looks up about 256 claims
+of every segment that is held, in each zone's index that answers. Either has a wrong index rebuilt.

@@ -32,3 +32,20 @@ ref, 1.6 s of CPU to write), 10,000 absent names took 155 object reads and 12 µ
 **Planted bugs.** The simulation catches each of: no tombstone, a flag lost by the queue or by making a name again, a
 mark left behind, an unguarded or early eviction, a thaw without its fence, and an unguarded publication. Three of them
 needed sharper tests first.
+
+## As built
+
+Beyond 50,000 branches and pins, those that changed longest ago, and at least a minute ago, move to
+sorted tables. Every call answers as before. A ref takes three rounds to get there:
+
+1. It is **flagged**, and takes in the mark of its merges. From then on, deleting it leaves a tombstone.
+2. Flagged refs and tombstones go into a new table, which is published with a new epoch. It takes in the newest
+   tables until the next is over twice as large, so their number is logarithmic.
+3. Once the earlier epochs have closed, each key is deleted if it has not changed. So an operation that found a name
+   free cannot land after a rival has taken it and been parked.
+
+A read that finds no key looks in the tables of the epoch that it read. An operation that names a parked ref first
+puts it back, which costs one more transaction. Listings, `gc` and `check` merge the tables with the ref store.
+
+In a store that has parked nothing, operations make no more calls to storage, and a listing makes one for each page.
+Below 25,000 refs the collector only counts them, about every two minutes.

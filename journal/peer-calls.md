@@ -39,3 +39,12 @@ The table had measured steady connections, and the cost that mattered was making
 The client had the same flaw: while it waited, it opened a new TLS connection each second to ask whether the node
 was alive. Now the front sends `100 Continue` on the waiting connection every 250 ms, and silence is the signal.
 `http.client` swallows those lines, so the client reads its own responses (`client/connection.py`).
+
+## As built
+
+Nodes exchange binary frames, with TLS off loopback and a secret that no client has. A process sends all its calls to
+one role of a peer over one connection, and requests over 2 MiB over a second.
+
+When calls have waited 0.4 s with nothing heard from a peer, it is pinged. If 0.8 s pass with no answer, those calls
+fail over, and the peer is asked last until it answers again. A home is pinged likewise for 5 s after each call, so its
+failure is known before the next merge. A read of an object also goes last to a machine that has left a call unanswered for 0.1 s.

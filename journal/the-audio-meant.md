@@ -96,3 +96,39 @@ average of about 50 on 32 cores, where one run differs from the next by 0.2 s or
 So it is level at 100,000 and slower at 10,000. Thirteen runs of the first case gave 1.05 and 1.09 s. The gap is a fixed cost: one
 clip takes 0.56 and 0.66 s, and turning off the ledger or the durations did not close it. About 0.04 s of it is loading psutil and
 opening the folder.
+
+## The rules for times, as built
+
+A row that is part of a recording keeps its columns as they were written, and its payload is that part alone, as WAV.
+Lossless audio keeps every bit. MP3, Vorbis and Opus become 16-bit, and match that part of the whole file decoded. A
+recording that libsndfile cannot decode, such as M4A, is reported. So is a segment that ends over 0.5 s after its audio.
+
+Kaldi, Lhotse, STM and NeMo times are seconds within the file. A NeMo `duration` with no `offset` is the file's beginning,
+or all of it if the file is no more than 0.1 s longer. In other tables these rules apply:
+
+| question | rule | option |
+| --- | --- | --- |
+| Which columns? | A start (`start`, `offset`, `begin`, `onset`, `from`), with an end (`end`, `stop`, `to`) or a `duration`. Case and added words such as `time` or `segment` do not matter. A start alone is reported, unless it is `offset`. | `--time-columns START,END` |
+| Which unit? | The one in the name, as in `start_ms` or `end_sample`, or a clock such as `0:01:02.5`. Otherwise up to 64 rows are tried against their audio, and the file gets one unit: seconds if they fit, or else samples. Milliseconds are taken only if a `duration` or the clips' lengths confirm them. If two units remain, the rows are reported. | `--times seconds`, `ms` or `samples` |
+| An end and a duration that disagree? | The end counts if the duration is the whole recording's, as SpeechBrain writes it. Otherwise the row is reported. | `--time-columns START,END` |
+| Already cut? | A file that is as long as its segment, and that no neighbouring row takes another part of, is stored as it is. In the four formats above it is reported. | `--times ignore` |
+
+`--whole-recordings` instead stores the entire file, with all its channels, under each of its segments. `payload_start`
+is the segment's start in seconds. `payload_duration` is its length, unless `duration` or `end` already says that in
+seconds, and `payload_channels` lists its channels if the corpus names them.
+
+## The rules for unread files, as built
+
+When you name a folder, each file under it that no reader used is named.
+
+| the file | outcome |
+| --- | --- |
+| Audio that no row names, or a tar or Parquet file that holds audio | It is reported and counted as left out, so the exit status is 1. With `--no-audio`, or if other rows were left out already, a note names it. |
+| Audio, when no row names any | The import stops before it writes. Use `--audio-column` or `--no-audio`. |
+| What seems to be the text of clips that would have none: it is named after a clip or `*trans*`, or its lines name them | The import stops before it writes, since a row cannot be given its text later. |
+| `c2.txt` with no `c2.wav`, among clips that have such files | It is reported and counted as left out. |
+| Clips that only Common Voice's `other.tsv` or `invalidated.tsv` lists | A note names the list. |
+| Anything else | A note names the first 20 of each suffix, and counts the rest. |
+
+`--skip PATTERN` passes over the files and folders whose names match, such as `--skip _background_noise_` or
+`--skip '*.TextGrid'`. It can be repeated. If you name manifests instead of their folder, other files are not looked at.

@@ -107,7 +107,9 @@ def test_bundles_repeat_their_segments(written):
 
 def test_every_key_is_specified(written):
     folder, _ = written
-    forms = re.findall(r"^\| `([a-z/-]+)([A-Z_]*)`", SPECIFICATION.partition("## Refs")[2], re.MULTILINE)
+    forms = re.findall(
+        r"^\| `([a-z/-]+)([A-Z_]*)`", SPECIFICATION.partition("## The metadata store")[2], re.MULTILINE
+    )
     specified = re.compile("|".join(prefix + ".+" * bool(rest) for prefix, rest in forms))
 
     assert [key for key in folder.archived() | folder.refs if not specified.fullmatch(key)] == []

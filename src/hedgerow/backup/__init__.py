@@ -1,4 +1,4 @@
-"""Backing a store up, and restoring it. docs/guide/backup.md gives the argument.
+"""Backing a store up, and restoring it. docs/internals/collector.md gives the argument.
 
 A `cut` is the refs at one instant, and `contents` lists the objects that it needs. `passes` copies those from a store
 that goes on changing. Only then do `saving` and `restoring` write the refs, which is what makes the copy a store.

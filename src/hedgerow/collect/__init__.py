@@ -1,4 +1,4 @@
-"""The garbage collector. docs/operations/garbage.md gives the argument for its safety.
+"""The garbage collector. docs/internals/collector.md gives the argument for its safety.
 
 `routine` runs a round every half minute: it closes `epochs`, has `sweep` free what they never published, and moves
 old keys to the `archive`, the log to objects (`logparts`) and idle refs to tables (`parking`). `full` frees what no

@@ -17,7 +17,7 @@ from hedgerow.errors import InvalidInput
 
 @dataclass(frozen=True, kw_only=True)
 class Options:
-    """How to read a corpus. Each field is an option of `hedgerow import`; see docs/guide/importing.md."""
+    """How to read a corpus. Each field is an option of `hedgerow import`; see docs/reference/corpus-formats.md."""
 
     format: str | None = None
     audio: bool = True

@@ -1,0 +1,103 @@
+# Design decisions
+
+Each entry gives a problem, the options that were tried with their figures, and the choice. Entries are history: they keep the names, paths and figures of their
+day. [The manual](../README.md#documentation) describes today's product. Start with [the layout](layout.md).
+
+**Stands** means that the code still works this way. **In part** and **replaced** say what took its place. A **record** holds measurements and decides nothing.
+
+## Commits, merges and undoing
+
+| entry | decision | status |
+| --- | --- | --- |
+| [layout](layout.md) | A commit is a set of segments, and overlap is found at the write. | Stands, but masks have replaced its rewriting of overlaps. |
+| [layout-against-keyed-tree](layout-against-keyed-tree.md) | Segments in order of arrival, and no tree keyed by id. | Stands |
+| [masks-and-premises](masks-and-premises.md) | Overlap is masked out, and a stale plan is mended in parts. | Stands |
+| [merge-queue](merge-queue.md) | Merges land through a queue. | Stands. The queue now runs in the journal's leader. |
+| [superseded-names](superseded-names.md) | What was superseded stays superseded. | Stands |
+| [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | Stands |
+| [undo](undo.md) | A removal keeps out what it removed, by content. | Stands |
+| [subsets](subsets.md) | A subset has seen only what it holds. | Stands |
+| [what-counts-as-merged](what-counts-as-merged.md) | A branch is merged while a living branch holds it. | Stands |
+| [finding-commits](finding-commits.md) | Commits are found by time and short id, with nothing more stored. | Stands |
+| [joining-resubmissions](joining-resubmissions.md) | A resubmission waits for the running attempt. | Stands |
+| [struct-order-and-extensions](struct-order-and-extensions.md) | Struct fields match by name, and Arrow's extension types stay. | Stands |
+| [copy-builds-on-a-twin](copy-builds-on-a-twin.md) | A copy builds on an earlier copy. | Stands |
+
+## The index
+
+| entry | decision | status |
+| --- | --- | --- |
+| [where-the-index-lives](where-the-index-lives.md) | One index for the store, outside the commits. | Stands |
+| [native-module](native-module.md) | The index is written in C. | Stands. Its figures are of an earlier layout. |
+| [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: the runs have a new layout. |
+| [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
+
+## The metadata store
+
+| entry | decision | status |
+| --- | --- | --- |
+| [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | Stands |
+| [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | Stands |
+| [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands |
+| [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
+| [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
+| [etcd-at-a-thousand](etcd-at-a-thousand.md) | Sparing etcd at 1,000 cycles a second. | Replaced by the journal |
+| [etcd-failover](etcd-failover.md) | Failing over between etcd's members. | Replaced by the journal |
+| [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | Replaced by the journal |
+| [two-witnesses](two-witnesses.md) | Believing etcd only when two members agree. | Replaced by the journal |
+| [ref-store-recovery](ref-store-recovery.md) | Bringing etcd's members back safely. | Replaced by the journal, which keeps the rule that no disk is trusted. |
+| [disk-lost-in-a-rejoin](disk-lost-in-a-rejoin.md) | Surviving a lost disk while an etcd member rejoins. | Replaced by the journal |
+| [flood-after-a-pause](flood-after-a-pause.md) | Cutting etcd's connections after a pause. | Replaced by the journal |
+
+## Objects, garbage and backups
+
+| entry | decision | status |
+| --- | --- | --- |
+| [replicas-or-s3](replicas-or-s3.md) | Built-in replicas by default, and S3 as an option. | Stands |
+| [files-or-packs](files-or-packs.md) | Small objects share a file. | Stands |
+| [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | Stands |
+| [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
+| [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | Stands |
+| [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
+| [collections-that-fell-behind](collections-that-fell-behind.md) | A full collection remembers its survivors. | Stands |
+| [parked-refs](parked-refs.md) | Idle refs move to sorted tables. | Stands. It now spares the journal's memory. |
+| [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands |
+
+## Serving
+
+| entry | decision | status |
+| --- | --- | --- |
+| [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands |
+| [overload](overload.md) | Requests wait their turn unread. | Stands. Masks and premises changed its reservations. |
+| [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
+| [messages-a-cycle](messages-a-cycle.md) | Fewer messages in a cycle. | In part: claims are still announced, and the relay is gone. |
+| [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
+| [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
+| [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | Stands |
+| [bad-input](bad-input.md) | Bad input is refused before it is expanded. | Stands |
+
+## Reading, training and importing
+
+| entry | decision | status |
+| --- | --- | --- |
+| [read-path](read-path.md) | Pages are kept, and copied once. | In part: pages are now lighter, folders read on threads, and the store evaluates filters. |
+| [native-page-reads](native-page-reads.md) | Pages are read and checked in one native call. | Stands |
+| [read-cliffs](read-cliffs.md) | Tiny writes and unread columns do not slow a read. | Stands |
+| [bundles](bundles.md) | Scattered values are cached in row order. | Stands |
+| [shared-filters](shared-filters.md) | A filter is evaluated once for all readers. | Stands |
+| [batches](batches.md) | A batch's number names its window. | Stands |
+| [loaders](loaders.md) | A dataset finds its loader among its callers. | Stands |
+| [corpus-import](corpus-import.md) | A corpus is read in two passes, and its segments are cut. | Stands |
+| [the-audio-meant](the-audio-meant.md) | The importer stores the audio that a row means, or reports it. | Stands |
+
+## Testing and measuring
+
+| entry | decision | status |
+| --- | --- | --- |
+| [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands. Its runs were of 0.3.0 and earlier. |
+| [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
+| [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
+| [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
+| [feature-timings](feature-timings.md) | Timings of the other features, before 0.3.0. | Record |
+| [figures-up-to-0.3.0](figures-up-to-0.3.0.md) | The benchmarks and fault runs of 0.2.0 and 0.3.0. | Record |
+| [figures-by-feature](figures-by-feature.md) | Figures taken as each feature was built. | Record |
