@@ -9,6 +9,7 @@ import click
 import pyarrow as pa
 
 from hedgerow import Commit, Snapshot, Store
+from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table, safe
 
@@ -74,7 +75,7 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
 
 
 def _column(producer: str | None, key: str | None) -> str:
-    return f"{producer}/{key}" if producer else ""
+    return key_column(producer, key) if producer else ""
 
 
 def _line(cell: dict[str, str], before: Snapshot, after: Snapshot) -> str:

@@ -19,6 +19,7 @@ import click
 from tqdm import tqdm
 
 from hedgerow import EnrichmentFailed, EnrichmentReport, HedgerowError, InvalidInput, Store, Unavailable
+from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.cluster.node.children import dying_with_parent
@@ -64,7 +65,7 @@ def enrich(
 
     def covered() -> int:
         snapshot = store.snapshot(trunk)
-        return min(snapshot.count(f"{producer}/{key}") for key in keys)
+        return min(snapshot.count(key_column(producer, key)) for key in keys)
 
     run = partial(
         store.enrich,

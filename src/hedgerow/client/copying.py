@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import limits, values
+from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch, Store
 from hedgerow.client.streams import Source
@@ -171,10 +172,10 @@ def _hash_ids(snapshot: Snapshot, count: int, *without: pa.Array) -> str:
 def _writes(source: Store, snapshot: Snapshot, base: _Base | None, start: int) -> Iterator[_Write]:
     """Empty writes come first, for the types of columns that may have no values."""
     schema = snapshot.schema
-    row_columns = [name for name in schema.names if "/" not in name]
+    row_columns = [name for name in schema.names if not is_key_column(name)]
     producers: dict[str, list[str]] = {}
     for column in snapshot.keys():  # noqa: SIM118
-        producers.setdefault(column.partition("/")[0], []).append(column)
+        producers.setdefault(producer_and_key(column)[0], []).append(column)
     empty = pa.Table.from_batches([], schema)
     yield _Write(start, None, empty.select(row_columns))
     for producer, columns in producers.items():
@@ -217,7 +218,7 @@ def _present(snapshot: Snapshot, table: pa.Table, columns: list[str]) -> Iterato
     for column in columns:
         present = pa.repeat(True, len(table))
         if table[column].null_count and snapshot.count(column) < snapshot.count():
-            producer, _, key = column.partition("/")
+            producer, key = producer_and_key(column)
             absent = snapshot.missing(producer, key, table["id"].filter(table[column].is_null())).read_all()
             present = pc.invert(pc.is_in(table["id"], absent["id"])).combine_chunks()
         groups.setdefault(present.to_numpy(zero_copy_only=False).tobytes(), (present, []))[1].append(column)
@@ -236,11 +237,11 @@ def _changed(snapshot: Snapshot, step: int, cells: pa.Table) -> Iterator[_Write]
         if change == "removed":
             yield _Write(step, producer, ids, key)
             continue
-        for table in reader.answers(messages.Get(snapshot.id, ["id", f"{producer}/{key}"]), ids):
-            yield _Write(step, producer, _as_keys(table, [f"{producer}/{key}"]))
+        for table in reader.answers(messages.Get(snapshot.id, ["id", key_column(producer, key)]), ids):
+            yield _Write(step, producer, _as_keys(table, [key_column(producer, key)]))
 
 
 def _as_keys(table: pa.Table, columns: list[str]) -> pa.Table:
     return table.select(["id", *columns]).rename_columns(
-        ["id", *(name.partition("/")[2] for name in columns)]
+        ["id", *(producer_and_key(name)[1] for name in columns)]
     )

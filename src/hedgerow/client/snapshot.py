@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.client import display, filters, scans
 from hedgerow.client.session import Session
 from hedgerow.client.shuffle import buffers, default_buffer_rows
@@ -55,7 +56,7 @@ class Snapshot:
             if column is not None:
                 raise InvalidInput("count takes a column or a filter, not both")
             return self._passed(where).count()
-        if isinstance(column, str) and "/" in column:
+        if isinstance(column, str) and is_key_column(column):
             return self._description.counts.get(column, 0)
         self._select(None if column is None else [column])
         return self._description.rows
@@ -153,7 +154,7 @@ class Snapshot:
             ).to_reader()
         if not (isinstance(producer, str) and isinstance(key, str)):
             raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
-        batches = self._source.missing(producer, key, self.count() - self.count(f"{producer}/{key}"))
+        batches = self._source.missing(producer, key, self.count() - self.count(key_column(producer, key)))
         return pa.RecordBatchReader.from_batches(self._select(["id"]), batches)
 
     def __len__(self) -> int:

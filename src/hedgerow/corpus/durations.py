@@ -6,13 +6,14 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import Branch
+from hedgerow.api.column_names import producer_and_key
 from hedgerow.corpus import sound
 from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.payloads import shape_of
 from hedgerow.errors import Conflict
 
 ROWS_AT_ONCE = 1 << 18
-_PRODUCER, _KEY = DURATION_KEY.split("/")
+_PRODUCER, _KEY = producer_and_key(DURATION_KEY)
 
 
 def unstated(rows: pa.Table, refused: list[int]) -> pa.Table:

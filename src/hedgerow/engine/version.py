@@ -11,6 +11,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column, keys_by_producer
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
@@ -49,11 +50,7 @@ class Version:
 
     def keys_by_producer(self, more: Iterable[str] = ()) -> dict[str, list[str]]:
         """Every key that any row has or had, those of removed rows included, and any among these columns."""
-        found: dict[str, list[str]] = {}
-        for producer, slash, key in (column.partition("/") for column in sorted({*self._all_types(), *more})):
-            if slash:
-                found.setdefault(producer, []).append(key)
-        return found
+        return keys_by_producer(sorted({*self._all_types(), *more}))
 
     def type(self, column: str) -> pa.DataType | None:
         return decode_type(encoded) if (encoded := self._type(column)) else None
@@ -75,7 +72,7 @@ class Version:
     def schema(self) -> pa.Schema:
         """The columns in their fixed order: id, payload, other row columns, then keys."""
         types = {"id": encode_type(pa.string())} | self.types
-        order = sorted(types, key=lambda name: (name != "id", name != "payload", "/" in name, name))
+        order = sorted(types, key=lambda name: (name != "id", name != "payload", is_key_column(name), name))
         return pa.schema([(name, decode_type(types[name])) for name in order])
 
     async def state(self, number: int) -> int:

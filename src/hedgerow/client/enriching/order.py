@@ -8,6 +8,7 @@ from typing import Any
 import pyarrow as pa
 
 from hedgerow import limits
+from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput
@@ -63,7 +64,7 @@ class Order:
     def input_keys(self, snapshot: Snapshot) -> tuple[str, ...]:
         """The keys that a row must have: those that were asked for by name."""
         named = () if self.columns is None else self.input_columns(snapshot)
-        return tuple(sorted({name for name in named if "/" in name} - self._outputs()))
+        return tuple(sorted({name for name in named if is_key_column(name)} - self._outputs()))
 
     def _outputs(self) -> set[str]:
-        return {f"{self.producer}/{key}" for key in self.keys}
+        return {key_column(self.producer, key) for key in self.keys}

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.api.column_names import producer_and_key
 from hedgerow.engine import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import selection
@@ -50,7 +51,7 @@ async def have_keys(engine: Engine, version: Version, columns: Sequence[str], ad
     wanted: dict[str, list[str]] = {}
     for column in columns:
         if version.count(column) < version.manifest.rows:
-            producer, _, key = column.partition("/")
+            producer, key = producer_and_key(column)
             wanted.setdefault(producer, []).append(key)
     have = np.ones(len(addresses), bool)
     for producer, keys in wanted.items() if len(addresses) else ():

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.engine import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.rowset import RowSet, Runs
@@ -41,14 +42,16 @@ def select(version: Version, columns: list[str]) -> pa.Schema:
 
 
 def row_types(schema: pa.Schema) -> Types:
-    return {name: type for name, type in zip(schema.names, schema.types, strict=True) if "/" not in name}
+    return {
+        name: type for name, type in zip(schema.names, schema.types, strict=True) if not is_key_column(name)
+    }
 
 
 async def find_keys(engine: Engine, version: Version, schema: pa.Schema, rows: RowSet) -> list[Keys]:
     producers: dict[str, dict[str, pa.DataType]] = {}
     for name, type in zip(schema.names, schema.types, strict=True):
-        producer, slash, key = name.partition("/")
-        if slash:
+        if is_key_column(name):
+            producer, key = producer_and_key(name)
             producers.setdefault(producer, {})[key] = type
 
     async def find(names: list[str]) -> list[Keys]:
@@ -82,7 +85,7 @@ async def read_keys(
             columns = await engine.bundles.gather(producer, rows, runs.resolved(len(rows)), types)
         else:
             columns = await engine.segments.gather(runs.resolved(len(rows)), len(rows), types)
-        return {f"{producer}/{key}": column for key, column in columns.items()}
+        return {key_column(producer, key): column for key, column in columns.items()}
 
     return {name: column for each in await map_eagerly(read, found, 8) for name, column in each.items()}
 

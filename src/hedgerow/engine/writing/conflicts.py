@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column, producer_and_key
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import writers
 from hedgerow.errors import Conflict
@@ -93,7 +94,7 @@ def type_conflict(
     """A refusal that lists columns, with both types, in place of samples."""
     listed = dict(list(clashes.items())[:LISTED])
     column, (ours, theirs) = next(iter(listed.items()))
-    owners = [name.split("/", 1) if "/" in name else [None, name] for name in listed]
+    owners = [producer_and_key(name) if is_key_column(name) else (None, name) for name in listed]
     types = [pa.array([str(pair[side])[:_TEXT_CHARACTERS] for pair in listed.values()]) for side in (0, 1)]
     count = len(listed)
     return Conflict(

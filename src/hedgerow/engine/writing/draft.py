@@ -20,6 +20,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.column_names import is_key_column
 from hedgerow.engine.batch import TICK, Proposal
 from hedgerow.engine.log import Fence
 from hedgerow.engine.operation import Attempt, Stale
@@ -281,11 +282,15 @@ class Draft:
     async def _count_columns(self, change: Change) -> None:
         counts = Counter(self.gained)
         counts.subtract(self.lost)
-        if not self.target.manifest.is_counted and any("/" not in column for column in self.lost):
+        if not self.target.manifest.is_counted and any(not is_key_column(column) for column in self.lost):
             change.recounts = True
             counts.update(await self._count_row_columns())
             counts.subtract(
-                {column: self.target.count(column) for column in self.target.types if "/" not in column}
+                {
+                    column: self.target.count(column)
+                    for column in self.target.types
+                    if not is_key_column(column)
+                }
             )
         change.counts = {column: count for column, count in counts.items() if count and column != "id"}
 

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import revisions, values
+from hedgerow.api.column_names import key_column
 from hedgerow.engine import layouts, value_revisions
 from hedgerow.engine.value_revisions import LINK, NAMES, PAST, REMOVALS, Revisions
 from hedgerow.engine.version import Version
@@ -150,7 +151,7 @@ class _Join:
             self._refuse(np.flatnonzero(refused & (ours.present != is_removal)), is_removal)
 
     def count(self) -> None:
-        draft, column = self.draft, f"{self.offer.producer}/{self.key}"
+        draft, column = self.draft, key_column(self.offer.producer, self.key)
         is_held, brought = self.fates == HELD, self.is_offered & self.theirs.present
         added = is_held & self.takes_theirs & ~self.equal
         lost = is_held & self.ours.present & ~self.keeps_ours & ~self.equal
@@ -230,7 +231,7 @@ class _Join:
         if not len(at):
             return
         if self.type is None:
-            draft.clashes[f"{self.offer.producer}/{self.key}"] = ours.values.type, theirs.values.type
+            draft.clashes[key_column(self.offer.producer, self.key)] = ours.values.type, theirs.values.type
             return
         listed = at[: draft.conflicts.room]
         here, there = (values.canonical(side.values.take(listed), self.type) for side in (ours, theirs))

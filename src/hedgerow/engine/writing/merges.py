@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from hedgerow.api.column_names import key_column
 from hedgerow.engine import lookup, row_revisions, value_revisions
 from hedgerow.engine.log import Fence
 from hedgerow.engine.operation import Attempt, outcomes
@@ -203,7 +204,7 @@ class _Planner:
         if segment.producer is None:
             columns = list(await self._engine.segments.row_columns(segment))
         else:
-            columns = [f"{segment.producer}/{key}" for key in segment.keys]
+            columns = [key_column(segment.producer, key) for key in segment.keys]
         for column in columns:
             if segment.is_removal:
                 draft.take_type(column, None)

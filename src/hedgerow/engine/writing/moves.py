@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterable
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.api.column_names import key_column
 from hedgerow.engine import layouts, lookup, value_revisions
 from hedgerow.engine.value_revisions import LINK
 from hedgerow.engine.version import Version
@@ -42,12 +43,12 @@ async def count(draft: Draft) -> None:
         draft.contest(stored)
         lost = int(np.count_nonzero(await draft.engine.segments.have_values(stored)))
         draft.counts.removed += lost * len(names)
-        draft.lost.update({f"{producer}/{key}": lost for key in names})
+        draft.lost.update({key_column(producer, key): lost for key in names})
     async for producer, names, _, stored in _find(draft, await draft.so_far(), list(draft.types), came):
         draft.counts.added += len(stored) * len(names)
         for at, types in await layouts.groups(draft.engine.segments, stored, names):
             for key in names:
-                draft.gain(f"{producer}/{key}", types[key], len(at))
+                draft.gain(key_column(producer, key), types[key], len(at))
 
 
 def fates(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> I64:

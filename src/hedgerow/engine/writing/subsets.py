@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.engine import lookup, row_revisions
 from hedgerow.engine.batch import TICK
 from hedgerow.engine.operation import Attempt, Stale
@@ -44,7 +45,9 @@ async def make(attempt: Attempt, name: str, where: bytes, line: str, now: dateti
     epoch = max(attempt.fence.epoch, epoch_of(parent_id))
     subset, nodes = _Subset(attempt, epoch, source, await _choose(source, passing)), list[Node]()
     manifest = await (await subset.build()).flushed(nodes)
-    lost = sum(source.count(column) - subset.counts[column] for column in source.types if "/" in column)
+    lost = sum(
+        source.count(column) - subset.counts[column] for column in source.types if is_key_column(column)
+    )
     commit = StoredCommit(
         parents=(parent_id,),
         op_id=intent.op_id,
@@ -201,7 +204,9 @@ class _Subset:
                     self._engine, self._source, segment.producer, segment.keys, rows[shown]
                 )
                 counts = {key: np.count_nonzero(standing == stored) for key, standing in found.items()}
-            self.counts.update({f"{segment.producer}/{key}": int(count) for key, count in counts.items()})
+            self.counts.update(
+                {key_column(segment.producer, key): int(count) for key, count in counts.items()}
+            )
         if len(self._anchors) == 1:
             return shown
         kept: Mask = shown | held & (self._anchors[self._anchors.searchsorted(rows)] == rows)

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.column_names import key_column
 from hedgerow.engine import lookup, row_revisions, value_revisions
 from hedgerow.engine.intake import Intake
 from hedgerow.engine.lookup import Found
@@ -47,7 +48,7 @@ async def detach(
     if not (known := draft.target.keys_by_producer().get(producer)):
         raise NotFound(f"no sample has a key of the producer {producer!r}")
     for key in set(names or ()) - set(known):
-        raise NotFound(f"there is no column {f'{producer}/{key}'!r}")
+        raise NotFound(f"there is no column {key_column(producer, key)!r}")
     wanted = known if names is None else sorted(set(names))
     if intake:
         addresses = np.sort(

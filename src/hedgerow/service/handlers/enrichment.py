@@ -4,6 +4,7 @@ from typing import Any
 
 import pyarrow as pa
 
+from hedgerow.api.column_names import key_column
 from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import reads
@@ -33,7 +34,7 @@ async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scop
     ref = await _branch(engine, request.trunk)
     commit, version = await engine.commits.get(ref.head), await engine.commits.version(ref.head)
     rows = version.manifest.rows
-    gaps = sum(rows - version.count(f"{request.producer}/{key}") for key in request.keys)
+    gaps = sum(rows - version.count(key_column(request.producer, key)) for key in request.keys)
     return protocol.Scope(ref.line, ref.head, commit.time, rows, gaps, version.manifest.removals)
 
 

@@ -7,6 +7,7 @@ from typing import TypeAlias
 import pyarrow as pa
 
 from hedgerow import limits, values
+from hedgerow.api.column_names import is_key_column
 from hedgerow.engine import directory
 from hedgerow.engine.commit_ids import resolve_commit
 from hedgerow.engine.core import Engine
@@ -47,7 +48,7 @@ async def list_refs(engine: Engine, request: messages.ListRefs) -> list[RefInfo]
 async def describe(engine: Engine, request: messages.Describe) -> messages.Description:
     commit_id = await resolve(engine, request.ref)
     version = await engine.commits.version(commit_id)
-    counts = {column: version.count(column) for column in sorted(version.types) if "/" in column}
+    counts = {column: version.count(column) for column in sorted(version.types) if is_key_column(column)}
     return messages.Description(
         commit_id, version.manifest.rows, counts, version.schema().serialize().to_pybytes()
     )

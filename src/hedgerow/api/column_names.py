@@ -1,0 +1,25 @@
+"""The names of a snapshot's columns. A key's is "producer/key", and neither a producer nor a row's column has a "/"."""
+
+from collections.abc import Iterable
+
+
+def key_column(producer: str, key: str) -> str:
+    return f"{producer}/{key}"
+
+
+def is_key_column(column: str) -> bool:
+    return "/" in column
+
+
+def producer_and_key(column: str) -> tuple[str, str]:
+    """Take a key's column apart. The key itself may have a "/"."""
+    producer, _, key = column.partition("/")
+    return producer, key
+
+
+def keys_by_producer(columns: Iterable[str]) -> dict[str, list[str]]:
+    """The keys among these columns, in their order."""
+    found: dict[str, list[str]] = {}
+    for producer, key in map(producer_and_key, filter(is_key_column, columns)):
+        found.setdefault(producer, []).append(key)
+    return found
