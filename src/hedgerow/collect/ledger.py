@@ -10,7 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.objects import epoch_of, epoch_prefix, hash_of
 
 _HASH_BYTES = 20
 _INLINE_BYTES = 64 << 10
@@ -24,7 +24,7 @@ class Names:
         self._hashes: defaultdict[int, bytearray] = defaultdict(bytearray)
 
     def add(self, name: str) -> None:
-        self._hashes[epoch_of(name)] += bytes.fromhex(name[8:])
+        self._hashes[epoch_of(name)] += hash_of(name)
 
     def update(self, names: Iterable[str]) -> None:
         for name in names:
@@ -81,5 +81,5 @@ def _key(epoch: int) -> str:
 
 
 def _unpack(epoch: int, hashes: bytes) -> set[str]:
-    prefix = f"{epoch:08x}"
+    prefix = epoch_prefix(epoch)
     return {prefix + digits for digits in hashes.hex(" ", _HASH_BYTES).split()}

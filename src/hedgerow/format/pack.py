@@ -14,11 +14,10 @@ from msgspec.structs import replace
 
 from hedgerow.format import VERSION, check_version, states
 from hedgerow.format.change import Plan
-from hedgerow.storage.objects import Bytes
+from hedgerow.storage.objects import NAME_LENGTH, Bytes
 
 T = TypeVar("T")
 Pointer: TypeAlias = str
-_NAME_LENGTH = 48
 _COMPRESSED_BYTES = 4096
 
 
@@ -152,7 +151,7 @@ def pointer(pack: str, position: int) -> Pointer:
 
 
 def split(pointer: Pointer) -> tuple[str, int]:
-    return pointer[:_NAME_LENGTH], int(pointer[_NAME_LENGTH:], 16)
+    return pointer[:NAME_LENGTH], int(pointer[NAME_LENGTH:], 16)
 
 
 def encode(commits: list[StoredCommit], nodes: list[Node]) -> bytes:
@@ -172,7 +171,7 @@ def decode(name: str, data: Bytes) -> Pack:
     stored = _STORED.decode(data)
 
     def whole(pointer: Pointer) -> Pointer:
-        return pointer if len(pointer) > _NAME_LENGTH else name + pointer
+        return pointer if len(pointer) > NAME_LENGTH else name + pointer
 
     def whole_commit(encoded: msgspec.Raw) -> StoredCommit:
         commit = _COMMIT.decode(encoded)

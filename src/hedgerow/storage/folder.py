@@ -29,7 +29,9 @@ from hedgerow.storage.objects import (
     Place,
     Span,
     epoch_of,
+    epoch_prefix,
     matches,
+    prefix_of,
 )
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.threads import Pool
@@ -134,20 +136,20 @@ class FolderObjects(Local):
     def file(self, name: str) -> str:
         if not NAME.fullmatch(name):
             raise ValueError(f"{name!r} is not the name of an object")
-        return f"{self._root}/{name[:8]}/{name}"
+        return f"{self._root}/{prefix_of(name)}/{name}"
 
     def holds(self, name: str) -> bool:
         """Whether there is a copy, intact or not."""
         return os.access(self.file(name), os.F_OK)
 
     def epoch_folder(self, epoch: int) -> str:
-        return f"{self._root}/{epoch:08x}"
+        return f"{self._root}/{epoch_prefix(epoch)}"
 
     def list_epochs(self) -> list[int]:
         return sorted(int(entry, 16) for entry in _list(self._root) if EPOCH.fullmatch(entry))
 
     def list_names(self, epoch: int) -> list[str]:
-        prefix = f"{epoch:08x}"
+        prefix = epoch_prefix(epoch)
         entries = _list(self.epoch_folder(epoch))
         return [entry for entry in entries if entry.startswith(prefix) and NAME.fullmatch(entry)]
 

@@ -15,16 +15,30 @@ Place: TypeAlias = tuple[bytes, int]
 """The path of a file, and where an object starts in it."""
 
 EPOCH = re.compile(r"[0-9a-f]{8}")
-NAME = re.compile(r"[0-9a-f]{48}")
+NAME_LENGTH = 48
+NAME = re.compile(rf"[0-9a-f]{{{NAME_LENGTH}}}")
 """Eight hex digits of epoch, then the first 160 bits of the object's BLAKE3 hash."""
 
 
 def object_name(epoch: int, data: Bytes) -> str:
-    return f"{epoch:08x}{blake3(data).hexdigest(20)}"
+    return epoch_prefix(epoch) + blake3(data).hexdigest(20)
+
+
+def epoch_prefix(epoch: int) -> str:
+    """How the names of an epoch's objects start. Its folder has the same name."""
+    return f"{epoch:08x}"
+
+
+def prefix_of(name: str) -> str:
+    return name[:8]
+
+
+def hash_of(name: str) -> bytes:
+    return bytes.fromhex(name[8:])
 
 
 def epoch_of(name: str) -> int:
-    return int(name[:8], 16)
+    return int(prefix_of(name), 16)
 
 
 def is_intact(name: str, data: Bytes) -> bool:

@@ -16,7 +16,17 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, Span, passes
+from hedgerow.storage.objects import (
+    EPOCH,
+    NAME,
+    Absent,
+    Bytes,
+    Damaged,
+    Span,
+    epoch_prefix,
+    passes,
+    prefix_of,
+)
 from hedgerow.tasks import map_limited
 
 if TYPE_CHECKING:
@@ -133,7 +143,7 @@ class S3Objects:
 
     async def names(self, epoch: int) -> list[str]:
         with self._failing_as_unavailable():
-            keys = [item["path"] async for page in self._store.list(f"{epoch:08x}") for item in page]
+            keys = [item["path"] async for page in self._store.list(epoch_prefix(epoch)) for item in page]
         return [name for key in keys if NAME.fullmatch(name := key[9:]) and key == _key(name)]
 
     async def delete(self, names: Sequence[str]) -> None:
@@ -188,4 +198,4 @@ def _ignoring_environment() -> Iterator[None]:
 
 
 def _key(name: str) -> str:
-    return f"{name[:8]}/{name}"
+    return f"{prefix_of(name)}/{name}"

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, FeedWriter, Names, epochs_of, pack, slots_of, unpack
+from hedgerow.storage.objects import epoch_prefix
 
 CACHED_EPOCHS = 8
 WEIGHED_AT_ONCE = 20_000
@@ -150,7 +151,7 @@ class Catalog:
         return [(each.st_ino, each.st_ctime_ns) for each in found] if settled else None
 
     def _file(self, epoch: int) -> Path:
-        return self._folder / f"{epoch:08x}"
+        return self._folder / epoch_prefix(epoch)
 
 
 def _without(names: Names, sorted_others: Names) -> Names:

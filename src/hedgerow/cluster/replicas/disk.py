@@ -26,7 +26,7 @@ from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.errors import Unavailable
 from hedgerow.storage.logs import LoggedObjects
-from hedgerow.storage.objects import NAME, Absent, Damaged, epoch_of
+from hedgerow.storage.objects import NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
 
@@ -110,7 +110,7 @@ class Disk:
 
     def deleted(self, epoch: int) -> set[str]:
         try:
-            return set((self._deleted / f"{epoch:08x}").read_text(errors="replace").split())
+            return set((self._deleted / epoch_prefix(epoch)).read_text(errors="replace").split())
         except FileNotFoundError:
             return set()
 
@@ -134,7 +134,7 @@ class Disk:
     def _was_lost(self, name: str) -> bool:
         """Whether a copy that cannot be found was here. The keeper may not know yet that it has gone."""
         try:
-            seen = (self.catalog / name[:8]).read_bytes()
+            seen = (self.catalog / prefix_of(name)).read_bytes()
         except FileNotFoundError:
             return False
         return bytes.fromhex(name) in seen and name not in self.deleted(epoch_of(name))
@@ -142,7 +142,7 @@ class Disk:
     def _note_deleted(self, names: Sequence[str]) -> None:
         self._deleted.mkdir(parents=True, exist_ok=True)
         for epoch, group in groupby(sorted(names), epoch_of):
-            with open(self._deleted / f"{epoch:08x}", "ab", buffering=0) as file:
+            with open(self._deleted / epoch_prefix(epoch), "ab", buffering=0) as file:
                 file.write("".join(f"\n{name}" for name in group).encode())
 
     @contextmanager

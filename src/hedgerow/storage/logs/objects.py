@@ -15,7 +15,18 @@ from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.logs import records, writes
 from hedgerow.storage.logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.logs.places import Places
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Place, Span, epoch_of, matches
+from hedgerow.storage.objects import (
+    Absent,
+    Bytes,
+    Damaged,
+    Place,
+    Span,
+    epoch_of,
+    epoch_prefix,
+    hash_of,
+    matches,
+    prefix_of,
+)
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.tasks import spawn
 
@@ -87,7 +98,7 @@ class LoggedObjects(FolderObjects):
         return [epoch for epoch in super().list_epochs() if epoch != MARK_EPOCH]
 
     def list_names(self, epoch: int) -> list[str]:
-        prefix, files = f"{epoch:08x}", super().list_names(epoch)
+        prefix, files = epoch_prefix(epoch), super().list_names(epoch)
         logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
         return list({*files, *logged}) if files else logged
 
@@ -96,7 +107,12 @@ class LoggedObjects(FolderObjects):
         if not self._waiting:
             self._is_appending = False
             return
-        prefix, waiting, batch, self._waiting = self._waiting[0][0][:8], self._waiting, list[_Put](), []
+        prefix, waiting, batch, self._waiting = (
+            prefix_of(self._waiting[0][0]),
+            self._waiting,
+            list[_Put](),
+            [],
+        )
         for put in waiting:
             (batch if len(batch) < RECORDS_A_WRITE and put[0].startswith(prefix) else self._waiting).append(
                 put
@@ -226,4 +242,4 @@ class LoggedObjects(FolderObjects):
 
 
 def _digest(name: str) -> bytes:
-    return bytes.fromhex(name[8:])
+    return hash_of(name)

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from hedgerow.storage.folder import read_without_waiting
 from hedgerow.storage.logs.records import HEADER_BYTES, Record, glance
-from hedgerow.storage.objects import Bytes, Span, epoch_of
+from hedgerow.storage.objects import Bytes, Span, epoch_of, hash_of
 
 PLACES_KEPT = 50_000
 _ENDS_KEPT = 4
@@ -31,10 +31,10 @@ class Places:
             del self._ends[min(self._ends)]
 
     def known(self, name: str) -> Record | None:
-        return self._places.get((epoch_of(name), bytes.fromhex(name[8:])))
+        return self._places.get((epoch_of(name), hash_of(name)))
 
     def read(self, name: str, span: Span | None) -> Bytes | None:
-        key = (epoch := epoch_of(name)), bytes.fromhex(name[8:])
+        key = (epoch := epoch_of(name)), hash_of(name)
         if (record := self._places.get(key)) is None and epoch not in self._ends:
             return None
         try:
