@@ -75,7 +75,7 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
 
 
 def _column(producer: str | None, key: str | None) -> str:
-    return key_column(producer, key) if producer else ""
+    return key_column(producer, key) if producer and key else ""
 
 
 def _line(cell: dict[str, str], before: Snapshot, after: Snapshot) -> str:

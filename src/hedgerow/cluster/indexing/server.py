@@ -16,7 +16,6 @@ from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.protocol import REQUEST, encode_matches, shares
-from hedgerow.cluster.replicas.messages import NAME_BYTES
 from hedgerow.engine.identity import Identity
 from hedgerow.engine.log import BLOCK, Log
 from hedgerow.errors import Unavailable
@@ -26,7 +25,7 @@ from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.feed import Feed, Slicer
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
-from hedgerow.storage.objects import Bytes
+from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.tasks import Cache, spawn
 
 T = TypeVar("T")
@@ -62,8 +61,8 @@ class _HearingFeed(Feed):
         self._checked: Cache[Bytes] = Cache(_CHECKED_BYTES)
 
     def hear(self, body: bytes) -> None:
-        claims = memoryview(body)[NAME_BYTES:]
-        self._announced.put(body[:NAME_BYTES].decode(), claims, len(claims) + _OVERHEAD_BYTES)
+        claims = memoryview(body)[NAME_LENGTH:]
+        self._announced.put(body[:NAME_LENGTH].decode(), claims, len(claims) + _OVERHEAD_BYTES)
 
     async def entries(self, first: int, upto: int) -> Sequence[Segment | None]:
         """A busy shard pauses between rounds, so that their cost, here and at the leader, stays level."""

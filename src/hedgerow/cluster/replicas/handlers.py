@@ -11,10 +11,10 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import read_feed
-from hedgerow.cluster.replicas.messages import NAME_BYTES, FeedPage, FeedRequest, Inspection, NodeStatus, Read
+from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Absent, Bytes, Damaged, passes
+from hedgerow.storage.objects import NAME_LENGTH, Absent, Bytes, Damaged, passes
 
 T = TypeVar("T")
 
@@ -25,7 +25,7 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     decode_read = msgpack.Decoder(Read).decode
 
     async def put(body: bytes) -> Bytes:
-        name, data = body[:NAME_BYTES].decode(), memoryview(body)[NAME_BYTES:]
+        name, data = body[:NAME_LENGTH].decode(), memoryview(body)[NAME_LENGTH:]
         if not await passes(name, None, data):
             raise Unavailable(f"the bytes that arrived are not those of {name}")
         await disk.objects.put(name, data)

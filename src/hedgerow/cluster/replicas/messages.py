@@ -11,7 +11,6 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Node
 from hedgerow.errors import Unavailable
 
-NAME_BYTES = 48
 """The body of a `put` is the object's name, then its bytes."""
 
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]

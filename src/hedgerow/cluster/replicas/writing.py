@@ -9,10 +9,10 @@ from typing import Any
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import NAME_BYTES, Inspection, ask
+from hedgerow.cluster.replicas.messages import Inspection, ask
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Bytes
+from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.tasks import spawn
 
 BACKLOG_BYTES = 48 << 20
@@ -101,7 +101,7 @@ class Writer:
     def _start(self, node: Node, name: str, body: bytes) -> asyncio.Future[Any]:
         """Its result is empty."""
         if node.name == self._me.name:
-            return self._disk.objects.start_put(name, memoryview(body)[NAME_BYTES:])
+            return self._disk.objects.start_put(name, memoryview(body)[NAME_LENGTH:])
         try:
             return self._peers.start(node, "blobs", "put", body)
         except Unavailable as error:

@@ -89,7 +89,7 @@ class LoggedObjects(FolderObjects):
         )
 
     def holds(self, name: str) -> bool:
-        return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(_digest(name))))
+        return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
 
     def log_file(self, epoch: int) -> str:
         return f"{self.epoch_folder(epoch)}/{LOG}"
@@ -118,7 +118,7 @@ class LoggedObjects(FolderObjects):
                 put
             )
         epoch = epoch_of(prefix)
-        parts = [part for name, data, _ in batch for part in records.frame(epoch, _digest(name), data)]
+        parts = [part for name, data, _ in batch for part in records.frame(epoch, hash_of(name), data)]
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
 
@@ -181,7 +181,7 @@ class LoggedObjects(FolderObjects):
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         def read(listing: Listing) -> Bytes | None:
-            found = listing.find(_digest(name))
+            found = listing.find(hash_of(name))
             if len(found) != 1:
                 return None
             self._places.note(listing.log.epoch, found[0], listing.view.position.offset)
@@ -196,7 +196,7 @@ class LoggedObjects(FolderObjects):
     def _read(self, name: str, offset: int, length: int | None) -> Bytes:
         def read(listing: Listing) -> Bytes | None:
             for look in listing.find, listing.search:
-                if found := look(_digest(name)):
+                if found := look(hash_of(name)):
                     # An object that was put again, to repair it or by a retry, has several records.
                     record = next(filter(listing.log.is_intact, found[1:]), found[0])
                     if (data := listing.log.read_object(record, offset, length)) is not None:
@@ -214,7 +214,7 @@ class LoggedObjects(FolderObjects):
 
     def _remove(self, names: Sequence[str]) -> None:
         for epoch, group in groupby(sorted(names), epoch_of):
-            erase = partial(Listing.erase, digests=set(map(_digest, group)))
+            erase = partial(Listing.erase, digests=set(map(hash_of, group)))
             with suppress(FileNotFoundError), changing(self.epoch_folder(epoch)):
                 self._with_log(epoch, erase, flags=os.O_RDWR)
             self._views.pop(epoch, None)
@@ -239,7 +239,3 @@ class LoggedObjects(FolderObjects):
             return result
         finally:
             listing.close()
-
-
-def _digest(name: str) -> bytes:
-    return hash_of(name)
