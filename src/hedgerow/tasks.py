@@ -36,6 +36,23 @@ async def finish(tasks: Sequence[asyncio.Task[Any]]) -> None:
         abandon(tasks)
 
 
+async def retry(
+    call: Callable[[], Awaitable[T]],
+    pauses_seconds: Iterable[float],
+    on: type[Exception],
+    but: tuple[type[Exception], ...] = (),
+) -> T:
+    """Call again after each pause, for as long as the call fails with `on`. The last failure is raised."""
+    for pause in pauses_seconds:
+        try:
+            return await call()
+        except but:
+            raise
+        except on:
+            await asyncio.sleep(pause)
+    return await call()
+
+
 async def offload(size_bytes: int, work: Callable[..., T], *args: Any) -> T:
     """Compute in a thread if the data is large enough to stall the loop."""
     return await asyncio.to_thread(work, *args) if size_bytes > _OFFLOAD_BYTES else work(*args)

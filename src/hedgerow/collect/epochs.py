@@ -52,7 +52,7 @@ async def close_before(refs: Refs, epoch: int) -> bool:
 
     async def allowed_by(name: str) -> int:
         key, wanted = records.LEASE + name, decode(leases[name].value, type=int)
-        if wanted < epoch and await has_lapsed(refs, key, leases[name].revision):
+        if wanted < epoch and await has_lapsed(refs, key, leases[name]):
             await refs.commit({key: leases[name].revision}, {key: None})
         return wanted if wanted < epoch and (await refs.get(key))[0] else epoch
 

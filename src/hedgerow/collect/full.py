@@ -12,7 +12,7 @@ from functools import partial
 
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, survivors
 from hedgerow.collect.ledger import Names
-from hedgerow.collect.patience import patient
+from hedgerow.collect.retries import with_retries
 from hedgerow.collect.sweep import Swept, read_op, sweep
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease, has_lapsed
@@ -51,12 +51,12 @@ async def resume_if_in_doubt(engine: Engine) -> None:
     if await _has_doubts(engine):
         running, lease = await engine.refs.get(keys.FULL, keys.FULL_LEASE)
         if running:
-            await _collect_unless_running(patient(engine), running, lease)
+            await _collect_unless_running(with_retries(engine), running, lease)
 
 
 async def collect(engine: Engine, after: int) -> Collected:
     """Finish a full collection that opened an epoch later than `after`, or wait for another's to finish."""
-    engine = patient(engine)
+    engine = with_retries(engine)
     while True:
         report, running, lease = await engine.refs.get(keys.FULL_REPORT, keys.FULL, keys.FULL_LEASE)
         if report and (done := decode(report.value, type=Collected)).epoch > after:
@@ -68,7 +68,7 @@ async def collect(engine: Engine, after: int) -> Collected:
 async def _collect_unless_running(
     engine: Engine, running: Entry | None, lease: Entry | None
 ) -> Collected | None:
-    if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease.revision):
+    if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease):
         return None
     stage = running.value if running and await _has_doubts(engine) else UNDECIDED
     guards = {keys.FULL: running.revision if running else 0}

@@ -113,11 +113,7 @@ class Claim:
 
     async def _next(self, found: Entry) -> Entry | None:
         """The claim once it is renewed or given up, or as it was if its holder stays silent."""
-        for _ in range(int(_SILENCE_SECONDS / _WATCH_SECONDS)):
-            await asyncio.sleep(_WATCH_SECONDS)
-            if (now := (await self._refs.get(self.key))[0]) != found:
-                return now
-        return found
+        return await lease.watch(self._refs, self.key, found, _SILENCE_SECONDS, _WATCH_SECONDS)
 
     async def _withdraw(self, contest: asyncio.Task[None]) -> None:
         abandon([contest])

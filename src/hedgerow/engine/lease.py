@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.refs import Entry, Refs
 from hedgerow.tasks import spawn
 
 SLOW_SECONDS = 2.0
@@ -74,11 +74,15 @@ class Lease:
             await self._refs.commit(self._guards(), {self.key: value})
 
 
-async def has_lapsed(refs: Refs, key: str, revision: int) -> bool:
-    """Watch a lease until it is renewed or given up, or has stood still for too long. No clocks are compared."""
-    for _ in range(int(LAPSE_SECONDS / _WATCH_SECONDS)):
-        await asyncio.sleep(_WATCH_SECONDS)
+async def watch(refs: Refs, key: str, seen: Entry, seconds: float, every_seconds: float) -> Entry | None:
+    """A lease once it is renewed or given up, or `seen` if it stands still for `seconds`. No clocks are compared."""
+    for _ in range(int(seconds / every_seconds)):
+        await asyncio.sleep(every_seconds)
         (entry,) = await refs.get(key)
-        if entry is None or entry.revision != revision:
-            return False
-    return True
+        if entry != seen:
+            return entry
+    return seen
+
+
+async def has_lapsed(refs: Refs, key: str, seen: Entry) -> bool:
+    return await watch(refs, key, seen, LAPSE_SECONDS, _WATCH_SECONDS) == seen

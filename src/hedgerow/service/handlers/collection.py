@@ -11,7 +11,7 @@ from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.outcomes import Checked, Collected, Failure
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
-from hedgerow.tasks import spawn
+from hedgerow.tasks import retry, spawn
 
 T = TypeVar("T")
 
@@ -60,10 +60,7 @@ async def _poll(
 
 
 async def _persist(work: Callable[[], Coroutine[Any, Any, T]]) -> T | Failure:
-    for tried in range(_TRIES):
-        await asyncio.sleep(2**tried - 1)
-        try:
-            return await work()
-        except Unavailable as error:
-            failure = Failure.of(error)
-    return failure
+    try:
+        return await retry(work, (2**tried - 1 for tried in range(1, _TRIES)), Unavailable)
+    except Unavailable as error:
+        return Failure.of(error)
