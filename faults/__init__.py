@@ -3,5 +3,5 @@
 Only hedgerow's public interface is used here. `faults/README.md` has the commands.
 
     scenarios -> client -> record -> history + model -> checks
-    nemesis -> injuries -> cluster, network, files, revisions
+    nemesis -> injections -> cluster, network, files, revisions
 """

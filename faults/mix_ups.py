@@ -10,7 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from faults.clusters import Cluster, Stalled
-from faults.injuries import Injury, kill
+from faults.injections import Injection, kill
 
 _BESIDE_THE_REFS = ("objects", "index", "repair")
 _WRITE_A_STORE = """
@@ -92,4 +92,7 @@ def no_refs(cluster: Cluster) -> Iterator[None]:
         folder.rmdir()
 
 
-MIX_UPS: dict[str, Injury] = {"another store's objects": other_objects, "another store's index": other_index}
+MIX_UPS: dict[str, Injection] = {
+    "another store's objects": other_objects,
+    "another store's index": other_index,
+}

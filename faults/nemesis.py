@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from faults import injuries, mix_ups
+from faults import injections, mix_ups
 from faults.clusters import Cluster, IsolatedCluster
 from faults.scenarios import Plan
 
@@ -53,13 +53,13 @@ class Episode:
 class Nemesis:
     def __init__(self, cluster: Cluster, plan: Plan, only: tuple[str, ...] = ()) -> None:
         self._cluster, self._plan, self._rng = cluster, plan, random.Random(f"nemesis/{plan.seed}")
-        self._injuries = injuries.OUTAGES | injuries.DAMAGE | mix_ups.MIX_UPS
+        self._injections = injections.OUTAGES | injections.DAMAGE | mix_ups.MIX_UPS
         sequences = list(RESTARTS)
         if isinstance(cluster, IsolatedCluster):
-            self._injuries |= injuries.NEED_ISOLATION
+            self._injections |= injections.NEED_ISOLATION
             sequences.append(WAKE)
-        sequences += [name for name, (_, second) in PAIRS.items() if second in self._injuries]
-        self._kinds = list(only or [*self._injuries, "kill", "pause", *sequences])
+        sequences += [name for name, (_, second) in PAIRS.items() if second in self._injections]
+        self._kinds = list(only or [*self._injections, "kill", "pause", *sequences])
         self._deck: list[str] = []
         # Damage can lie unnoticed, so it is kept to one minority for the whole run.
         self._fragile = self._rng.sample(cluster.nodes, cluster.minority)
@@ -67,7 +67,7 @@ class Nemesis:
 
     def run(self) -> None:
         for node in self._cluster.nodes:
-            injuries.save_disk(self._cluster.data(node))
+            injections.save_disk(self._cluster.data(node))
         while self._plan.elapsed < self._plan.seconds - HOLD_S[1]:
             episode = Episode()
             self.episodes.append(episode)
@@ -77,7 +77,7 @@ class Nemesis:
             finally:
                 episode.end = time.monotonic()
             for node in {fault.node for fault in episode.faults if fault.kind == "old disk"}:
-                injuries.save_disk(self._cluster.data(node))
+                injections.save_disk(self._cluster.data(node))
 
     def _strike(self, episode: Episode) -> None:
         """Hits one node once; or as many as may fail, each several times over while it is still recovering."""
@@ -122,12 +122,12 @@ class Nemesis:
         kinds = [
             k
             for k in self._kinds
-            if k in self._injuries and (node in self._fragile or k not in injuries.DAMAGE)
+            if k in self._injections and (node in self._fragile or k not in injections.DAMAGE)
         ]
         return [Fault(self._rng.choice(kinds), node) for _ in range(self._rng.randint(2, most)) if kinds]
 
     def _aim(self, kind: str) -> Fault:
-        if kind in injuries.DAMAGE:
+        if kind in injections.DAMAGE:
             return Fault(kind, self._rng.choice(self._fragile))
         aim, anyone = (
             self._rng.choice(("any", "leader", "both leaders")),
@@ -142,7 +142,7 @@ class Nemesis:
     def _holding(self, episode: Episode, fault: Fault, rng: random.Random) -> Iterator[None]:
         fault.start = time.monotonic()
         episode.faults.append(fault)
-        with self._injuries[fault.kind](self._cluster, fault.node, rng):
+        with self._injections[fault.kind](self._cluster, fault.node, rng):
             yield
         fault.lifted = time.monotonic()
 
@@ -196,7 +196,7 @@ class Nemesis:
         cluster.close()
         if kind == RESTART_WITH_BAD_DISKS:
             for node in self._fragile:
-                self._rng.choice((injuries.wipe, injuries.put_back))(cluster.data(node))
+                self._rng.choice((injections.wipe, injections.put_back))(cluster.data(node))
         if kind == RESTART_WITHOUT_REFS:
             with mix_ups.no_refs(cluster):
                 time.sleep(HOLD_S[0])

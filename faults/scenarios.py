@@ -43,8 +43,8 @@ class Plan:
         return f"{self.run}/bulk/main"
 
     @property
-    def orchard(self) -> str:
-        return f"{self.run}/orchard/main"
+    def scattered_trunk(self) -> str:
+        return f"{self.run}/scattered/main"
 
 
 class Actor:

@@ -9,14 +9,14 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
-from faults import orchard, record, scenarios
+from faults import record, scattered, scenarios
 from faults.client import Client, Target
 from faults.record import Recorder, Request
 from faults.scenarios import Actor, Contender, Plan
 
 CYCLE_PERIOD_S = 1.0
 CONTENDERS = 4  # in each process
-ORCHARD_HANDS = 4  # in each process; each attaches a tenth as often as the cycles merge
+SCATTERED_WRITERS = 4  # in each process; each attaches a tenth as often as the cycles merge
 ACTORS_PER_PROCESS = 1000
 KILL_EVERY_S = (4, 12)
 
@@ -35,8 +35,11 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
             jobs = [pool.submit(Contender(next(actors)).run) for _ in range(CONTENDERS)]
             jobs.append(pool.submit(scenarios.garden, next(actors)))
             jobs.append(pool.submit(scenarios.research, next(actors)))
-            jobs += [pool.submit(orchard.tend, next(actors), 10 / plan.rate) for _ in range(ORCHARD_HANDS)]
-            jobs.append(pool.submit(orchard.survey, next(actors)))
+            jobs += [
+                pool.submit(scattered.keep_attaching, next(actors), 10 / plan.rate)
+                for _ in range(SCATTERED_WRITERS)
+            ]
+            jobs.append(pool.submit(scattered.keep_reading, next(actors)))
         if number == 0:
             jobs += [pool.submit(scenarios.watch, next(actors)) for _ in range(client.node_count)]
             jobs.append(pool.submit(scenarios.collect, next(actors)))
@@ -54,7 +57,7 @@ def work(target: Target, plan: Plan, folder: Path) -> int:
     folder.mkdir(parents=True, exist_ok=True)
     client = Client(target, Recorder(folder / "setup.calls"))
     client.insist(Request("create", plan.bulk_trunk, op_id=f"{plan.run}/trunk"))
-    client.insist(Request("create", plan.orchard, op_id=f"{plan.run}/orchard"))
+    client.insist(Request("create", plan.scattered_trunk, op_id=f"{plan.run}/scattered"))
     context = multiprocessing.get_context("spawn")
     workers: list[BaseProcess] = []
 

@@ -45,7 +45,7 @@ def hanging_up():
 
 
 def test_a_server_that_hangs_up_on_plain_text_brings_a_hint_of_the_ca(hanging_up, monkeypatch):
-    monkeypatch.setattr(remote, "PATIENCE_SECONDS", 60)
+    monkeypatch.setattr(remote, "SILENCE_SECONDS", 60)
     url, received = hanging_up
     with pytest.raises(hedgerow.Unavailable, match="HEDGEROW_CA"):
         remote.Remote(url.removeprefix("hedgerow://"), "secret\r\n", None).send(

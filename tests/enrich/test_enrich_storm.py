@@ -55,25 +55,25 @@ def test_storm(cluster, tmp_path, killed_node):
     store.branch("main").attach("p", pa.table({"id": finished, "a": [-1] * MISSING, "b": [-1] * MISSING}))
     settings = environment((cluster["url"], cluster["token"]), noted)
     with ExitStack() as stack:
-        crew = []
+        processes = []
         for _ in range(PROCESSES):
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            crew.append(
+            processes.append(
                 stack.enter_context(subprocess.Popen([sys.executable, __file__], env=settings, **pipes))
             )
-            stack.callback(crew[-1].kill)
-        for process in crew:
+            stack.callback(processes[-1].kill)
+        for process in processes:
             process.stdout.readline()
-        for process in crew:
+        for process in processes:
             process.stdin.close()
-        victims = [] if killed_node is None else crew[: PROCESSES // 10]
+        victims = [] if killed_node is None else processes[: PROCESSES // 10]
         if victims:
             name = coordinators(store, tmp_path / "cluster")[killed_node]
             until(lambda: store.snapshot("main").count("p/a") > 1.25 * MISSING)
             os.killpg(next(node["pid"] for node in cluster["nodes"] if node["name"] == name), signal.SIGKILL)
             for process in victims:
                 process.kill()
-        assert [process.wait() for process in crew[len(victims) :]] == [0] * (PROCESSES - len(victims))
+        assert [process.wait() for process in processes[len(victims) :]] == [0] * (PROCESSES - len(victims))
 
     computed, kills = calls(noted), len(victims) * WORKERS // PROCESSES
     print(f"{WORKERS} workers, {kills} killed: {(computed.total() - MISSING) / BATCH} batches in excess")

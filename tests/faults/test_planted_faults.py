@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import hedgerow
-from faults import audit, orchard, record, samples
+from faults import audit, record, samples, scattered
 from faults.checks import check
 from faults.client import Client, Target
 from faults.nemesis import Episode
@@ -342,15 +342,17 @@ def test_a_digest_of_other_rows_than_the_scans_is_caught_in_one_read(tmp_path, m
     [((), set()), (("scan", "digest"), {3, 4}), (("digest",), {4})],
     ids=["honest", "spoiled", "spoiled between the scans"],
 )
-def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, monkeypatch, spoiled, promises):
+def test_scattered_values_are_read_from_bundles_and_a_wrong_one_is_caught(
+    tmp_path, monkeypatch, spoiled, promises
+):
     """A read scans twice, the second time for its digest. A bundle can appear between the two."""
-    client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "orchard.calls"))
+    client = Client(Target(str(tmp_path / "store")), Recorder(tmp_path / "scattered.calls"))
     plan = Plan("run", time.monotonic(), seconds=120, seed=0, rate=0, rows=0, processes=0)
     actor = Actor(plan, client, 0)
-    client.insist(actor.request("create", plan.orchard))
-    client.insist(orchard.plot(plan, 0))
+    client.insist(actor.request("create", plan.scattered_trunk))
+    client.insist(scattered.big_import(plan, 0))
     for _ in range(50):
-        orchard.graft(actor, plots=1)
+        scattered.attach(actor, imports=1)
 
     bundle, bundled = Bundler.round, threading.Event()
 
@@ -359,10 +361,12 @@ def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, mo
         bundled.set()
 
     monkeypatch.setattr(Bundler, "round", announced)
-    client.insist(Request("read", plan.orchard))
+    client.insist(Request("read", plan.scattered_trunk))
     assert bundled.wait(plan.seconds - plan.elapsed), "the scan started no bundler"
-    time.sleep(bundles._SHELF_SECONDS)  # No list of bundles is cached for longer.
-    client.insist(orchard.scatter(actor, plan.orchard, plots=1))  # A commit that is read only once
+    time.sleep(bundles._LIST_SECONDS)  # No list of bundles is cached for longer.
+    client.insist(
+        scattered.scatter(actor, plan.scattered_trunk, imports=1)
+    )  # A commit that is read only once
 
     pages_near, digest = bundles.Bundles._pages_near, hedgerow.Snapshot.digest
     stages, served = ["scan"], set()
@@ -379,7 +383,7 @@ def test_the_orchard_is_read_from_bundles_and_a_wrong_one_is_caught(tmp_path, mo
 
     monkeypatch.setattr(bundles.Bundles, "_pages_near", watched)
     monkeypatch.setattr(hedgerow.Snapshot, "digest", lambda it: stages.append("digest") or digest(it))
-    client.insist(Request("read", plan.orchard))
+    client.insist(Request("read", plan.scattered_trunk))
     assert served == {"scan", "digest"}
     assert broken(check(record.load(tmp_path))) == promises
 

@@ -17,7 +17,7 @@ from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.engine.reading.views import View
 from hedgerow.engine.segments import Segments
 from hedgerow.format import records
-from hedgerow.format.bundle import Shelf, parts_of
+from hedgerow.format.bundle import BundleList, parts_of
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.sqlite import SqliteRefs
 
@@ -50,16 +50,16 @@ def expected(wanted):
     return pa.table({"p/k": k, "p/t": k.cast(pa.string())})
 
 
-async def shelf_of(engine):
+async def list_of(engine):
     (entry,) = await engine.refs.get(records.BUNDLE + "p")
-    return records.decode(entry.value, type=Shelf)
+    return records.decode(entry.value, type=BundleList)
 
 
 def bundle(folder):
     async def work():
         engine = await open_folder(folder)
         await Bundler(engine, "test").round()
-        return await shelf_of(engine)
+        return await list_of(engine)
 
     return asyncio.run(work())
 
@@ -90,9 +90,9 @@ def test_bundles_merge_in_tiers_and_replace_every_visit(tmp_path, cold_read, mon
     main, wanted = load(store, "main"), np.full(ROWS, -1)
     for group in parts(1, 64, 300).reshape(16, 4, -1):
         scatter(main, group, wanted)
-        shelf = bundle(tmp_path)
-    assert sum(each.entries for each in shelf.bundles) == 64 * 300
-    assert len(shelf.bundles) < 8 and max(len(each.parts) for each in shelf.bundles) > 1
+        listing = bundle(tmp_path)
+    assert sum(each.entries for each in listing.bundles) == 64 * 300
+    assert len(listing.bundles) < 8 and max(len(each.parts) for each in listing.bundles) > 1
     assert cold_read(store.snapshot("main")) == (expected(wanted), 0)
 
 
@@ -135,8 +135,8 @@ def test_the_parts_of_an_abandoned_merge_outlive_collections_and_then_go(tmp_pat
             spare = bundle(tmp_path).spare()
     store.gc()
     assert spare and all(list((tmp_path / "objects").rglob(name)) for name in spare)
-    shelf = bundle(tmp_path)
-    assert (len(shelf.bundles), shelf.spare()) == (1, [])
+    listing = bundle(tmp_path)
+    assert (len(listing.bundles), listing.spare()) == (1, [])
     store.gc()
     assert not any(list((tmp_path / "objects").rglob(name)) for name in spare)
     assert cold_read(store.snapshot("main")) == (expected(wanted), 0)
@@ -224,12 +224,12 @@ def before_each(monkeypatch, owner, name, hook):
 
 
 def assert_bundled(folder, cold_read, wanted):
-    """After a collection, the shelf's parts hold every value once."""
+    """After a collection, the list's parts hold every value once."""
     store = hedgerow.connect(str(folder))
-    shelf = bundle(folder)
+    listing = bundle(folder)
     store.gc()
-    assert sum(each.entries for each in shelf.bundles) == ROWS - wanted["p/k"].null_count
-    assert sorted(shelf.objects) == sorted(parts_of(shelf.bundles))
+    assert sum(each.entries for each in listing.bundles) == ROWS - wanted["p/k"].null_count
+    assert sorted(listing.objects) == sorted(parts_of(listing.bundles))
     assert cold_read(store.snapshot("main")) == (wanted, 0)
     assert store.check().findings == []
 
@@ -239,7 +239,7 @@ def test_pending_segments_go_before_each_merge(tmp_path, scattered, cold_read, m
     bundled, wanted = [], []
 
     async def write_meanwhile(self, *_):
-        bundled.append(sum(each.entries for each in (await shelf_of(self._engine)).bundles) // 300)
+        bundled.append(sum(each.entries for each in (await list_of(self._engine)).bundles) // 300)
         if not wanted:
             wanted.append(await asyncio.to_thread(scattered, 4))
 
@@ -253,16 +253,16 @@ def test_a_lost_swap_is_retried_with_the_same_part(tmp_path, scattered, cold_rea
     wanted, key, commit = scattered(16), records.BUNDLE + "p", SqliteRefs.commit
     losing, stored = cycle([True, False]), []
 
-    async def rewrite_the_shelf(refs, guards, _):
+    async def rewrite_the_list(refs, guards, _):
         if key in guards and next(losing):
             (entry,) = await refs.get(key)
-            await commit(refs, {}, {key: entry.value if entry else records.encode(Shelf())})
+            await commit(refs, {}, {key: entry.value if entry else records.encode(BundleList())})
 
     async def note(_, name, data):
         stored.append(name)
 
     with monkeypatch.context() as racing:
-        before_each(racing, SqliteRefs, "commit", rewrite_the_shelf)
+        before_each(racing, SqliteRefs, "commit", rewrite_the_list)
         before_each(racing, FolderObjects, "put", note)
         (merged,) = bundle(tmp_path).bundles
     assert stored[4:] == parts_of([merged])
@@ -304,8 +304,8 @@ def test_a_harmed_bundle_does_not_stop_the_merges(tmp_path, scattered, cold_read
     if harm == "damaged":
         file.write_bytes(data[:-1000] + bytes(100) + data[-900:])
     wanted = scattered(20)
-    shelf = bundle(tmp_path)
-    assert (len(shelf.bundles), shelf.spare()) == (1, [])
+    listing = bundle(tmp_path)
+    assert (len(listing.bundles), listing.spare()) == (1, [])
     assert cold_read(hedgerow.connect(str(tmp_path)).snapshot("main"))[0] == wanted
 
 
@@ -331,5 +331,5 @@ def test_the_cursor_is_saved_while_merges_keep_a_round_going(tmp_path, scattered
 
     monkeypatch.setattr(bundler, "_SAVE_EVERY", 8)
     before_each(monkeypatch, Bundler, "_merge", note)
-    shelf = bundle(tmp_path)
-    assert cursors[-1] and records.decode(cursors[-1].value, type=int) == shelf.upto + 1
+    listing = bundle(tmp_path)
+    assert cursors[-1] and records.decode(cursors[-1].value, type=int) == listing.upto + 1

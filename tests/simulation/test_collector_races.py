@@ -133,7 +133,7 @@ def test_a_writer_stops_across_several_collections(operation, crash):
 
 
 def test_a_pin_of_a_ref_that_is_deleted_mid_scan_keeps_its_commits():
-    """The pin reads `z` after the doubts are written, and lands only after the collector has decided."""
+    """The pin reads `z` after packs are condemned, and lands only after the collector has decided."""
 
     async def story(world):
         lab, forking = await Lab.open(world), []
@@ -265,7 +265,7 @@ def test_the_refs_stay_small_and_a_round_costs_only_what_is_new():
         assert max(costs[20:]) <= 1.5 * max(costs[3:10])
         assert len(world.refs.under(records.LOG)) <= 45 // 8 + 10
         await history.verify()
-        assert len(world.refs.under(records.MERGED)) == 30, "the lines deleted by force keep a mark"
+        assert len(world.refs.under(records.MERGED)) == 30, "the lines deleted by force keep a merge record"
 
     simulate(0, story)
 

@@ -54,7 +54,7 @@ def test_a_large_merge_is_not_starved(seed):
 
 
 def test_it_would_be_without_a_reservation(monkeypatch):
-    monkeypatch.setattr(Reservations, "claim", lambda *_: None)
+    monkeypatch.setattr(Reservations, "request", lambda *_: None)
     with pytest.raises(TimeoutError):
         simulate(0, story)
 
@@ -73,10 +73,10 @@ def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
             stale("apart", 3),
         )
         for proposal in quick, slow, other, apart:
-            reservations.claim(proposal)
+            reservations.request(proposal)
         assert [reservations.holds_back(each) for each in (quick, slow, apart)] == [False, True, False]
         reservations.release("quick")
-        reservations.claim(quick)
+        reservations.request(quick)
         assert [reservations.holds_back(each) for each in (quick, slow, other)] == [True, False, True]
 
     asyncio.run(main())

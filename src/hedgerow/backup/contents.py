@@ -10,9 +10,9 @@ from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.collect.sweep import read_op
 from hedgerow.engine.log import Log
 from hedgerow.engine.segments import Segments
-from hedgerow.engine.tables import Tables
+from hedgerow.engine.tables import SortedTables
 from hedgerow.format import records
-from hedgerow.format.records import LogPart, Root, Table, decode
+from hedgerow.format.records import LogPart, Root, SortedTable, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes, Objects, Span, epoch_of
 
@@ -30,8 +30,13 @@ async def walk(cut: Cut, base: Cut | None, objects: Objects, need: Need) -> None
     await _Walk(cut, base, objects, need).run()
 
 
-async def table_objects(objects: Objects, tables: Iterable[Table]) -> list[str]:
-    return [name for table in tables async for names in Tables(objects).objects(table.root) for name in names]
+async def table_objects(objects: Objects, tables: Iterable[SortedTable]) -> list[str]:
+    return [
+        name
+        for table in tables
+        async for names in SortedTables(objects).objects(table.root)
+        for name in names
+    ]
 
 
 class _Walk:

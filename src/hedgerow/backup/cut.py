@@ -46,7 +46,7 @@ class Cut:
             raise InvalidInput("the store to be copied is itself a backup or restore that was never finished")
         check_version(decode(values[records.STORE])[0])
         undecided = values.get(keys.FULL) == full.UNDECIDED
-        left = (*_LEFT_BEHIND, records.DOUBT) if undecided else _LEFT_BEHIND
+        left = (*_LEFT_BEHIND, records.CONDEMNED) if undecided else _LEFT_BEHIND
         self.values = {key: value for key, value in values.items() if not key.startswith(left)}
         self.store = decode(values[records.STORE], type=Store)
         self.epoch = decode(values[records.EPOCH], type=Epoch)

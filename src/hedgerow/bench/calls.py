@@ -8,7 +8,7 @@ from hedgerow.errors import Unavailable
 
 T = TypeVar("T")
 
-PATIENCE_SECONDS = 120.0
+TIMEOUT_SECONDS = 120.0
 
 
 class WrongAnswer(Exception):
@@ -20,7 +20,7 @@ def expect(what: str, got: object, wanted: object) -> None:
         raise WrongAnswer(f"{what}: got {got}, expected {wanted}")
 
 
-def persist(call: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:
+def persist(call: Callable[[], T], seconds: float = TIMEOUT_SECONDS) -> T:
     """Repeats a read, or a write with a fixed op id, for as long as it is `Unavailable` and time is left."""
     deadline = time.monotonic() + seconds
     while True:

@@ -12,10 +12,10 @@ import msgspec
 import numpy as np
 
 from hedgerow import Store
-from hedgerow.bench.crew import tick
 from hedgerow.bench.cycle import Cycle, Session
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.plan import plan_of
+from hedgerow.bench.pool import tick
 from hedgerow.bench.records import Crossing, Journal, NodeUsage, Outcome, Pinned
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import Fate

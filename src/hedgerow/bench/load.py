@@ -2,9 +2,9 @@
 
 from hedgerow import Commit, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
-from hedgerow.bench.crew import tick
 from hedgerow.bench.data import count_from
 from hedgerow.bench.plan import corpus_of
+from hedgerow.bench.pool import tick
 from hedgerow.bench.settings import BenchError, Settings
 
 CHUNK_BYTES = 32_000_000

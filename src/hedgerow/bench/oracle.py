@@ -8,9 +8,9 @@ import pyarrow as pa
 
 from hedgerow import Snapshot, Store
 from hedgerow.bench.calls import WrongAnswer, expect, persist
-from hedgerow.bench.crew import tick
 from hedgerow.bench.data import Producer, Words, count_from
 from hedgerow.bench.plan import Indices, Kind, Plan, plan_of, with_changes
+from hedgerow.bench.pool import tick
 from hedgerow.bench.scripts import MOST_ATTEMPTS, Version
 from hedgerow.bench.settings import Settings
 from hedgerow.errors import HedgerowError, Unavailable

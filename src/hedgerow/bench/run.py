@@ -12,12 +12,12 @@ import msgspec
 from hedgerow import Store
 from hedgerow.bench import load
 from hedgerow.bench.audit import Audit, audit_history, audit_scans
-from hedgerow.bench.board import Board
-from hedgerow.bench.crew import Crew, hire, say
 from hedgerow.bench.driver import drive
 from hedgerow.bench.figures import Figures, measure
 from hedgerow.bench.oracle import Finding, oracle_of, scan_shard
+from hedgerow.bench.pool import Processes, say, start_processes
 from hedgerow.bench.records import MOST_PROBLEMS, Journal
+from hedgerow.bench.rendezvous import Rendezvous
 from hedgerow.bench.report import Report, headline
 from hedgerow.bench.settings import BenchError, Settings
 
@@ -37,16 +37,16 @@ def load_only(connect: Callable[[], Store], settings: Settings, machine: int = 0
 @contextlib.contextmanager
 def _joined(connect: Callable[[], Store], settings: Settings, machine: int) -> Iterator["_Member"]:
     store = connect()
-    board = Board(store, settings, machine)
+    rendezvous = Rendezvous(store, settings, machine)
     try:
-        with hire(connect, settings) as crew:
+        with start_processes(connect, settings) as processes:
             # The random text makes a second use of the run's name a clash, and not a replay.
             greeting = settings, secrets.token_hex()
-            board.agree("join", greeting, _expect_same_settings, (tuple[Settings, str], None))
-            yield _Member(store, settings, machine, board, crew)
+            rendezvous.agree("join", greeting, _expect_same_settings, (tuple[Settings, str], None))
+            yield _Member(store, settings, machine, rendezvous, processes)
     except BaseException as error:
         if settings.machines > 1:
-            board.fail(repr(error))
+            rendezvous.fail(repr(error))
         raise
 
 
@@ -62,8 +62,8 @@ class _Member:
     store: Store
     settings: Settings
     machine: int
-    board: Board
-    crew: Crew
+    rendezvous: Rendezvous
+    processes: Processes
 
     def load(self) -> None:
         began = time.monotonic()
@@ -71,8 +71,8 @@ class _Member:
         mine = chunks[self.machine :: self.settings.machines]
         if mine:
             say(f"Loading {self.settings.rows:,} rows; this machine makes {len(mine):,} of the imports")
-        self.crew.run("imports", load.load_chunk, [(chunk,) for chunk in mine])
-        self.board.agree("load", None, lambda _: load.pin_base(self.store, self.settings), (None, None))
+        self.processes.run("imports", load.load_chunk, [(chunk,) for chunk in mine])
+        self.rendezvous.agree("load", None, lambda _: load.pin_base(self.store, self.settings), (None, None))
         say(f"{self.settings.base_pin} is ready after {time.monotonic() - began:.1f} s")
 
     def drive(self) -> tuple[Figures, Audit]:
@@ -80,7 +80,7 @@ class _Member:
 
         def choose_start(_: list[None]) -> float:
             load.make_trunks(self.store, settings)
-            return time.time() + 0.3 + 5 * self.board.poll_seconds
+            return time.time() + 0.3 + 5 * self.rendezvous.poll_seconds
 
         def review(parts: list[list[Journal]]) -> tuple[Figures, Audit]:
             journals = list(chain.from_iterable(parts))
@@ -88,11 +88,13 @@ class _Member:
             say(f"Not yet checked: {headline(figures)}")
             return figures, audit_history(self.store, settings, journals)
 
-        start = self.board.agree("start", None, choose_start, (None, float))
+        start = self.rendezvous.agree("start", None, choose_start, (None, float))
         say(f"Warming up for {settings.window[0]:.0f} s, then measuring for {settings.seconds:g} s")
         first = self.machine * settings.processes
-        journals = self.crew.run("cycles", drive, [(first + n, start) for n in range(settings.processes)])
-        return self.board.agree("drive", journals, review, (list[Journal], tuple[Figures, Audit]))
+        journals = self.processes.run(
+            "cycles", drive, [(first + n, start) for n in range(settings.processes)]
+        )
+        return self.rendezvous.agree("drive", journals, review, (list[Journal], tuple[Figures, Audit]))
 
     def check(self, figures: Figures, audit: Audit) -> Report:
         settings = self.settings
@@ -110,5 +112,5 @@ class _Member:
 
         mine = audit.shards[self.machine :: settings.machines]
         say(f"Checking the contents; this machine scans {len(mine):,} shards")
-        findings = self.crew.run("shards", scan_shard, [(audit.targets[s.target], s) for s in mine])
-        return self.board.agree("check", findings, conclude, (list[Finding], Report))
+        findings = self.processes.run("shards", scan_shard, [(audit.targets[s.target], s) for s in mine])
+        return self.rendezvous.agree("check", findings, conclude, (list[Finding], Report))

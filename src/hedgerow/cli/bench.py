@@ -14,8 +14,8 @@ import click
 
 import hedgerow
 from hedgerow.bench.calls import WrongAnswer
-from hedgerow.bench.crew import run_apart
 from hedgerow.bench.data import Ids
+from hedgerow.bench.pool import run_apart
 from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import BenchError, Mix, Settings

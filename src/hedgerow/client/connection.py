@@ -23,12 +23,12 @@ _JOINED_BYTES = 16 << 10
 class Connection:
     """Every failure is an `OSError`, after which the connection must be closed."""
 
-    def __init__(self, address: Address, tls: ssl.SSLContext | None, patience_seconds: float) -> None:
+    def __init__(self, address: Address, tls: ssl.SSLContext | None, silence_seconds: float) -> None:
         self.address = address
         self.reusable = True
-        self.patience_seconds = patience_seconds
+        self.silence_seconds = silence_seconds
         self._input = b""
-        self._socket = socket.create_connection(address, patience_seconds)
+        self._socket = socket.create_connection(address, silence_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
             self._socket = tls.wrap_socket(self._socket, server_hostname=address[0])
@@ -60,7 +60,7 @@ class Connection:
             self._cork(False)
         while not (answer := self._final_head()):
             _check(deadline)
-            if time.monotonic() - began > self.patience_seconds:
+            if time.monotonic() - began > self.silence_seconds:
                 self._set_timeout(began, deadline)
             self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
         return answer.status, self._body(answer)
@@ -73,8 +73,8 @@ class Connection:
 
     def _set_timeout(self, began: float, deadline: float) -> None:
         now = time.monotonic()
-        patience = max(self.patience_seconds, min(now - began, wire.LONGEST_SILENCE_SECONDS))
-        self._socket.settimeout(max(0.01, min(patience, deadline - now)))
+        timeout = max(self.silence_seconds, min(now - began, wire.LONGEST_SILENCE_SECONDS))
+        self._socket.settimeout(max(0.01, min(timeout, deadline - now)))
 
     def _upload(self, unsent: memoryview, deadline: float) -> None:
         while len(unsent):

@@ -21,9 +21,9 @@ from hedgerow.outcomes import Failure
 from hedgerow.request import Request
 from hedgerow.service import wire
 
-PATIENCE_SECONDS = 1.5
+SILENCE_SECONDS = 1.5
 """How long a node may be silent. It grows with each failure in a row, so that a crowd of clients backs off."""
-_MOST_PATIENCE = 4
+_MOST_TIMEOUT_FACTOR = 4
 _AVOID_SECONDS = 10.0
 _MAX_IDLE = 512
 _CA_HINT = "pass ca_file=, or set HEDGEROW_CA"
@@ -49,7 +49,7 @@ class Remote:
                 raise InvalidInput(f"the CA file {ca_file} cannot be read: {error}") from None
         self._idle: deque[Connection] = deque()
         self._avoid_until = dict.fromkeys(self._addresses, 0.0)
-        self._patience = 1
+        self._timeout_factor = 1
         self._thread = _Thread()
 
     def send(
@@ -68,9 +68,9 @@ class Remote:
             None if is_read or data is not None else self._thread.last, is_read
         )
         try:
-            patience = PATIENCE_SECONDS * self._patience
-            connection = connection or Connection(address, self._tls, patience)
-            connection.patience_seconds = patience
+            timeout = SILENCE_SECONDS * self._timeout_factor
+            connection = connection or Connection(address, self._tls, timeout)
+            connection.silence_seconds = timeout
             status, answer = connection.post(wire.PATH + type(request).__name__, self._token, body, deadline)
             decoded = _decode(status, answer, request)
         except BaseException as error:
@@ -83,7 +83,7 @@ class Remote:
             if not isinstance(error, OSError):
                 raise
             if self._avoid_until[address] < time.monotonic() and isinstance(error, TimeoutError):
-                self._patience = min(self._patience + 1, _MOST_PATIENCE)
+                self._timeout_factor = min(self._timeout_factor + 1, _MOST_TIMEOUT_FACTOR)
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS
             hung_up = (
                 connection and isinstance(error, ConnectionError) and not isinstance(error, ForeignReply)
@@ -91,7 +91,7 @@ class Remote:
             hint = f"; if it uses TLS, {_CA_HINT}" if hung_up and not self._tls else ""
             kind = Unavailable if connection else Unreached
             raise kind(f"{address[0]}:{address[1]}: {error}{hint}") from None
-        self._patience = 1
+        self._timeout_factor = 1
         if status == HTTPStatus.SERVICE_UNAVAILABLE:
             self._avoid_until[address] = time.monotonic() + _AVOID_SECONDS / 5
         if len(self._idle) < _MAX_IDLE and connection.reusable:

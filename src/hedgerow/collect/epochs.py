@@ -8,7 +8,7 @@ from hedgerow.engine.lease import has_lapsed
 from hedgerow.engine.log import Fence
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.records import Epoch, Table, decode, encode
+from hedgerow.format.records import Epoch, SortedTable, decode, encode
 from hedgerow.storage.objects import Bytes, object_name
 from hedgerow.storage.refs import Refs
 from hedgerow.tasks import map_limited
@@ -30,7 +30,7 @@ async def open_next(
     refs: Refs,
     archived: int = 0,
     beside: Callable[[int], Mapping[str, bytes]] = lambda _: {},
-    parked: tuple[Table, ...] = (),
+    parked: tuple[SortedTable, ...] = (),
     guards: Mapping[str, int] = {},
 ) -> Fence:
     """Open an epoch, atomically with the changes that `beside` gives for its number, unless a guard fails."""

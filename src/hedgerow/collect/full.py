@@ -1,6 +1,6 @@
 """Full collection: it frees the commits that no ref reaches, and garbage of any age.
 
-Any published commit can be pinned by its id, so an unreachable one is first put in *doubt*, which stops that. Once
+Any published commit can be pinned by its id, so an unreachable one is first *condemned*, which stops that. Once
 the operations that began earlier are fenced off, a second mark starts from all that can still be named.
 """
 
@@ -28,7 +28,7 @@ DUE_BRANCHES = 1000
 DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
 UNDECIDED = b"undecided"
-"""The value of `keys.FULL` while every doubt may be withdrawn. Once some are final, the others' parents may be gone."""
+"""The value of `keys.FULL` while any condemned pack may be spared. Once some are gone, so may others' parents be."""
 _PACKS_A_READ = BULK_KEYS
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
@@ -46,9 +46,9 @@ async def collect_if_due(engine: Engine) -> None:
         await collect(engine, last.epoch)
 
 
-async def resume_if_in_doubt(engine: Engine) -> None:
-    """Take over from a collection that died and left doubts, since requests wait for those."""
-    if await _has_doubts(engine):
+async def resume_if_abandoned(engine: Engine) -> None:
+    """Take over from a collection that died and left packs condemned, since requests wait for those."""
+    if await _any_condemned(engine):
         running, lease = await engine.refs.get(keys.FULL, keys.FULL_LEASE)
         if running:
             await _collect_unless_running(with_retries(engine), running, lease)
@@ -70,7 +70,7 @@ async def _collect_unless_running(
 ) -> Collected | None:
     if running and lease and not await has_lapsed(engine.refs, keys.FULL_LEASE, lease):
         return None
-    stage = running.value if running and await _has_doubts(engine) else UNDECIDED
+    stage = running.value if running and await _any_condemned(engine) else UNDECIDED
     guards = {keys.FULL: running.revision if running else 0}
     with suppress(keys.Overtaken):
         taken = await keys.swap(engine.refs, guards, {keys.FULL: stage, keys.FULL_LEASE: b""})
@@ -78,8 +78,8 @@ async def _collect_unless_running(
     return None
 
 
-async def _has_doubts(engine: Engine) -> bool:
-    return bool(await engine.refs.scan(records.DOUBT, prefix_end(records.DOUBT), 1))
+async def _any_condemned(engine: Engine) -> bool:
+    return bool(await engine.refs.scan(records.CONDEMNED, prefix_end(records.CONDEMNED), 1))
 
 
 class _Collection:
@@ -91,7 +91,7 @@ class _Collection:
         self._freed = 0
 
     async def run(self, withdraw: bool) -> Collected:
-        """With `withdraw`, an earlier collection's doubts go first, since ours may be long in coming."""
+        """With `withdraw`, the packs that an earlier collection condemned are spared first, since ours may be slow."""
         async with Lease(self._refs, keys.FULL_LEASE, lambda: self._guard) as alive:
             alive.hold(0)
             if withdraw:
@@ -99,7 +99,7 @@ class _Collection:
             return await self._collect()
 
     async def _withdraw(self) -> None:
-        async for page in keys.pages(self._refs, records.DOUBT):
+        async for page in keys.pages(self._refs, records.CONDEMNED):
             await keys.delete_paced(self._refs, (key for key, _ in page), self._guard)
             await self._enter(UNDECIDED)
 
@@ -108,7 +108,7 @@ class _Collection:
         start = await epochs.open_next(self._refs)
         await self._sweep_before(start)
         await self._mark.walk(await mark.heads(self._engine))
-        await self._doubt(start.epoch)
+        await self._condemn(start.epoch)
         await self._mark_again(start.epoch)
         packs = await self._decide()
         await survivors.record(self._engine, self._mark.packs, start.epoch)
@@ -133,21 +133,23 @@ class _Collection:
             with suppress(keys.Overtaken):
                 self._freed += await sweep(self._engine)
 
-    async def _doubt(self, before: int) -> None:
+    async def _condemn(self, before: int) -> None:
         """Ledgers list the packs, since a listing of the objects would leave out those on absent nodes."""
         searched = await survivors.epochs_to_search(self._engine, self._mark.packs, before)
         async for published in ledger.read(self._engine, searched):
             unmarked = sorted(published.packs() - self._mark.packs.of(published.epoch))
             batches = (unmarked[at : at + _PACKS_A_READ] for at in range(0, len(unmarked), _PACKS_A_READ))
-            await map_limited(self._doubt_unless_gone, batches, keys.LANES)
+            await map_limited(self._condemn_unless_gone, batches, keys.LANES)
 
-    async def _doubt_unless_gone(self, packs: list[str]) -> None:
+    async def _condemn_unless_gone(self, packs: list[str]) -> None:
         gone = await self._engine.read_settled([records.GONE + name for name in packs])
-        doubts = (name for name, note in zip(packs, gone, strict=True) if note is None)
-        await keys.write_paced(self._refs, ((records.DOUBT + name, b"") for name in doubts), self._guard)
+        condemned = (name for name, note in zip(packs, gone, strict=True) if note is None)
+        await keys.write_paced(
+            self._refs, ((records.CONDEMNED + name, b"") for name in condemned), self._guard
+        )
 
     async def _mark_again(self, since: int) -> None:
-        """Mark from every pack that is too new for doubt, and from every head that a ref has had since the doubts.
+        """Mark from every pack that is too new to be condemned, and from every head that a ref has had since then.
 
         A head that the scan of the refs misses was moved or deleted meanwhile, which left an op record.
         """
@@ -167,13 +169,13 @@ class _Collection:
             await self._mark.walk(published.packs())
 
     async def _decide(self) -> int:
-        """Withdraw each doubt, or make it final. A crashed collection's doubts are among them."""
+        """Spare each condemned pack, or record it as gone. Those of a crashed collection are among them."""
         await self._enter(b"")
         count, epoch, marked = 0, 0, set[str]()
-        async for page in keys.pages(self._refs, records.DOUBT):
+        async for page in keys.pages(self._refs, records.CONDEMNED):
             gone = []
             for key, _ in page:
-                name = key.removeprefix(records.DOUBT)
+                name = key.removeprefix(records.CONDEMNED)
                 if epoch_of(name) != epoch:
                     epoch, marked = epoch_of(name), self._mark.packs.of(epoch_of(name))
                 if name not in marked:
@@ -181,12 +183,12 @@ class _Collection:
             await keys.write_in_lanes(self._refs, gone, self._guard)
             await keys.write_in_lanes(self._refs, ((key, None) for key, _ in page), self._guard)
             count += len(gone)
-        # Without this, a rival could have withdrawn our doubts before we read them.
+        # Without this, a rival could have spared our condemned packs before we read them.
         await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
         return count
 
     async def _enter(self, stage: bytes) -> None:
-        """The new revision stops any change of a doubt that is still on its way."""
+        """The new revision stops any late write that would condemn or spare a pack."""
         self._guard = {keys.FULL: await keys.swap(self._refs, self._guard, {keys.FULL: stage})}
 
     async def _delete(self, before: int) -> int:

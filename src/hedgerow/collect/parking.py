@@ -1,6 +1,6 @@
 """Parking: once refs are many, the idlest move out of the ref store into sorted tables, in three rounds.
 
-1. The ref is flagged as leaving, and takes in its mark. From then on, deleting it leaves a tombstone.
+1. The ref is flagged as leaving, and takes in its merge record. From then on, deleting it leaves a tombstone.
 2. Leaving refs and tombstones go into a table, which is published with a new epoch.
 3. Once the earlier epochs have closed, the keys that have not changed since are deleted.
 """
@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from hedgerow.collect import deletion, epochs, keys
 from hedgerow.engine.core import Engine
 from hedgerow.engine.lease import Lease
-from hedgerow.engine.marks import joined, stored
-from hedgerow.engine.tables import Pairs, Tables, TableWriter
+from hedgerow.engine.merge_records import joined, stored
+from hedgerow.engine.tables import Pairs, SortedTables, TableWriter
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, encode, ref_in
 from hedgerow.tasks import map_limited
@@ -47,7 +47,7 @@ class Parker:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
         self._refs = engine.refs
-        self._tables = Tables(engine.objects)
+        self._tables = SortedTables(engine.objects)
         self._quiet_until = 0.0
 
     async def round(self) -> None:
@@ -81,15 +81,15 @@ class Parker:
                 await self._publish(waiting, revision, guard)
 
     async def _flag(self, batch: list[tuple[int, str, Ref]]) -> None:
-        marks = await self._refs.get(*(records.MERGED + ref.line for _, _, ref in batch))
+        entries = await self._refs.get(*(records.MERGED + ref.line for _, _, ref in batch))
         guards: dict[str, int] = {}
         changes: dict[str, bytes | None] = {}
-        for (revision, key, ref), mark in zip(batch, marks, strict=True):
-            merged = joined(ref.merged, stored(mark))
+        for (revision, key, ref), record in zip(batch, entries, strict=True):
+            merged = joined(ref.merged, stored(record))
             guards[key] = revision
             changes[key] = encode(replace(ref, merged=merged, tabled=True, leaving=True))
-            if mark:
-                guards[records.MERGED + ref.line] = mark.revision
+            if record:
+                guards[records.MERGED + ref.line] = record.revision
                 changes[records.MERGED + ref.line] = None
         await self._refs.commit(guards, changes)
 

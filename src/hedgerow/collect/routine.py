@@ -32,7 +32,7 @@ _MOST_HURRY = 6
 TAKEOVER_ROUNDS = 3
 _RECHECK_AGES = (2, 16)
 """An epoch is searched for strays when it is this many epochs old. Later, a patrol comes by."""
-_MARKS_EACH_ROUND = 1000
+_MERGE_RECORDS_EACH_ROUND = 1000
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +51,7 @@ class Collector:
         self._name = os.urandom(8).hex()
         self._rechecked = 0
         self._patrolled = random.randrange(1 << 32)
-        self._next_mark = records.MERGED
+        self._next_merge_record = records.MERGED
         self._parker = Parker(engine)
         self._parking: asyncio.Task[None] | None = None
         self._full: asyncio.Task[None] | None = None
@@ -59,7 +59,7 @@ class Collector:
     async def run(self, rank: int = 0, wanted: Callable[[], bool] = lambda: True) -> None:
         """Run a round at each interval while it is our turn. Of several, the lowest rank takes over first."""
         clock = asyncio.get_running_loop().time
-        patience = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
+        timeout = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
         seen, seen_at, leading = 0, clock(), rank == 0
         while wanted():
             began = clock()
@@ -71,7 +71,7 @@ class Collector:
                 waited = max(clock() - seen_at, time.time() - turn.time if revision else 0)
                 if not revision and leading:
                     await self._take_turn(revision)
-                elif (leading and turn.collector == self._name) or waited > patience:
+                elif (leading and turn.collector == self._name) or waited > timeout:
                     leading = False  # If the round fails, another may do better.
                     await self.round(revision)
                     leading = True
@@ -135,7 +135,7 @@ class Collector:
 
     async def _collect_fully(self, leading: bool) -> None:
         with _logging_failure():
-            await (full.collect_if_due if leading else full.resume_if_in_doubt)(self._engine)
+            await (full.collect_if_due if leading else full.resume_if_abandoned)(self._engine)
 
     async def _delete_strays(self, swept: int) -> int:
         """Delete what a paused writer, a late hedge or a repair has put in swept epochs."""
@@ -153,13 +153,15 @@ class Collector:
         return freed
 
     async def _forget_merges(self) -> None:
-        """Look at the next marks of merges, and delete those of lines that were deleted with nothing lost.
+        """Look at the next merge records, and delete those of lines that were deleted with nothing lost.
 
-        A parked ref that has gained a mark is thawed, so that it takes the mark along when it is parked again.
+        A parked ref that has gained one is unparked, so that it takes the record along when it is parked again.
         """
         refs = self._engine.refs
-        page = await refs.scan(self._next_mark, prefix_end(records.MERGED), _MARKS_EACH_ROUND)
-        self._next_mark = page[-1][0] + "\0" if len(page) == _MARKS_EACH_ROUND else records.MERGED
+        page = await refs.scan(self._next_merge_record, prefix_end(records.MERGED), _MERGE_RECORDS_EACH_ROUND)
+        self._next_merge_record = (
+            page[-1][0] + "\0" if len(page) == _MERGE_RECORDS_EACH_ROUND else records.MERGED
+        )
         lines = [key.removeprefix(records.MERGED) for key, _ in page]
         ended = []
         for start in range(0, len(lines), BULK_KEYS):
@@ -167,8 +169,8 @@ class Collector:
             fence, found, _, _ = await directory.read(self._engine, list(map(name_of, batch)))
             alive = {ref.line for ref in map(ref_in, found.values()) if ref}
             ended += [line for line in batch if line not in alive]
-            marked = {name_of(line): found[name_of(line)] for line in batch if line in alive}
-            await directory.thaw(self._engine, fence, marked)
+            merged = {name_of(line): found[name_of(line)] for line in batch if line in alive}
+            await directory.unpark(self._engine, fence, merged)
         dropped = await self._engine.read_settled([records.DROPPED + line for line in ended])
         needless = (line for line, depth in zip(ended, dropped, strict=True) if depth is None)
         await keys.delete_paced(refs, (records.MERGED + line for line in needless))

@@ -1,7 +1,7 @@
 """What the last full collection left, so that the next does not ask again about every pack that was ever collected.
 
 It keeps a digest of each epoch's surviving packs. All the others of those epochs are gone, which never changes.
-So an epoch whose marked packs have the same digest holds nothing to doubt.
+So an epoch whose marked packs have the same digest holds nothing to condemn.
 """
 
 from contextlib import suppress

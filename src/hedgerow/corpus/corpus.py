@@ -14,7 +14,7 @@ import pyarrow as pa
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
-from hedgerow.corpus.ledger import Ledger
+from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
 from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.outside import Bounds
@@ -45,7 +45,7 @@ class Corpus:
         self._reading = Reading(options, Path(), {}, keys=keys)
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
         folders = [] if keys else [source.root for source in self._sources if source.in_folder]
-        self.ledger = Ledger(list(dict.fromkeys(folders)), self._reading)
+        self.inventory = Inventory(list(dict.fromkeys(folders)), self._reading)
         self.bounds = Bounds(filter(None, [options.audio_root, *(source.root for source in self._sources)]))
         self._types = Types(options.types, existing)
         self._total = 0
@@ -62,7 +62,7 @@ class Corpus:
             if isinstance(item, Chunk):
                 self._types.observe(item)
                 has_rows = True
-                self.ledger.enter(item.audio)
+                self.inventory.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
         # An export comes back as it was: with durations only if it had them.
         self.wants_durations = not self._types.exact or DURATION_KEY in self._types.exact
@@ -71,7 +71,7 @@ class Corpus:
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
         for name in set(options.time_columns or ()) - self._reading.columns:
             raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
-        self.ledger.close(
+        self.inventory.close(
             self._read(final=False) if self._kept is None else self._kept,
             silent=has_rows and not self.has_audio,
         )
@@ -89,7 +89,7 @@ class Corpus:
         )
 
     def notes(self) -> list[str]:
-        return [*self._reading.notes, *self._types.notes(), *self.ledger.notes()]
+        return [*self._reading.notes, *self._types.notes(), *self.inventory.notes()]
 
     def __iter__(self) -> Iterator[Chunk | Problem]:
         for item in self._read(final=True) if self._kept is None else self._kept:

@@ -139,7 +139,7 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
 
 
 def _kind_in_folder(path: Path, reading: Reading) -> str | None:
-    """None for a file that is not a manifest. The ledger names it, and finds what that would lose."""
+    """None for a file that is not a manifest. The inventory names it, and finds what that would lose."""
     name = path.name.lower()
     try:
         kind = _detect(path, reading, in_folder=True)

@@ -180,7 +180,7 @@ class Reading:
     columns: set[str] = field(default_factory=set)  # every name seen so far, as the files write it
     nested_keys: set[tuple[str, ...]] = field(default_factory=set)  # the path to each key inside a column
     passed_over: set[Path] = field(default_factory=set)
-    used: list[str | Path] = field(default_factory=list)  # files read besides rows' audio, for the ledger
+    used: list[str | Path] = field(default_factory=list)  # files read besides rows' audio, for the inventory
     refused: dict[Path, str] = field(default_factory=dict)  # why a file was not taken for a manifest
     clips_near: dict[Path, dict[str, list[str]]] = field(default_factory=dict)  # a cache: paths by stem
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has

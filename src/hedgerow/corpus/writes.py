@@ -85,7 +85,7 @@ def import_corpus(
             finish(*pending.popleft())
     durations.flush()
     # The clips of rows that were left out are unread too, and are not counted twice.
-    for problem in corpus.ledger.lost(is_error=settings.audio and not report.left_out):
+    for problem in corpus.inventory.lost(is_error=settings.audio and not report.left_out):
         report.total += 1
         tally.leave_out(problem)
     report.notes = [*corpus.notes(), *durations.notes]

@@ -6,7 +6,7 @@ from datetime import datetime, timedelta
 
 import msgspec
 
-from hedgerow.engine import marks
+from hedgerow.engine import merge_records
 from hedgerow.engine.commits import Commits, NewPack
 from hedgerow.engine.log import Fence
 from hedgerow.format import pack, records
@@ -86,8 +86,8 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
 async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
     """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
     merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
-    marking = marks.stage(refs, batch.moved.line, merges)
-    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), marking)
+    recording = merge_records.stage(refs, batch.moved.line, merges)
+    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), recording)
     for proposal in batch.proposals:
         commit = batch.commits[id(proposal)]
         guards[records.OP + proposal.op_id] = 0

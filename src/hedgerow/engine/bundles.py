@@ -13,7 +13,16 @@ from hedgerow.engine.rowset import RowSet, Runs, ranges
 from hedgerow.engine.segments import Segments, Types
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.bundle import PAGE, Bundle, Directory, Entries, Part, Shelf, decode_pages, pages_span
+from hedgerow.format.bundle import (
+    PAGE,
+    Bundle,
+    BundleList,
+    Directory,
+    Entries,
+    Part,
+    decode_pages,
+    pages_span,
+)
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
@@ -22,7 +31,7 @@ from hedgerow.tasks import Cache, map_eagerly
 _FEW_RUNS = 16
 """Values that lie in no more runs than this are read straight from their segments."""
 _LONG_RUN = 512
-_SHELF_SECONDS = 2
+_LIST_SECONDS = 2
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +41,7 @@ class Bundles:
         self._refs = refs
         self._objects = objects
         self._segments = segments
-        self._shelves: Cache[Shelf] = Cache(cache_bytes // 16)
+        self._lists: Cache[BundleList] = Cache(cache_bytes // 16)
         self._directories: Cache[Directory] = Cache(cache_bytes // 8)
         self._pages: Cache[Entries] = Cache(cache_bytes * 3 // 4)
         self.on_miss: Callable[[], None] = lambda: None
@@ -89,13 +98,13 @@ class Bundles:
                 pages = await self._pages_near(*source, rows)
             except Unavailable as error:
                 logger.info("a bundle of %r cannot be read: %s", producer, error)
-                self._shelves.discard(_shelf_key(producer))
+                self._lists.discard(_list_key(producer))
                 return []
             return [page.slice(*page.rows.searchsorted((low, high + 1)).tolist()) for page in pages]
 
         sources = [
             (bundle, part)
-            for bundle in (await self._shelf(producer)).bundles
+            for bundle in (await self._list(producer)).bundles
             if _holds(bundle.schema, tuple(types.items()))
             for part in bundle.parts
             if part.low <= high and low <= part.high
@@ -117,20 +126,20 @@ class Bundles:
                     self._pages.put((part.object, page), owned, 2 * owned.rows.nbytes + owned.values.nbytes)
         return [entries for entries in pages.values() if entries]
 
-    async def _shelf(self, producer: str) -> Shelf:
-        async def fetch() -> tuple[Shelf, int]:
+    async def _list(self, producer: str) -> BundleList:
+        async def fetch() -> tuple[BundleList, int]:
             try:
                 (entry,) = await self._refs.get(records.BUNDLE + producer)
             except Unavailable:
                 entry = None
-            shelf = records.decode(entry.value, type=Shelf) if entry else Shelf()
-            return shelf, 1000 + 400 * len(shelf.objects)
+            listing = records.decode(entry.value, type=BundleList) if entry else BundleList()
+            return listing, 1000 + 400 * len(listing.objects)
 
-        return await self._shelves.load(_shelf_key(producer), fetch)
+        return await self._lists.load(_list_key(producer), fetch)
 
 
-def _shelf_key(producer: str) -> tuple[str, float]:
-    return producer, time.monotonic() // _SHELF_SECONDS
+def _list_key(producer: str) -> tuple[str, float]:
+    return producer, time.monotonic() // _LIST_SECONDS
 
 
 @lru_cache(1024)

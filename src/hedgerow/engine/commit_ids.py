@@ -20,10 +20,10 @@ _MOST_SHOWN = 4
 async def resolve_commit(engine: Engine, text: str) -> Pointer:
     commit_id = text if limits.COMMIT_ID.fullmatch(text) else await _expand(engine, text)
     name, _ = pack.split(commit_id)
-    _, (doubt,), (gone,) = await engine.read([records.DOUBT + name], [records.GONE + name])
+    _, (condemned,), (gone,) = await engine.read([records.CONDEMNED + name], [records.GONE + name])
     if gone is not None:
         raise NotFound(f"the commit {commit_id} was collected, because no branch or pin held it")
-    if doubt:
+    if condemned:
         raise Unavailable(f"the collector is checking whether any branch or pin holds the commit {commit_id}")
     try:
         await engine.commits.get(commit_id)

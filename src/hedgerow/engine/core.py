@@ -18,7 +18,7 @@ from hedgerow.engine.joining import Turns
 from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.queue import Queues
 from hedgerow.engine.segments import Segments
-from hedgerow.engine.tables import Tables
+from hedgerow.engine.tables import SortedTables
 from hedgerow.engine.version import Version
 from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
@@ -71,7 +71,7 @@ class Engine:
     homes: Homes
     bundles: Bundles
     views: Cache[Version]
-    tables: Tables
+    tables: SortedTables
     merged: Cache[Fence]
     """The lines that this process has lately merged into their origins, by line and head, and in which epoch."""
     answers: Answers
@@ -106,7 +106,7 @@ class Engine:
             homes(LocalHomes(refs, commits)),
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
-            Tables(objects, cache_bytes // 16),
+            SortedTables(objects, cache_bytes // 16),
             Cache(_MERGES_REMEMBERED),
             Answers(MemoryBoard(0), cache_bytes // 32),
             role=identity.role,

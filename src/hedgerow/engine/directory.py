@@ -11,10 +11,10 @@ from typing import NamedTuple
 from hedgerow import limits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.log import Fence
-from hedgerow.engine.tables import Tables
+from hedgerow.engine.tables import SortedTables
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format import records
-from hedgerow.format.records import Epoch, Ref, Table, decode, ref_in
+from hedgerow.format.records import Epoch, Ref, SortedTable, decode, ref_in
 from hedgerow.storage.objects import Absent, epoch_of
 from hedgerow.storage.refs import Entry
 
@@ -58,7 +58,7 @@ def require_branch(name: str, ref: Ref | None) -> Ref:
     return ref
 
 
-async def thaw(
+async def unpark(
     engine: Engine, fence: Fence, entries: Mapping[str, Entry | None]
 ) -> dict[str, Entry | None] | None:
     """Put any parked refs back, so that revisions guard them. Returns the new entries, or None if these are stale."""
@@ -79,7 +79,7 @@ class Listing:
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         """As `Refs.scan`. The revisions mean nothing."""
-        stack: tuple[Table, ...] = ()
+        stack: tuple[SortedTable, ...] = ()
         asked = limit
         while True:
             page = await self.engine.refs.scan(start, end, asked)
@@ -101,7 +101,7 @@ class Listing:
 
 async def objects(engine: Engine, wanted: Callable[[int], bool] = lambda _: True) -> list[str]:
     """The objects of the tables that were written in the wanted epochs, read past the cache."""
-    tables = Tables(engine.objects)
+    tables = SortedTables(engine.objects)
     while True:
         stack = await _stack(engine)
         roots = [table.root for table in stack if wanted(epoch_of(table.root))]
@@ -112,7 +112,7 @@ async def objects(engine: Engine, wanted: Callable[[int], bool] = lambda _: True
                 raise
 
 
-async def _stack(engine: Engine) -> tuple[Table, ...]:
+async def _stack(engine: Engine) -> tuple[SortedTable, ...]:
     """The tables of now. One that has left them may be deleted under its readers, who then start again."""
     (entry,) = await engine.refs.get(records.EPOCH)
     assert entry

@@ -2,9 +2,9 @@
 
 This only saves work. Op records are guarded, so any number of attempts may run at once, and they do when in doubt.
 
-Within a process, attempts take turns. Across processes, one that has become slow keeps a *claim*: a lease under a
-key that is named for its op id. Another gives way only on seeing that claim renewed, so a dead process holds up
-nobody who is failing over from it. One that has held the claim never gives way, so two cannot starve each other.
+Within a process, attempts take turns. Across processes, one that has become slow keeps a lease, under a
+key that is named for its op id. Another gives way only on seeing that lease renewed, so a dead process holds up
+nobody who is failing over from it. One that has held the lease never gives way, so two cannot starve each other.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ from hedgerow.tasks import abandon, spawn
 T = TypeVar("T")
 
 _SILENCE_SECONDS = 1.5 * lease.SLOW_SECONDS
-"""A claim that stands still for this long is no longer waited for."""
+"""A lease that stands still for this long is no longer waited for."""
 _WATCH_SECONDS = 0.1
 
 
@@ -45,7 +45,7 @@ class Turns:
                     ended.set_result(None)
 
 
-class Claim:
+class OpLease:
     def __init__(self, refs: Refs, op_id: str, is_failover: bool) -> None:
         self.key = f"{records.LEASE}{records.OP}{op_id}"
         self._refs = refs
@@ -81,7 +81,7 @@ class Claim:
         return True
 
     def contest(self) -> None:
-        """The work has become slow. Beside it, take the claim, or find that another has."""
+        """The work has become slow. Beside it, take the lease, or find that another has."""
         self._contest = self._contest or spawn(self._take_or_give_way())
 
     async def _take_or_give_way(self) -> None:
@@ -112,7 +112,7 @@ class Claim:
             found = after
 
     async def _next(self, found: Entry) -> Entry | None:
-        """The claim once it is renewed or given up, or as it was if its holder stays silent."""
+        """The lease once it is renewed or given up, or as it was if its holder stays silent."""
         return await lease.watch(self._refs, self.key, found, _SILENCE_SECONDS, _WATCH_SECONDS)
 
     async def _withdraw(self, contest: asyncio.Task[None]) -> None:

@@ -12,7 +12,7 @@ from hedgerow.access import Permit
 from hedgerow.engine import directory
 from hedgerow.engine.commit_ids import resolve_commit
 from hedgerow.engine.core import Engine
-from hedgerow.engine.joining import Claim
+from hedgerow.engine.joining import OpLease
 from hedgerow.engine.lease import Lease
 from hedgerow.engine.log import Fence
 from hedgerow.errors import (
@@ -116,9 +116,9 @@ async def perform(
         limits.check_name("the name", name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
-    claim = Claim(engine.refs, intent.op_id, intent.is_failover)
-    attempts = partial(_attempts, engine, intent, names, work, claim)
-    return await engine.turns.take(intent.op_id, partial(claim.around, attempts))
+    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover)
+    attempts = partial(_attempts, engine, intent, names, work, op_lease)
+    return await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
 
 
 async def _attempts(
@@ -126,13 +126,13 @@ async def _attempts(
     intent: Intent,
     names: Sequence[str],
     work: Callable[[Attempt], Awaitable[Outcome]],
-    claim: Claim,
+    op_lease: OpLease,
 ) -> Outcome:
-    async with Lease(engine.refs, on_renewal=claim.contest) as lease:
+    async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
         earlier = 0
         while earlier < _MAX_ATTEMPTS:
-            others = [claim.key] if earlier else [claim.key, REIGN]
-            fence, found, (claimed, *quick), (stored,) = await directory.read(
+            others = [op_lease.key] if earlier else [op_lease.key, REIGN]
+            fence, found, (leased, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
             if stored is not None:
@@ -144,10 +144,10 @@ async def _attempts(
             try:
                 target = ref_in(found.get(intent.permit.target or ""))
                 intent.permit.require(bool(target and target.protected))
-                if not await claim.before_attempt(fence.epoch, claimed):
+                if not await op_lease.before_attempt(fence.epoch, leased):
                     continue
                 lease.cover(fence.epoch)
-                if (entries := await directory.thaw(engine, fence, found)) is not None:
+                if (entries := await directory.unpark(engine, fence, found)) is not None:
                     attempt = Attempt(engine, intent, fence, entries, earlier, lease.key, reign)
                     try:
                         return await work(attempt)

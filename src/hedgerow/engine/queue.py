@@ -94,7 +94,7 @@ class Queues:
         for waiting in taken:
             waiting.answer.set_result(commit := batch.commits.get(id(waiting.proposal)) if batch else None)
             if commit is None:
-                queue.reservations.claim(waiting.proposal)
+                queue.reservations.request(waiting.proposal)
 
     async def _land_all(self, name: str, proposals: list[Proposal]) -> Batch | None:
         """Try until the batch lands, or none of it is right any more."""

@@ -22,7 +22,7 @@ _WATCH_SECONDS = 0.25
 _LONGEST_WAIT_SECONDS = 3.0
 
 
-class _Claim:
+class _Reservation:
     def __init__(self, stale: Proposal) -> None:
         self.proposal = stale
         self.granted = asyncio.Event()
@@ -37,7 +37,7 @@ class _Claim:
             or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))
         )
 
-    def opposes(self, other: "_Claim") -> bool:
+    def opposes(self, other: "_Reservation") -> bool:
         return self.is_spoiled_by(other.proposal.plan.change) or other.is_spoiled_by(
             self.proposal.plan.change
         )
@@ -48,40 +48,40 @@ class Reservations:
         """`changed` is set when one ends."""
         self._refs = refs
         self._changed = changed
-        self._granted: dict[str, _Claim] = {}
-        self._waiting: dict[str, _Claim] = {}
+        self._granted: dict[str, _Reservation] = {}
+        self._waiting: dict[str, _Reservation] = {}
 
     def __bool__(self) -> bool:
         return bool(self._granted)
 
-    def claim(self, stale: Proposal) -> None:
+    def request(self, stale: Proposal) -> None:
         """Note that a proposal was stale. One that had its turn keeps it."""
         if not stale.reserve_seconds:
             return
-        claim = _Claim(stale)
+        reservation = _Reservation(stale)
         if stale.op_id in self._granted:
-            self._grant(claim)
-        elif stale.op_id in self._waiting or any(map(claim.opposes, self._claims())):
-            self._waiting[stale.op_id] = claim
+            self._grant(reservation)
+        elif stale.op_id in self._waiting or any(map(reservation.opposes, self._all())):
+            self._waiting[stale.op_id] = reservation
         else:
-            self._grant(claim)
+            self._grant(reservation)
 
     async def turn(self, stale: Proposal) -> None:
         """Return when it is worth planning this operation again. One that is tired of waiting keeps its place."""
-        if claim := self._waiting.get(stale.op_id):
+        if reservation := self._waiting.get(stale.op_id):
             with suppress(TimeoutError):
                 async with asyncio.timeout(_LONGEST_WAIT_SECONDS):
-                    await claim.granted.wait()
+                    await reservation.granted.wait()
 
     def release(self, op_id: str) -> None:
         if self._granted.pop(op_id, None) or self._waiting.pop(op_id, None):
             self._changed.set()
             waiting, self._waiting = self._waiting, {}
-            for claim in waiting.values():
-                if any(map(claim.opposes, self._claims())):
-                    self._waiting[claim.proposal.op_id] = claim
+            for reservation in waiting.values():
+                if any(map(reservation.opposes, self._all())):
+                    self._waiting[reservation.proposal.op_id] = reservation
                 else:
-                    self._grant(claim)
+                    self._grant(reservation)
 
     def holds_back(self, proposal: Proposal) -> bool:
         change = proposal.plan.change
@@ -89,21 +89,21 @@ class Reservations:
             c.is_spoiled_by(change) for c in self._granted.values()
         )
 
-    def _claims(self) -> Iterator[_Claim]:
+    def _all(self) -> Iterator[_Reservation]:
         return chain(self._granted.values(), self._waiting.values())
 
-    def _grant(self, claim: _Claim) -> None:
-        self._granted[claim.proposal.op_id] = claim
-        claim.granted.set()
-        spawn(self._watch(claim))
+    def _grant(self, reservation: _Reservation) -> None:
+        self._granted[reservation.proposal.op_id] = reservation
+        reservation.granted.set()
+        spawn(self._watch(reservation))
 
-    async def _watch(self, claim: _Claim) -> None:
+    async def _watch(self, reservation: _Reservation) -> None:
         """End it in time, or once its operation has an answer, or its lease is given up or lapses."""
-        owner, seen = claim.proposal, None
+        owner, seen = reservation.proposal, None
         heard = began = time.monotonic()
         while (left := began + owner.reserve_seconds - time.monotonic()) > 0:
             await asyncio.sleep(min(left, _WATCH_SECONDS))
-            if self._granted.get(owner.op_id) is not claim:
+            if self._granted.get(owner.op_id) is not reservation:
                 return
             with suppress(Unavailable):
                 answer, lease = await self._refs.get(records.OP + owner.op_id, owner.lease)
@@ -113,5 +113,5 @@ class Reservations:
                     seen, heard = lease, time.monotonic()
             if time.monotonic() - heard > LAPSE_SECONDS:
                 break
-        if self._granted.get(owner.op_id) is claim:
+        if self._granted.get(owner.op_id) is reservation:
             self.release(owner.op_id)

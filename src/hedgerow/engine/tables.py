@@ -8,7 +8,7 @@ from typing import TypeAlias
 import msgspec
 import xxhash
 
-from hedgerow.format.records import Table, decode, encode
+from hedgerow.format.records import SortedTable, decode, encode
 from hedgerow.storage.objects import Absent, Objects, object_name
 from hedgerow.tasks import Cache, map_limited
 
@@ -27,18 +27,18 @@ class Node(msgspec.Struct, frozen=True, array_like=True):
     children: list[str] = []
 
 
-class Tables:
+class SortedTables:
     """Reads stacks of tables, in which the first table that has a key decides its value."""
 
     def __init__(self, objects: Objects, cache_bytes: int = 0) -> None:
         self._objects = objects
         self._nodes: Cache[Node] = Cache(cache_bytes)
 
-    async def get(self, stack: Sequence[Table], key: str) -> bytes | None:
+    async def get(self, stack: Sequence[SortedTable], key: str) -> bytes | None:
         found = await map_limited(lambda table: self._find(table.root, key), stack)
         return next((value for value in found if value is not None), None)
 
-    async def merged(self, stack: Sequence[Table], start: str, over: Pairs) -> AsyncIterator[Pairs]:
+    async def merged(self, stack: Sequence[SortedTable], start: str, over: Pairs) -> AsyncIterator[Pairs]:
         """The pairs from `start` on, in sorted runs. Those of `over`, which are sorted too, come before any table's."""
         sources = [_runs(over), *(self._leaves(table.root, start) for table in stack)]
         heads: list[Pairs] = [await anext(source, []) for source in sources]
@@ -111,12 +111,12 @@ class TableWriter:
         self._levels[0].values.append(value)
         self._count += 1
 
-    async def finish(self) -> Table:
+    async def finish(self) -> SortedTable:
         level = 0
         while level + 1 < len(self._levels):
             await self._close(level)
             level += 1
-        return Table(await self._store(self._levels[level]), self._count)
+        return SortedTable(await self._store(self._levels[level]), self._count)
 
     async def _close(self, level: int) -> None:
         node, self._levels[level] = self._levels[level], Node([], [])

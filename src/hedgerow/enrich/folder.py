@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from hedgerow.enrich.patience import Patience
+from hedgerow.enrich.lease_clock import LeaseClock
 from hedgerow.enrich.protocol import LEASE_SECONDS, Reply, RunInfo, Sync
 from hedgerow.enrich.run import Run
 from hedgerow.enrich.turns import is_held, take_turn
@@ -18,7 +18,7 @@ from hedgerow.errors import Unavailable
 
 _STATE_CLASSES = {
     Run.__module__: ("Run", "_Worker"),
-    Patience.__module__: ("Patience",),
+    LeaseClock.__module__: ("LeaseClock",),
     Sync.__module__: ("Job", "Scope", "Samples", "Survey", "Batch", "Verdict"),
     "collections": ("OrderedDict", "deque"),
     "datetime": ("datetime", "timedelta", "timezone"),

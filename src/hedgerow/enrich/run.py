@@ -13,7 +13,7 @@ from itertools import islice
 
 import numpy as np
 
-from hedgerow.enrich.patience import Patience
+from hedgerow.enrich.lease_clock import LeaseClock
 from hedgerow.enrich.protocol import (
     LEASE_SECONDS,
     SURVEY_ROWS,
@@ -62,7 +62,7 @@ class Run:
         """
         self.job = job
         self.heard = now
-        self._patience = Patience(inherited)
+        self._timing = LeaseClock(inherited)
         self._next_id = first_id
         self._workers: OrderedDict[str, _Worker] = OrderedDict()
         """The one that has been silent longest comes first."""
@@ -99,7 +99,7 @@ class Run:
             self._update(worker, message)
             if message.leaving:
                 self._dismiss(message.worker, died=False)
-            elif message.want and not self._patience.in_grace:
+            elif message.want and not self._timing.in_grace:
                 reply.needs_scope = self._advance(worker, message.current)
                 reply.task = None if worker.verdict else self._grant(worker, message)
         elif message.want:
@@ -112,24 +112,22 @@ class Run:
         return reply
 
     def _hear(self, message: Sync, now: float) -> _Worker:
-        patience, silence, self.heard = self._patience, abs(now - self.heard), now
-        patience.advance(silence)
+        timing, silence, self.heard = self._timing, abs(now - self.heard), now
+        timing.advance(silence)
         if worker := self._workers.get(message.worker):
             if silence <= LEASE_SECONDS:
-                patience.heard_again(worker.heard)
-            worker.heard = patience.clock
+                timing.heard_again(worker.heard)
+            worker.heard = timing.clock
             self._workers.move_to_end(message.worker)
         else:
-            worker = self._workers[message.worker] = _Worker(message.start, patience.clock)
+            worker = self._workers[message.worker] = _Worker(message.start, timing.clock)
             if message.holding:
-                patience.heard_of_leases()
+                timing.heard_of_leases()
             if self._pass is None:
                 self._failed = {}
             elif silence > LEASE_SECONDS:
                 self._forgive_errors()
-        while (
-            patience.clock - self._workers[name := next(iter(self._workers))].heard > patience.lease_seconds
-        ):
+        while timing.clock - self._workers[name := next(iter(self._workers))].heard > timing.lease_seconds:
             self._dismiss(name, died=True)
         return worker
 

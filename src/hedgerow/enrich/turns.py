@@ -16,11 +16,11 @@ _POLL_SECONDS = 0.001
 
 
 @contextmanager
-def take_turn(draft: Path, patience_seconds: float) -> Iterator[BinaryIO]:
+def take_turn(draft: Path, timeout_seconds: float) -> Iterator[BinaryIO]:
     """The empty file `draft`, locked against other processes, but not other threads."""
     while True:
         with draft.open("ab") as file:
-            deadline = time.monotonic() + patience_seconds
+            deadline = time.monotonic() + timeout_seconds
             while not (locked := _try_lock(file)) and time.monotonic() < deadline:
                 time.sleep(_POLL_SECONDS)
             if not is_held(file, draft):

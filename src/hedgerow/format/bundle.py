@@ -80,7 +80,7 @@ class Bundle(msgspec.Struct, frozen=True, array_like=True):
     parts: tuple[Part, ...]
 
 
-class Shelf(msgspec.Struct, frozen=True, array_like=True):
+class BundleList(msgspec.Struct, frozen=True, array_like=True):
     """A producer's bundles. It is a `records.Root`."""
 
     objects: tuple[str, ...] = ()

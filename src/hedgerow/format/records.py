@@ -22,10 +22,10 @@ REF = "ref/"
 """A `Ref` or a `TOMBSTONE`. An absent one may be parked, so read them through `engine.directory`."""
 TOMBSTONE = b""
 MERGED = "merged/"
-"""For a line, its `Mark`."""
+"""For a line, its `MergeRecord`."""
 LOG_END = "log-end"
 LOG = "log/"
-DOUBT = "doubt/"
+CONDEMNED = "doubt/"
 """An empty value for each pack that the collector believes unreachable, until it is sure."""
 LEASE = "lease/"
 """For each slow operation, the oldest epoch that it wants kept open."""
@@ -39,7 +39,7 @@ Name the object with the epoch of a `Fence`, and guard the transaction that firs
 under that one key. The transaction that drops it writes `RETIRED + name`, and it is never listed again.
 """
 BUNDLE = "bundle/"
-"""For a producer, its `Shelf`."""
+"""For a producer, its `BundleList`."""
 BUNDLER = "bundler/"
 """For a bundler, the segment number from which it must read the log again if it restarts."""
 RETIRED = "retired/"
@@ -48,7 +48,7 @@ RETIRED = "retired/"
 # Keys under these prefixes are written once, and may move to the archive.
 OP = "op/"
 DROPPED = "dropped/"
-"""For a deleted line, an `Ended`, or in format 1 a `Mark`. `engine.writing.merged` says which lines need none."""
+"""For a deleted line, an `Ended`, or in format 1 a `MergeRecord`. `engine.writing.merged` says which need none."""
 GONE = "gone/"
 """An empty value for each collected pack."""
 LEDGER = "ledger/"
@@ -73,7 +73,7 @@ class Store(msgspec.Struct, frozen=True, array_like=True):
         return self.secret[::-1]
 
 
-class Table(msgspec.Struct, frozen=True, array_like=True):
+class SortedTable(msgspec.Struct, frozen=True, array_like=True):
     root: str
     """The object at the top of its tree. All the others are of the same epoch."""
     count: int
@@ -83,13 +83,13 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True):
     number: int
     archived: int = 0
     """Every key that has left the ref store is in an archive segment with at most this number."""
-    parked: tuple[Table, ...] = ()
+    parked: tuple[SortedTable, ...] = ()
     """The tables of the refs that have left the ref store, newest first."""
 
 
 Holders: TypeAlias = dict[str, tuple[int, int]]
 """The lines that merged a line. For each, the depth that it took in, and the depth of its commit that did so."""
-Mark: TypeAlias = Holders | int
+MergeRecord: TypeAlias = Holders | int
 """Format 1 gave only the depth."""
 
 
@@ -108,8 +108,8 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     shared: bool = False
     """Whether others merge into it. If so, all its changes go through its home."""
     message: str = ""
-    merged: Mark = 0
-    """The mark that it took in when it was last parked. One under `MERGED` adds to it."""
+    merged: MergeRecord = 0
+    """The merge record that it took in when it was last parked. One under `MERGED` adds to it."""
     tabled: bool = False
     """Whether a table may hold the name, now or later. If so, deleting it must leave a tombstone."""
     leaving: bool = False

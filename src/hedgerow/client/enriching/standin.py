@@ -71,14 +71,14 @@ def withdraw(worker: str) -> None:
 
 def _stand_in(parent: int) -> None:
     heartbeats: dict[str, bytes | None] = {}
-    patience = _SILENCE_SECONDS
+    timeout = _SILENCE_SECONDS
     while os.getppid() == parent:
-        if select.select([sys.stdin], [], [], patience)[0]:
+        if select.select([sys.stdin], [], [], timeout)[0]:
             worker, heartbeats[worker] = pickle.loads(_read(int.from_bytes(_read(_LENGTH_BYTES))))
-            patience = _SILENCE_SECONDS
+            timeout = _SILENCE_SECONDS
         else:
             _speak(parent, list(filter(None, heartbeats.values())))
-            patience = _REPEAT_SECONDS
+            timeout = _REPEAT_SECONDS
 
 
 def _read(size: int) -> bytes:

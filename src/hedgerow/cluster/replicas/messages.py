@@ -1,4 +1,4 @@
-"""What nodes say to each other's `blobs` role."""
+"""What nodes say to each other's `blobs` role. The body of a `put` is the object's name, then its bytes."""
 
 import asyncio
 from collections.abc import Sequence
@@ -10,8 +10,6 @@ import msgspec
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Node
 from hedgerow.errors import Unavailable
-
-"""The body of a `put` is the object's name, then its bytes."""
 
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
 

@@ -17,7 +17,7 @@ from hedgerow.engine.log import Fence
 from hedgerow.engine.memo import Memo
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.format.bundle import Bundle, Entries, Part, Shelf, encode_part, parts_of
+from hedgerow.format.bundle import Bundle, BundleList, Entries, Part, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import Segment, decode_type
 from hedgerow.storage.objects import Absent, Damaged
@@ -53,7 +53,7 @@ class _Change(NamedTuple):
     replaced: list[Bundle]
     made: list[Bundle]
     advance: range = range(0)
-    """From the shelf's `upto` to the new one."""
+    """From the list's `upto` to the new one."""
 
 
 class Bundler:
@@ -141,49 +141,62 @@ class Bundler:
         """Bundle what is pending, which scans need most, and then make one merge. Returns whether one was due."""
         pending = self._pending[producer]
         while True:
-            _, shelf, revision = await self._read(producer)
-            while pending and pending[0] <= shelf.upto:
+            _, listing, revision = await self._read(producer)
+            while pending and pending[0] <= listing.upto:
                 pending.popleft()
-            if len(pending) < max(enough, 1 if shelf.bundles else FAN_IN):
+            if len(pending) < max(enough, 1 if listing.bundles else FAN_IN):
                 break
             upto, made = await self._bundle(producer, list(pending)[:_BATCH_SEGMENTS])
-            await self._publish(producer, _Change([], made, range(shelf.upto, upto)))
-        if group := _due_to_merge(shelf.bundles, FAN_IN * slack):
+            await self._publish(producer, _Change([], made, range(listing.upto, upto)))
+        if group := _due_to_merge(listing.bundles, FAN_IN * slack):
             await self._publish(producer, _Change(group, await self._merge(producer, group)))
-        elif (spare := shelf.spare()) and not _due_to_merge(shelf.bundles, FAN_IN):  # No merge can need them.
-            await self._retire_spare(producer, revision, shelf, spare)
+        elif (spare := listing.spare()) and not _due_to_merge(
+            listing.bundles, FAN_IN
+        ):  # No merge can need them.
+            await self._retire_spare(producer, revision, listing, spare)
         return bool(group)
 
-    async def _read(self, producer: str) -> tuple[Fence, Shelf, int]:
+    async def _read(self, producer: str) -> tuple[Fence, BundleList, int]:
         fence, (entry,), _ = await self._engine.read([records.BUNDLE + producer], [])
         return (
-            (fence, records.decode(entry.value, type=Shelf), entry.revision) if entry else (fence, Shelf(), 0)
+            (fence, records.decode(entry.value, type=BundleList), entry.revision)
+            if entry
+            else (fence, BundleList(), 0)
         )
 
     async def _publish(self, producer: str, change: _Change) -> None:
-        """Change the shelf, unless another bundler has done any of the same work, or dropped our parts."""
+        """Change the list, unless another bundler has done any of the same work, or dropped our parts."""
         while True:
-            _, shelf, revision = await self._read(producer)
-            kept = [bundle for bundle in shelf.bundles if bundle not in change.replaced]
+            _, listing, revision = await self._read(producer)
+            kept = [bundle for bundle in listing.bundles if bundle not in change.replaced]
             if (
-                len(kept) + len(change.replaced) != len(shelf.bundles)
-                or (change.advance and change.advance.start != shelf.upto)
-                or not set(parts_of(change.made)) <= set(shelf.objects)
+                len(kept) + len(change.replaced) != len(listing.bundles)
+                or (change.advance and change.advance.start != listing.upto)
+                or not set(parts_of(change.made)) <= set(listing.objects)
             ):
                 return
-            shelf = Shelf(shelf.objects, max(shelf.upto, change.advance.stop), (*kept, *change.made))
-            if await self._swap(producer, revision, shelf, parts_of(change.replaced)):
+            listing = BundleList(
+                listing.objects, max(listing.upto, change.advance.stop), (*kept, *change.made)
+            )
+            if await self._swap(producer, revision, listing, parts_of(change.replaced)):
                 return
 
-    async def _retire_spare(self, producer: str, revision: int, shelf: Shelf, names: list[str]) -> None:
+    async def _retire_spare(
+        self, producer: str, revision: int, listing: BundleList, names: list[str]
+    ) -> None:
         """Retire those of the objects that are in no bundle."""
-        spare = set(shelf.spare())
-        await self._swap(producer, revision, shelf, [name for name in names if name in spare])
+        spare = set(listing.spare())
+        await self._swap(producer, revision, listing, [name for name in names if name in spare])
 
-    async def _swap(self, producer: str, revision: int, shelf: Shelf, retired: list[str]) -> int | None:
-        key, objects = records.BUNDLE + producer, tuple(name for name in shelf.objects if name not in retired)
+    async def _swap(
+        self, producer: str, revision: int, listing: BundleList, retired: list[str]
+    ) -> int | None:
+        key, objects = (
+            records.BUNDLE + producer,
+            tuple(name for name in listing.objects if name not in retired),
+        )
         changes = {records.RETIRED + name: b"" for name in retired}
-        changes[key] = records.encode(replace(shelf, objects=objects))
+        changes[key] = records.encode(replace(listing, objects=objects))
         return await self._engine.refs.commit({key: revision}, changes)
 
     async def _bundle(self, producer: str, numbers: list[int]) -> tuple[int, list[Bundle]]:
@@ -241,8 +254,8 @@ class Bundler:
             return []
         except Unavailable:
             if parts:  # Spare parts stay while a merge is due, so each failed attempt would add its own.
-                _, shelf, revision = await self._read(producer)
-                await self._retire_spare(producer, revision, shelf, [part.object for part in parts])
+                _, listing, revision = await self._read(producer)
+                await self._retire_spare(producer, revision, listing, [part.object for part in parts])
             raise
         return [Bundle(group[0].schema, count, tuple(parts))] if parts else []
 
@@ -254,7 +267,7 @@ class Bundler:
                 yield Entries.join(await self._engine.bundles.pages(bundle, part, pages))
 
     async def _store(self, producer: str, entries: list[Entries]) -> Part:
-        """Each part is listed on the shelf at once, so that a long merge keeps no epoch from closing."""
+        """Each part is listed at once, so that a long merge keeps no epoch from closing."""
         key = records.BUNDLE + producer
         fence, _, _ = await self._read(producer)
         async with Lease(self._engine.refs) as lease:
@@ -262,8 +275,8 @@ class Bundler:
             part, data = await asyncio.to_thread(lambda: encode_part(fence.epoch, Entries.join(entries)))
             await self._engine.objects.put(part.object, data)
             while (await self._engine.refs.get(*fence.guard()))[0]:
-                _, shelf, revision = await self._read(producer)
-                listed = records.encode(replace(shelf, objects=(*shelf.objects, part.object)))
+                _, listing, revision = await self._read(producer)
+                listed = records.encode(replace(listing, objects=(*listing.objects, part.object)))
                 if await self._engine.refs.commit({key: revision, **fence.guard()}, {key: listed}):
                     return part
         raise Unavailable("the epoch closed while a part was being stored")

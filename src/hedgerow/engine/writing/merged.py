@@ -1,10 +1,10 @@
 """What counts as merged: a branch whose head is in the history of a living branch that is not a fork of it.
 
-The proof is a path of marks from the head to that *holder*. Each step leads to a later commit, so no branches can
-vouch for each other in a ring. A delete is guarded by its holder's still being there, so none can in a race either.
+The proof is a path of merge records from the head to that *holder*. Each step leads to a later commit, so no branches
+can vouch for each other in a ring. A delete is guarded by its holder's still being there, so none can in a race either.
 
-A deleted line leaves its marks in an `Ended` record. The usual job leaves none: nobody merged into it, and it was
-merged into its *origin*, the line that it forked from. So that is where the path goes from a line without a record.
+A deleted line leaves its merge record inside an `Ended`. The usual job leaves none: nobody merged into it, and it was
+merged into its *origin*, the line that it forked from. So that is where the path goes from a line without an `Ended`.
 """
 
 from collections.abc import Iterator
@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-from hedgerow.engine import directory, marks
+from hedgerow.engine import directory, merge_records
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operation import Attempt
 from hedgerow.format import records
@@ -25,7 +25,7 @@ _MAX_LINES_READ = 256
 
 
 def lines_taken(source: StoredCommit, target: StoredCommit, line: str) -> Iterator[tuple[str, int]]:
-    """What a merge into `line` marks: the source's own line, and those behind it that the target did not come from."""
+    """What a merge into `line` records: the source's line, and those behind it that the target did not come from."""
     if source.line != line:
         yield source.line, source.depth
     inherited = {**target.forks, target.line: target.depth}
@@ -56,9 +56,9 @@ async def is_merged(engine: Engine, ref: Ref) -> bool:
 
 
 async def ending(attempt: Attempt, ref: Ref) -> Ending:
-    engine, mark_key = attempt.engine, records.MERGED + ref.line
+    engine, record_key = attempt.engine, records.MERGED + ref.line
     head = await engine.commits.get(ref.head)
-    changes: dict[str, bytes | None] = {mark_key: None}
+    changes: dict[str, bytes | None] = {record_key: None}
     if head.depth == 0:
         return Ending(True, {}, changes)
     origin = _origin(head)
@@ -73,7 +73,9 @@ async def ending(attempt: Attempt, ref: Ref) -> Ending:
     if head.line == ref.line:
         own = search.lines[ref.line]
         if ref.shared or holder is None or holder.line != origin or len(own.holders) > 1:
-            guards[mark_key] = own.mark_revision  # A merge that landed meanwhile would lose its mark.
+            guards[record_key] = (
+                own.record_revision
+            )  # A merge that landed meanwhile would lose its merge record.
             changes[records.DROPPED + ref.line] = encode(Ended(head.depth, own.holders))
     return Ending(holder is not None, guards, changes)
 
@@ -85,7 +87,7 @@ class _Line:
     """None if the branch was deleted."""
     revision: int
     holders: Holders
-    mark_revision: int
+    record_revision: int
 
     def guard(self) -> dict[str, int]:
         """That the branch is still there. A trunk's ref changes all the time, but its delete always leaves a record."""
@@ -142,27 +144,27 @@ class _Search:
             (stored,) = await self.engine.read_settled([records.DROPPED + step.line])
             ended = decode(stored, type=Ended | int) if stored else None
             if isinstance(ended, Ended):
-                holders, depth = marks.joined(ended.holders, holders), depth or ended.depth
+                holders, depth = merge_records.joined(ended.holders, holders), depth or ended.depth
             else:
-                holders = marks.joined(self.head.depth if ended is None else ended, holders)
+                holders = merge_records.joined(self.head.depth if ended is None else ended, holders)
         steps = []
         for holder, (reached, at) in holders.items():
             if depth and reached >= depth:
-                steps += guess if holder == marks.UNKNOWN else [_Step(holder, at, step.is_guess)]
+                steps += guess if holder == merge_records.UNKNOWN else [_Step(holder, at, step.is_guess)]
         return [each for each in steps if each.line]
 
     async def _read(self, line: str, *likely: str) -> None:
-        """A ref and its mark are read at one instant, since parking moves the mark into the ref."""
+        """A ref and its merge record are read at one instant, since parking moves the merge record into the ref."""
         lines = [each for each in (line, *likely) if each]
         names = list(dict.fromkeys(map(name_of, lines)))
         _, entries, found, _ = await directory.read(
             self.engine, names, [records.MERGED + each for each in lines]
         )
-        for each, mark in zip(lines, found, strict=True):
+        for each, record in zip(lines, found, strict=True):
             entry = entries[name_of(each)]
             ref = living if (living := ref_in(entry)) and living.line == each else None
-            holders = marks.joined(ref.merged if ref else {}, marks.stored(mark))
-            revisions = entry.revision if entry else 0, mark.revision if mark else 0
+            holders = merge_records.joined(ref.merged if ref else {}, merge_records.stored(record))
+            revisions = entry.revision if entry else 0, record.revision if record else 0
             self.lines[each] = _Line(each, ref, revisions[0], holders, revisions[1])
 
 

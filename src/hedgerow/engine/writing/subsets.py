@@ -58,7 +58,7 @@ async def make(attempt: Attempt, name: str, where: bytes, line: str, now: dateti
         unchanged=0,
         line=line,
         depth=parent.depth + 1,
-        forks={},  # So merging it marks no branch as merged.
+        forks={},  # So merging it records no branch as merged.
         segments=[],
         manifest=manifest,
         removed=source.manifest.rows - manifest.rows + lost,

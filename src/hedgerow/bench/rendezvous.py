@@ -20,7 +20,7 @@ LONGEST_WAIT_SECONDS = 3600.0
 _FAILURE = "failure"
 
 
-class Board:
+class Rendezvous:
     def __init__(self, store: Store, settings: Settings, machine: int) -> None:
         self._store = store
         self._settings = settings

@@ -28,14 +28,14 @@ async def crash_a_collection(lab, when):
         await lab.other.request(messages.Describe(lab.dropped[1]))
 
 
-def has_doubts(world):
-    return bool(world.refs.under(records.DOUBT))
+def any_condemned(world):
+    return bool(world.refs.under(records.CONDEMNED))
 
 
 def test_a_successor_withdraws_them_before_it_waits_for_slow_operations():
     async def story(world):
         lab = await Lab.open(world)
-        await crash_a_collection(lab, lambda: has_doubts(world))
+        await crash_a_collection(lab, lambda: any_condemned(world))
         async with Lease(lab.other.engine.refs) as slow:
             slow.hold(1)
             successor = asyncio.create_task(collect(lab.other))
@@ -54,20 +54,20 @@ def test_any_keeper_takes_over_without_waiting_for_its_turn():
         lab = await Lab.open(world)
         await Collector(lab.subject.engine).round()
         lab.running = asyncio.create_task(Collector(lab.other.engine).run(rank=1))
-        await crash_a_collection(lab, lambda: has_doubts(world))
-        await asyncio.wait_for(until(lambda: not has_doubts(world)), ROUND_SECONDS + 1.5 * LAPSE_SECONDS)
+        await crash_a_collection(lab, lambda: any_condemned(world))
+        await asyncio.wait_for(until(lambda: not any_condemned(world)), ROUND_SECONDS + 1.5 * LAPSE_SECONDS)
 
     simulate(0, story)
 
 
-def test_doubts_stay_once_some_are_final(monkeypatch):
+def test_packs_stay_condemned_once_some_are_gone(monkeypatch):
     """Otherwise a commit could be pinned whose parent is gone."""
     monkeypatch.setattr(keys, "BULK_KEYS", 2)
 
     async def story(world):
         lab = await Lab.open(world)
         await crash_a_collection(lab, lambda: bool(world.refs.under(records.GONE)))
-        assert has_doubts(world)
+        assert any_condemned(world)
         async with Lease(lab.other.engine.refs) as slow:
             slow.hold(1)
             successor = asyncio.create_task(collect(lab.other))
@@ -81,19 +81,19 @@ def test_doubts_stay_once_some_are_final(monkeypatch):
     simulate(0, story)
 
 
-def test_a_withdrawal_that_arrives_late_spares_the_new_doubts():
+def test_a_withdrawal_that_arrives_late_leaves_new_condemnations():
     async def story(world):
         lab, changes, repeats = await Lab.open(world), [], []
-        await crash_a_collection(lab, lambda: has_doubts(world))
+        await crash_a_collection(lab, lambda: any_condemned(world))
         successor = await world.start()
 
-        async def repeat_once_doubted_again(method, *args):
-            if len(changes) > 1 and has_doubts(world) and not repeats:
+        async def repeat_once_condemned_again(method, *args):
+            if len(changes) > 1 and any_condemned(world) and not repeats:
                 repeats.append(await lab.other.engine.refs.commit(*changes[0]))
-            elif method == "commit" and any(key.startswith(records.DOUBT) for key in args[1]):
+            elif method == "commit" and any(key.startswith(records.CONDEMNED) for key in args[1]):
                 changes.append(args)
 
-        successor.before_call = repeat_once_doubted_again
+        successor.before_call = repeat_once_condemned_again
         await collect(successor)
         assert set(changes[0][1].values()) == {None}
         assert repeats == [None]
@@ -117,7 +117,7 @@ def test_a_lost_reply_after_the_decision_does_not_restart_the_collection():
     simulate(0, story)
 
 
-def test_the_successor_of_one_that_had_decided_leaves_doubts_that_can_be_withdrawn():
+def test_the_successor_of_one_that_had_decided_leaves_condemnations_that_can_be_withdrawn():
     async def story(world):
         lab = await Lab.open(world)
         await crash_a_collection(lab, lambda: is_decided(world))
@@ -126,7 +126,7 @@ def test_the_successor_of_one_that_had_decided_leaves_doubts_that_can_be_withdra
         ]
         await lab.history.delete("z")
         lab.subject = await world.start()
-        await crash_a_collection(lab, lambda: has_doubts(world))
+        await crash_a_collection(lab, lambda: any_condemned(world))
         async with Lease(lab.other.engine.refs) as slow:
             slow.hold(1)
             successor = asyncio.create_task(collect(lab.other))
@@ -138,4 +138,4 @@ def test_the_successor_of_one_that_had_decided_leaves_doubts_that_can_be_withdra
 
 
 def is_decided(world):
-    return bool(world.refs.under(records.GONE)) and not has_doubts(world)
+    return bool(world.refs.under(records.GONE)) and not any_condemned(world)

@@ -36,7 +36,7 @@ def tick() -> None:
         _ticks.value += 1
 
 
-class Crew:
+class Processes:
     def __init__(self, pool: ProcessPoolExecutor, ticks: "Synchronized[int]", settings: Settings) -> None:
         self._pool = pool
         self._ticks = ticks
@@ -58,7 +58,7 @@ class Crew:
 
 
 @contextlib.contextmanager
-def hire(connect: Callable[[], Store], settings: Settings) -> Iterator[Crew]:
+def start_processes(connect: Callable[[], Store], settings: Settings) -> Iterator[Processes]:
     """Yields once every process has connected and has worked out the plan."""
     context = multiprocessing.get_context("spawn")
     ticks = context.Value("q", 0)
@@ -66,9 +66,9 @@ def hire(connect: Callable[[], Store], settings: Settings) -> Iterator[Crew]:
     pool = ProcessPoolExecutor(settings.processes, context, _start, shared)
     others = set(multiprocessing.active_children())
     try:
-        crew = Crew(pool, ticks, settings)
-        crew.run("processes started", _warm_up, [()] * settings.processes)
-        yield crew
+        processes = Processes(pool, ticks, settings)
+        processes.run("processes started", _warm_up, [()] * settings.processes)
+        yield processes
     except BaseException:
         for process in set(multiprocessing.active_children()) - others:
             process.terminate()

@@ -31,7 +31,7 @@ _NO_TRANSCRIPTS = re.compile(
 _BETWEEN_WORDS = re.compile(r"""[\s,;|"'()\[\]{}:]+""")
 
 
-class Ledger:
+class Inventory:
     """Give it the first pass's chunks, and then `close` it. It keeps 8 bytes for each file that was read."""
 
     def __init__(self, folders: list[Path], reading: Reading) -> None:

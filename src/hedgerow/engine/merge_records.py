@@ -1,25 +1,25 @@
-"""Marks: which other lines have merged a line, and how far. `writing.merged` decides what they prove."""
+"""Merge records: which other lines have merged a line, and how far. `writing.merged` decides what they prove."""
 
 from collections.abc import Iterable
 
 from hedgerow.format import records
-from hedgerow.format.records import Holders, Mark, decode, encode
+from hedgerow.format.records import Holders, MergeRecord, decode, encode
 from hedgerow.storage.refs import Entry, Refs
 
 MAX_HOLDERS = 8
 UNKNOWN = ""
-"""The holder in a mark of format 1, which gave only a depth."""
+"""The holder in a record of format 1, which gave only a depth."""
 
 
 def stored(entry: Entry | None) -> Holders:
-    return joined(decode(entry.value, type=Mark)) if entry else {}
+    return joined(decode(entry.value, type=MergeRecord)) if entry else {}
 
 
-def joined(*marks: Mark) -> Holders:
+def joined(*merged: MergeRecord) -> Holders:
     """Each holder's deepest merge, for the few that reach deepest. Forgetting one can only refuse a delete."""
     holders: Holders = {}
-    for mark in marks:
-        for line, (depth, at) in ({UNKNOWN: (mark, 0)} if isinstance(mark, int) else mark).items():
+    for record in merged:
+        for line, (depth, at) in ({UNKNOWN: (record, 0)} if isinstance(record, int) else record).items():
             if depth > holders.get(line, (0, 0))[0]:
                 holders[line] = depth, at
     return dict(sorted(holders.items(), key=lambda item: -item[1][0])[:MAX_HOLDERS])
@@ -28,7 +28,7 @@ def joined(*marks: Mark) -> Holders:
 async def stage(
     refs: Refs, holder: str, merges: Iterable[tuple[dict[str, int], int]]
 ) -> tuple[dict[str, int], dict[str, bytes]]:
-    """The guards and changes that mark merges into `holder`. Each gives the depths that it takes in, and its own."""
+    """The guards and changes that record merges into `holder`. Each gives the depths that it takes in, and its own."""
     new: dict[str, list[Holders]] = {}
     for taken, at in merges:
         for line, depth in taken.items():

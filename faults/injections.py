@@ -18,7 +18,7 @@ from faults import files, revisions
 from faults.clusters import DISK_BYTES, Cluster, IsolatedCluster
 from faults.network import CLIENTS
 
-Injury = Callable[..., AbstractContextManager[None]]
+Injection = Callable[..., AbstractContextManager[None]]
 FLIP_EVERY_S = 0.02
 
 
@@ -131,7 +131,7 @@ def flip_hot_keys(cluster: Cluster, node: int, rng: random.Random, aim: revision
         flipping.result()
 
 
-OUTAGES: dict[str, Injury] = {
+OUTAGES: dict[str, Injection] = {
     "kill": kill,
     "stop": partial(kill, number=signal.SIGTERM),
     "pause": pause,
@@ -140,7 +140,7 @@ OUTAGES: dict[str, Injury] = {
     "empty disk": partial(swap_disk, swap=wipe),
     "old disk": partial(swap_disk, swap=put_back),
 }
-DAMAGE: dict[str, Injury] = {
+DAMAGE: dict[str, Injection] = {
     **{
         f"{harm.__name__} {part}": partial(damage, part=part, harm=harm)
         for harm in (files.flip, files.truncate, files.delete)
@@ -149,7 +149,7 @@ DAMAGE: dict[str, Injury] = {
     "flip hot value": partial(flip_hot_keys, aim=revisions.value),
     "flip hot revision": partial(flip_hot_keys, aim=revisions.revision),
 }
-NEED_ISOLATION: dict[str, Injury] = {
+NEED_ISOLATION: dict[str, Injection] = {
     "cut from all": partial(cut, way="all"),
     "cut from peers": partial(cut, way="peers"),
     "cut inbound": partial(cut, way="in"),

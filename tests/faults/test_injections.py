@@ -1,4 +1,4 @@
-"""Injuries hit what they aim at. One that missed would leave a fault test passing for no reason."""
+"""Injected faults hit what they aim at. One that missed would leave a fault test passing for no reason."""
 
 import contextlib
 import os
@@ -12,7 +12,7 @@ import msgspec
 import pytest
 
 import hedgerow
-from faults import files, injuries, revisions
+from faults import files, injections, revisions
 from faults.clusters import LoopbackCluster
 from hedgerow.metadata import frames
 from hedgerow.metadata.files import Files
@@ -53,10 +53,10 @@ def test_an_old_disk_lacks_what_was_appended_since(tmp_path):
     shared = tmp_path / "data" / "objects" / "shared"
     shared.parent.mkdir(parents=True)
     shared.write_bytes(b"old")
-    injuries.save_disk(tmp_path / "data")
+    injections.save_disk(tmp_path / "data")
     with open(shared, "ab") as file:
         file.write(b"new")
-    injuries.put_back(tmp_path / "data")
+    injections.put_back(tmp_path / "data")
     assert shared.read_bytes() == b"old"
 
 

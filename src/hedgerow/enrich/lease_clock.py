@@ -6,7 +6,7 @@ _OUTAGE_SECONDS = 60
 _LONGEST_LEASE_SECONDS = 60
 
 
-class Patience:
+class LeaseClock:
     """Leases lengthen while heartbeats come late, since ending them would only add to an overload."""
 
     def __init__(self, inherited: bool) -> None:
