@@ -29,7 +29,9 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | --- | --- | --- |
 | [where-the-index-lives](where-the-index-lives.md) | One index for the store, outside the commits. | Stands |
 | [native-module](native-module.md) | The index is written in C. | Stands. Its figures are of an earlier layout. |
-| [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: the runs have a new layout. |
+| [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: tags have replaced its layout for ids. |
+| [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | Stands |
+| [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 
 ## The metadata store
