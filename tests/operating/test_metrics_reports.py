@@ -17,10 +17,11 @@ def test_a_report_that_fails_is_counted_once(monkeypatch, arrives):
     async def call(node, role, method, body):
         calls.append(body)
         if arrives or len(calls) > 2:
-            await home.handlers()[method](body)
+            answer = await home.handlers()[method](body)
         if len(calls) <= 2:
             front.count("Describe", "ok", 0, 0, 0)
             raise Unavailable("it does not answer")
+        return answer
 
     async def report():
         reporting = asyncio.create_task(front.report_forever())

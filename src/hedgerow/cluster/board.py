@@ -1,11 +1,10 @@
 """The board of a cluster. A question's parts are spread over the memory of a few nodes."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
-from typing import Any
+from collections.abc import Mapping
+from typing import TypeVar
 
-import msgspec
-
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
@@ -13,7 +12,13 @@ from hedgerow.engine.answers import Board, Part
 from hedgerow.errors import Unavailable
 
 _HOLDERS = 8
-_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.decode
+_TALLIES = Method[str, dict[int, int]]("home", "board-tallies")
+_GET = Method[tuple[str, int], Part | None]("home", "board-get")
+_CLAIM = Method[tuple[str, int], bool]("home", "board-claim")
+_PUT = Method[tuple[str, int, Part | None], None]("home", "board-put")
+
+R = TypeVar("R")
+T = TypeVar("T")
 
 
 class ClusterBoard:
@@ -23,40 +28,33 @@ class ClusterBoard:
 
     async def tallies(self, question: str) -> dict[int, int]:
         holders = (node for node in self._holders(question) if not self._peers.is_suspect(node, "home"))
-        asked = (self._ask([node], "tallies", (question,), {}) for node in holders)
+        asked = (self._ask([node], _TALLIES, question, {}) for node in holders)
         return {number: tally for found in await asyncio.gather(*asked) for number, tally in found.items()}
 
     async def get(self, question: str, number: int) -> Part | None:
-        found = await self._ask(self._holders(question, number), "get", (question, number), None)
-        return Part(*found) if found else None
+        return await self._ask(self._holders(question, number), _GET, (question, number), None)
 
     async def claim(self, question: str, number: int) -> bool:
-        return bool(await self._ask(self._holders(question, number), "claim", (question, number), True))
+        return await self._ask(self._holders(question, number), _CLAIM, (question, number), True)
 
     async def put(self, question: str, number: int, part: Part | None) -> None:
-        await self._ask(self._holders(question, number), "put", (question, number, part), None)
+        await self._ask(self._holders(question, number), _PUT, (question, number, part), None)
 
     def _holders(self, question: str, number: int = 0) -> list[Node]:
         nodes = Peers.ranked(question, self._cluster.nodes)[:_HOLDERS]
         return nodes[number % len(nodes) :] + nodes[: number % len(nodes)]
 
-    async def _ask(self, nodes: list[Node], method: str, arguments: tuple[Any, ...], otherwise: Any) -> Any:
+    async def _ask(self, nodes: list[Node], method: Method[R, T], request: R, otherwise: T) -> T:
         try:
-            return _decode(await self._peers.first(nodes, "home", f"board-{method}", _encode(arguments)))
+            return await method.first(self._peers, nodes, request)
         except Unavailable:
             return otherwise
 
 
 def board_handlers(board: Board) -> Mapping[str, Handler]:
-    def serving(method: Callable[..., Awaitable[Any]], arguments: Any) -> Handler:
-        async def handle(body: bytes) -> bytes:
-            return _encode(await method(*_decode(body, type=arguments)))
-
-        return handle
-
     return {
-        "board-tallies": serving(board.tallies, tuple[str]),
-        "board-get": serving(board.get, tuple[str, int]),
-        "board-claim": serving(board.claim, tuple[str, int]),
-        "board-put": serving(board.put, tuple[str, int, Part | None]),
+        **_TALLIES.served_by(board.tallies),
+        **_GET.served_by(lambda request: board.get(*request)),
+        **_CLAIM.served_by(lambda request: board.claim(*request)),
+        **_PUT.served_by(lambda request: board.put(*request)),
     }

@@ -11,11 +11,12 @@ from collections import OrderedDict
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from time import monotonic
+from typing import TypeAlias
 from weakref import WeakValueDictionary
 
-from msgspec import msgpack
-
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
@@ -33,10 +34,13 @@ _SWEEP_SECONDS = 600
 _STANDBY_SECONDS = 120
 _MAX_FINISHED = 10_000
 
-_SYNCS = msgpack.Decoder(list[Sync])
-_REPLIES = msgpack.Decoder(list[Reply])
-_COPIES = msgpack.Decoder(tuple[str, list[Batch], list[int]])
-_RUNS = msgpack.Decoder(list[RunInfo])
+_Copies: TypeAlias = tuple[str, list[Batch], list[int]]
+"""A run's key, its new deposits, and the tasks to forget."""
+
+_SYNC = Method[list[Sync], list[Reply]]("home", "enrich")
+_SYNC_PASSED_ON = Method[list[Sync], list[Reply]]("home", "enrich-passed-on")
+_STANDBY = Method[_Copies, None]("home", "enrich-standby")
+_RUNS = Method[None, list[RunInfo]]("home", "runs")
 
 
 class ClusterCoordinator:
@@ -52,14 +56,14 @@ class ClusterCoordinator:
     async def _send(self, batch: list[Waiting[Sync, Reply]]) -> None:
         messages = [waiting.item for waiting in batch]
         homes = candidates(self._cluster, messages[0].job.id())
-        replies = _REPLIES.decode(await self._peers.first(homes, "home", "enrich", msgpack.encode(messages)))
+        replies = await _SYNC.first(self._peers, homes, messages)
         for waiting, reply in zip(batch, replies, strict=True):
             waiting.answer.set_result(reply)
 
     async def runs(self) -> list[RunInfo]:
         async def ask(node: Node) -> list[RunInfo]:
             with suppress(Unavailable):
-                return _RUNS.decode(await self._peers.call(node, "home", "runs", b""))
+                return await _RUNS.call(self._peers, node, None)
             return []
 
         return [run for runs in await asyncio.gather(*map(ask, self._cluster.nodes)) for run in runs]
@@ -87,8 +91,8 @@ class _Standby:
         self._deposits: OrderedDict[tuple[str, int], tuple[float, Batch]] = OrderedDict()
         self._bytes = 0
 
-    async def keep(self, body: bytes) -> bytes:
-        key, deposits, finished = _COPIES.decode(body)
+    async def keep(self, copies: _Copies) -> None:
+        key, deposits, finished = copies
         for task in finished:
             self._drop((key, task))
         for batch in deposits:
@@ -96,7 +100,6 @@ class _Standby:
             self._deposits[key, batch.id] = monotonic(), batch
             self._bytes += len(batch.deposit)
         self._trim()
-        return b""
 
     def take(self, key: str) -> list[Batch]:
         self._trim()
@@ -129,10 +132,10 @@ class RunHome:
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
-            "enrich": self._sync,
-            "enrich-passed-on": self._sync_here,
-            "enrich-standby": self._standby.keep,
-            "runs": self._runs,
+            **_SYNC.served_by(self._sync),
+            **_SYNC_PASSED_ON.served_by(partial(self._sync, pass_on=False)),
+            **_STANDBY.served_by(self._standby.keep),
+            **_RUNS.served_by(self._runs),
         }
 
     async def sweep(self) -> None:
@@ -144,15 +147,11 @@ class RunHome:
                 if not seat.run and not seat.lock.locked() and monotonic() - seat.checked > _SWEEP_SECONDS:
                     del self._seats[key]
 
-    async def _runs(self, _: bytes) -> bytes:
+    async def _runs(self, _: None) -> list[RunInfo]:
         runs = (seat.run for seat in self._seats.values() if seat.run)
-        return msgpack.encode([info for run in runs if (info := run.info(monotonic()))])
+        return [info for run in runs if (info := run.info(monotonic()))]
 
-    async def _sync_here(self, body: bytes) -> bytes:
-        return await self._sync(body, pass_on=False)
-
-    async def _sync(self, body: bytes, pass_on: bool = True) -> bytes:
-        messages = _SYNCS.decode(body)
+    async def _sync(self, messages: list[Sync], pass_on: bool = True) -> list[Reply]:
         job = messages[0].job
         key = OWNER + job.id()
         seat = self._seats.setdefault(key, _Seat())
@@ -165,11 +164,11 @@ class RunHome:
             replies = [seat.run.sync(message, monotonic()) for message in messages]
             await self._end_if_over(key, seat)
             await self._copy_deposits(key, seat, messages, replies)
-            return msgpack.encode(replies)
+            return replies
         if not pass_on or seat.owner not in self._nodes:
             raise Unavailable("the enrichment run is moving to another node")
         try:
-            reply = await self._peers.call(self._nodes[seat.owner], "home", "enrich-passed-on", body)
+            reply = await _SYNC_PASSED_ON.call(self._peers, self._nodes[seat.owner], messages)
         except Unavailable:
             now = monotonic()
             recent = seat.failing if seat.failing and now - seat.failing[1] < LEASE_SECONDS else (now, now)
@@ -190,9 +189,9 @@ class RunHome:
         ]
         others = [node for node in candidates(self._cluster, key.removeprefix(OWNER)) if node != self._me]
         if deposits and others:
-            copies, seat.finished = msgpack.encode((key, deposits, seat.finished)), []
+            copies, seat.finished = (key, deposits, seat.finished), []
             try:
-                await self._peers.first(others, "home", "enrich-standby", copies)
+                await _STANDBY.first(self._peers, others, copies)
             except Unavailable:
                 for reply in replies:
                     reply.kept_deposit = False

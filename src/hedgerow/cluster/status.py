@@ -12,7 +12,10 @@ from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.replicas.messages import NodeStatus, ask
+from hedgerow.cluster.replicas.messages import (
+    STATUS,
+    NodeStatus,
+)
 from hedgerow.cluster.secrets import Secrets
 from hedgerow.errors import Unavailable
 
@@ -111,11 +114,7 @@ class Survey:
         return await _answer(lambda: journal.ask_status(self._peers, node)) if node.refs else None
 
     async def _copies(self, node: Node) -> NodeStatus | None:
-        return (
-            await _answer(lambda: ask(self._peers, node, "status", None, NodeStatus))
-            if node.storage
-            else None
-        )
+        return await _answer(lambda: STATUS.call(self._peers, node, None)) if node.storage else None
 
     async def _position(self, node: Node) -> int | None:
         answer = (

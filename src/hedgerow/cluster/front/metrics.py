@@ -13,6 +13,7 @@ import msgspec
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Node
@@ -61,6 +62,9 @@ class _Report(msgspec.Struct, array_like=True):
     """Since the last report, by request and outcome."""
 
 
+_COUNT = Method[_Report, None]("home", "count")
+
+
 class FrontMetrics:
     def __init__(self, me: Node, peers: Peers, waiting: Callable[[], int]) -> None:
         self._me = me
@@ -83,10 +87,10 @@ class FrontMetrics:
             await asyncio.sleep(_REPORT_SECONDS)
             if not report and (self._tallies or self._waiting()):
                 tallies, self._tallies = self._tallies, {}
-                report = msgspec.msgpack.encode(_Report(os.getpid(), monotonic(), self._waiting(), tallies))
+                report = _Report(os.getpid(), monotonic(), self._waiting(), tallies)
             if report:
                 with suppress(Unavailable):
-                    await self._peers.call(self._me, "home", "count", report)
+                    await _COUNT.call(self._peers, self._me, report)
                     report = None
 
     async def text(self) -> bytes:
@@ -104,17 +108,15 @@ class NodeMetrics:
         self._surveyed: tuple[float, asyncio.Task[NodeReport]] | None = None
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {"count": self._count, "metrics": self._text}
+        return {**_COUNT.served_by(self._count), "metrics": self._text}
 
-    async def _count(self, body: bytes) -> bytes:
-        report = msgspec.msgpack.decode(body, type=_Report)
+    async def _count(self, report: _Report) -> None:
         if report.made_at <= self._counted.get(report.pid, 0):
-            return b""
+            return
         self._counted[report.pid] = report.made_at
         self._waiting[report.pid] = monotonic(), report.waiting
         for labels, tally in report.tallies.items():
             self._tallies.setdefault(labels, _Tally()).add(tally)
-        return b""
 
     async def _text(self, _: bytes) -> bytes:
         now = monotonic()

@@ -13,7 +13,11 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, Names
-from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, ask
+from hedgerow.cluster.replicas.messages import (
+    FEED,
+    INSPECT,
+    FeedRequest,
+)
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import RESTART_SECONDS
@@ -117,7 +121,7 @@ class Follower:
         asked_in_pass = self._pass
         try:
             request = FeedRequest(source.feed_id, source.position, self._slots)
-            page = await ask(self._peers, source.node, "feed", request, FeedPage)
+            page = await FEED.call(self._peers, source.node, request)
         except Unavailable:
             source.layout = None
             source.lacking.clear()
@@ -155,7 +159,7 @@ class Follower:
         try:
             data = await self._reader.read_from(node, name)
         except Unavailable:
-            [condition] = (await ask(self._peers, node, "inspect", [name], Inspection)).conditions
+            [condition] = (await INSPECT.call(self._peers, node, [name])).conditions
             if condition == "good":
                 raise
             if condition == "damaged":

@@ -2,21 +2,18 @@
 
 import asyncio
 import shutil
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
 
 from msgspec import msgpack, structs
 
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import read_feed
 from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import NAME_LENGTH, Absent, Bytes, Damaged, passes
-
-T = TypeVar("T")
 
 
 def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
@@ -47,37 +44,28 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     async def feed(request: FeedRequest) -> FeedPage:
         return await asyncio.to_thread(read_feed, disk, request, layout)
 
-    async def status(_: bytes) -> Bytes:
+    async def status(_: None) -> NodeStatus:
         disk.objects.path.mkdir(parents=True, exist_ok=True)
         usage = shutil.disk_usage(disk.objects.path)
-        return msgpack.encode(
-            NodeStatus(
-                **structs.asdict(disk.progress()),
-                whole=disk.whole_layout() == layout,
-                disk_total_bytes=usage.total,
-                disk_free_bytes=usage.free,
-                full=disk.objects.room() <= 0,
-                layout=layout,
-            )
+        return NodeStatus(
+            **structs.asdict(disk.progress()),
+            whole=disk.whole_layout() == layout,
+            disk_total_bytes=usage.total,
+            disk_free_bytes=usage.free,
+            full=disk.objects.room() <= 0,
+            layout=layout,
         )
 
     return {
         "put": put,
         "get": get,
-        "status": status,
-        "epochs": _typed(type(None), lambda _: disk.objects.epochs()),
-        "names": _typed(int, disk.objects.names),
-        "delete": _typed(list[str], disk.delete),
-        "marks": _typed(type(None), lambda _: disk.objects.marks()),
-        "put_mark": _typed(str, disk.objects.put_mark),
-        "delete_marks": _typed(list[str], disk.objects.delete_marks),
-        "inspect": _typed(list[str], inspect),
-        "feed": _typed(FeedRequest, feed),
+        **messages.STATUS.served_by(status),
+        **messages.EPOCHS.served_by(lambda _: disk.objects.epochs()),
+        **messages.NAMES.served_by(disk.objects.names),
+        **messages.DELETE.served_by(disk.delete),
+        **messages.MARKS.served_by(lambda _: disk.objects.marks()),
+        **messages.PUT_MARK.served_by(disk.objects.put_mark),
+        **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
+        **messages.INSPECT.served_by(inspect),
+        **messages.FEED.served_by(feed),
     }
-
-
-def _typed(request: type[T], handle: Callable[[T], Awaitable[object]]) -> Handler:
-    async def handler(body: bytes) -> Bytes:
-        return msgpack.encode(await handle(msgpack.decode(body, type=request)))
-
-    return handler

@@ -16,7 +16,10 @@ from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import unpack
 from hedgerow.cluster.replicas.following import Follower
-from hedgerow.cluster.replicas.messages import Inspection, Progress, ask
+from hedgerow.cluster.replicas.messages import (
+    INSPECT,
+    Progress,
+)
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.errors import Unavailable
@@ -156,7 +159,7 @@ class Keeper:
             if theirs := asking.get(owner.name):
                 safe: set[str] = set()
                 with suppress(Unavailable):
-                    found = await ask(self._peers, owner, "inspect", theirs, Inspection)
+                    found = await INSPECT.call(self._peers, owner, theirs)
                     if found.layout == self._placement.layout:
                         pairs = zip(theirs, found.conditions, strict=True)
                         safe = {name for name, condition in pairs if condition in ("good", "deleted")}

@@ -1,19 +1,12 @@
 """What nodes say to each other's `blobs` role. The body of a `put` is the object's name, then its bytes."""
 
-import asyncio
-from collections.abc import Sequence
-from contextlib import suppress
-from typing import Literal, TypeAlias, TypeVar
+from typing import Literal, TypeAlias
 
 import msgspec
 
-from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Node
-from hedgerow.errors import Unavailable
+from hedgerow.cluster.calls.methods import Method
 
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
-
-T = TypeVar("T")
 
 
 class Read(msgspec.Struct, array_like=True):
@@ -67,20 +60,12 @@ class NodeStatus(Progress, kw_only=True):
     layout: str
 
 
-async def ask(peers: Peers, node: Node, method: str, request: object, reply: type[T]) -> T:
-    answer = await peers.call(node, "blobs", method, msgspec.msgpack.encode(request))
-    return msgspec.msgpack.decode(answer, type=reply)
-
-
-async def ask_each(
-    peers: Peers, nodes: Sequence[Node], method: str, request: object, reply: type[T]
-) -> dict[str, T]:
-    """The replies of the nodes that can be reached, by name."""
-    replies: dict[str, T] = {}
-
-    async def one(node: Node) -> None:
-        with suppress(Unavailable):
-            replies[node.name] = await ask(peers, node, method, request, reply)
-
-    await asyncio.gather(*map(one, nodes))
-    return replies
+STATUS = Method[None, NodeStatus]("blobs", "status")
+EPOCHS = Method[None, list[int]]("blobs", "epochs")
+NAMES = Method[int, list[str]]("blobs", "names")
+DELETE = Method[list[str], None]("blobs", "delete")
+MARKS = Method[None, list[str]]("blobs", "marks")
+PUT_MARK = Method[str, None]("blobs", "put_mark")
+DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
+INSPECT = Method[list[str], Inspection]("blobs", "inspect")
+FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

@@ -10,7 +10,10 @@ import msgspec
 from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import Inspection, Read, ask
+from hedgerow.cluster.replicas.messages import (
+    INSPECT,
+    Read,
+)
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, passes
@@ -97,6 +100,6 @@ class Reader:
         """Have the holder verify its copy, which puts a damaged one on its list to repair."""
         try:
             with suppress(Unavailable):
-                await ask(self._peers, node, "inspect", [name], Inspection)
+                await INSPECT.call(self._peers, node, [name])
         finally:
             del self._reports[node.name, name]

@@ -4,10 +4,19 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import Inspection, ask_each
+from hedgerow.cluster.replicas.messages import (
+    DELETE,
+    DELETE_MARKS,
+    EPOCHS,
+    INSPECT,
+    MARKS,
+    NAMES,
+    PUT_MARK,
+)
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import Writer
@@ -18,6 +27,7 @@ from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
 DELETE_BATCH = 5000
 AUDIT_BATCH = 256
 
+R = TypeVar("R")
 T = TypeVar("T")
 
 
@@ -58,24 +68,24 @@ class ReplicatedObjects(Local):
         return self._own.place(name) if self._own else None
 
     async def epochs(self) -> list[int]:
-        return sorted(set().union(*await self._ask_all("epochs", None, list[int])))
+        return sorted(set().union(*await self._ask_all(EPOCHS, None)))
 
     async def names(self, epoch: int) -> list[str]:
-        return sorted(set().union(*await self._ask_all("names", epoch, list[str])))
+        return sorted(set().union(*await self._ask_all(NAMES, epoch)))
 
     async def delete(self, names: Sequence[str]) -> None:
         for start in range(0, len(names), DELETE_BATCH):
-            await self._ask_all("delete", list(names[start : start + DELETE_BATCH]), type(None))
+            await self._ask_all(DELETE, list(names[start : start + DELETE_BATCH]))
 
     async def marks(self) -> list[str]:
-        return sorted(set().union(*await self._ask_most("marks", None, list[str])))
+        return sorted(set().union(*await self._ask_most(MARKS, None)))
 
     async def put_mark(self, name: str) -> None:
         """Marks go to every machine, so that each disk says whose it is. The next stamp does for repair."""
-        await self._ask_most("put_mark", name, type(None))
+        await self._ask_most(PUT_MARK, name)
 
     async def delete_marks(self, names: Sequence[str]) -> None:
-        await self._ask_all("delete_marks", list(names), type(None))
+        await self._ask_all(DELETE_MARKS, list(names))
 
     async def audit(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node hash its copies of these objects. Damaged ones are then repaired."""
@@ -84,7 +94,7 @@ class ReplicatedObjects(Local):
         distinct = list(found)
         for start in range(0, len(distinct), AUDIT_BATCH):
             batch = distinct[start : start + AUDIT_BATCH]
-            replies = await ask_each(self._peers, nodes, "inspect", batch, Inspection)
+            replies = await INSPECT.each(self._peers, nodes, batch)
             nodes = [
                 node for node in nodes if node.name in replies or not self._peers.is_suspect(node, "blobs")
             ]
@@ -98,15 +108,15 @@ class ReplicatedObjects(Local):
                 copies.unreachable = [node for node in owners if node not in held]
         return found
 
-    async def _ask_all(self, method: str, request: object, reply: type[T]) -> list[T]:
-        replies = await ask_each(self._peers, self._placement.nodes, method, request, reply)
+    async def _ask_all(self, method: Method[R, T], request: R) -> list[T]:
+        replies = await method.each(self._peers, self._placement.nodes, request)
         if not replies:
             raise Unavailable("no storage node can be reached")
         return list(replies.values())
 
-    async def _ask_most(self, method: str, request: object, reply: type[T]) -> list[T]:
+    async def _ask_most(self, method: Method[R, T], request: R) -> list[T]:
         nodes = self._placement.nodes
-        replies = await ask_each(self._peers, nodes, method, request, reply)
+        replies = await method.each(self._peers, nodes, request)
         if len({node.zone for node in nodes if node.name in replies}) < self._placement.majority:
             raise Unavailable("too few zones can be reached to tell whose the objects are")
         return list(replies.values())

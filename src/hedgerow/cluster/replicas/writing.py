@@ -9,7 +9,9 @@ from typing import Any
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import Inspection, ask
+from hedgerow.cluster.replicas.messages import (
+    INSPECT,
+)
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
@@ -43,7 +45,7 @@ class Writer:
             if node.name == self._me.name:
                 conditions = await self._disk.inspect([name])
             else:
-                conditions = (await ask(self._peers, node, "inspect", [name], Inspection)).conditions
+                conditions = (await INSPECT.call(self._peers, node, [name])).conditions
             if conditions != ["good"]:
                 raise Unavailable(f"{node.name} lost object {name} while it was being stored")
 

@@ -1,0 +1,62 @@
+"""A typed call between nodes. It is declared once, and both its caller and its handler are checked against that."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import cached_property
+from typing import Any, Generic, TypeVar, get_args
+
+from msgspec import msgpack
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.config import Node, Role
+from hedgerow.errors import Unavailable
+
+Request = TypeVar("Request")
+Answer = TypeVar("Answer")
+
+
+class Method(Generic[Request, Answer]):
+    """Such as `Method[int, list[str]]("blobs", "names")`. The request and the answer travel as MessagePack."""
+
+    __orig_class__: Any
+    """Python sets this to the class with its type arguments, after `__init__`."""
+
+    def __init__(self, role: Role, name: str) -> None:
+        self._role = role
+        self._name = name
+
+    @cached_property
+    def _requests(self) -> msgpack.Decoder[Request]:
+        return msgpack.Decoder(get_args(self.__orig_class__)[0])
+
+    @cached_property
+    def _answers(self) -> msgpack.Decoder[Answer]:
+        return msgpack.Decoder(get_args(self.__orig_class__)[1])
+
+    async def call(self, peers: Peers, node: Node, request: Request) -> Answer:
+        return self._answers.decode(await peers.call(node, self._role, self._name, msgpack.encode(request)))
+
+    async def first(self, peers: Peers, nodes: Sequence[Node], request: Request) -> Answer:
+        """The answer of the first node that gives one."""
+        return self._answers.decode(await peers.first(nodes, self._role, self._name, msgpack.encode(request)))
+
+    async def each(self, peers: Peers, nodes: Sequence[Node], request: Request) -> dict[str, Answer]:
+        """The answers of the nodes that can be reached, by name."""
+        answers: dict[str, Answer] = {}
+
+        async def ask(node: Node) -> None:
+            with suppress(Unavailable):
+                answers[node.name] = await self.call(peers, node, request)
+
+        await asyncio.gather(*map(ask, nodes))
+        return answers
+
+    def served_by(self, function: Callable[[Request], Awaitable[Answer]]) -> dict[str, Handler]:
+        """An entry for a role's handlers."""
+
+        async def handle(body: bytes) -> bytes:
+            return msgpack.encode(await function(self._requests.decode(body)))
+
+        return {self._name: handle}
