@@ -4,6 +4,12 @@ That is the whole of the source. Whatever else it holds, the target has seen, an
 that neither side knows a rival of is held as it is, unread. Of the others, the target holds the positions that it
 needs, and stores a revision only for cells where both sides have something to say. No row is ever stored again.
 
+Why that is right. A commit is a set of segments that never change, so the union of two commits is wrong only where two
+segments have something for the same cell. Such rivals are found when the later of them is written, since it asks the
+index about every segment before it in the log, on any branch. So a merge knows which segments it must read, and the
+merge rules decide those cells. They need no common ancestor, since each revision names what it supersedes. The target
+may move while this is planned: `draft` says why a plan whose premises still hold is right at the new head too.
+
 Each segment is planned as a part with premises of its own, so a merge that proves stale plans only the parts again
 that have.
 """
