@@ -48,6 +48,9 @@ Now a replace, or an import that was half duplicate, merges with no probe and no
 
 ## Wrong guesses
 
+- A kept part of values was thrown away if this merge planned its rows again, and we thought that enough. But another merge could take
+  those rows in first, masking some out, and the kept part then put values where no row was: a dropped key. One racing test failed 3 runs in 60.
+  A part of values now rests on its rows' segments too.
 - We expected to need overlap remembered by position, as a stored fact. Once premises were narrow, the usual crowds settled in
   two rounds, and a plan's probe was cheap enough to repeat.
 - A merge passed on only the segments that its source *held*, not those that it had merely seen. That was in 0.3.0 too: merging an

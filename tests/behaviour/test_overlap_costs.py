@@ -1,5 +1,6 @@
 """What overlapping work stores and plans follows its change. These count bytes and plans, and time nothing."""
 
+import asyncio
 import os
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ import pytest
 from msgspec import msgpack
 
 import hedgerow
+from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.merges import Merge
 
 
@@ -99,3 +101,25 @@ def test_entries_of_the_log_that_changed_places_are_noticed(tmp_path):
         with pytest.raises(hedgerow.HedgerowError, match="not the one that the commit holds"):
             read(damaged.snapshot(head))
     assert {finding.object for finding in damaged.check().findings} == {"segment 1", "segment 2"}
+
+
+def test_a_mended_merge_follows_rows_that_another_merge_has_masked_out(folder):
+    main, team = folder.create_branch("main"), folder.create_branch("team")
+    folder.create_branch("abandoned").import_rows({"id": ["b"]})  # So that the team's rows have a rival.
+    rows_alone = team.import_rows({"id": ["a", "b"]}).id
+    team.attach("p", {"id": ["a", "b"], "k": [1, 2]})
+    land, overtaking = Draft.land, [True]
+
+    def overtake():
+        main.import_rows({"id": ["a"]})
+        folder.merge(rows_alone, "main")
+
+    async def land_late(draft, *args):
+        if overtaking and overtaking.pop():
+            await asyncio.to_thread(overtake)
+        return await land(draft, *args)
+
+    with patch.object(Draft, "land", land_late):
+        commit = folder.merge("team", "main")
+    assert (commit.added, commit.unchanged) == (2, 0)
+    assert folder.snapshot("main").get(["a", "b"])["p/k"].to_pylist() == [1, 2]

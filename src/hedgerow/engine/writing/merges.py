@@ -179,12 +179,11 @@ class _Planner:
         async def plan(number: int) -> None:
             parts[number] = part = _Part(self._draft.part(), set())
             await take(part, number, segments[number])
-            await part.draft.watch(np.array([number]))
+            # Where values go depends on how their rows are taken in, be it by this merge or by one that overtakes it.
+            await part.draft.watch(np.array([number, *(part.row_segments & self._states.keys())]))
             self._see(part.draft, number)
-            if len(segments) > 1:
-                await asyncio.sleep(
-                    0
-                )  # Other requests get their turn, even if all that this reads is at hand.
+            if len(segments) > 1:  # Other requests get their turn, even if all that this reads is at hand.
+                await asyncio.sleep(0)
 
         await map_eagerly(plan, lacking, _SEGMENTS_AT_ONCE)
         for number in sorted(parts):
