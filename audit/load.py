@@ -278,7 +278,9 @@ def work(url, folder, seconds, processes=2, pace=1.0, started=lambda: None):
     arguments = (url, tokens, folder, run, seconds, pace)
     spawn = multiprocessing.get_context("spawn")
     ready = spawn.Barrier(processes + 1, timeout=PATIENCE)
-    children = [spawn.Process(target=process, args=(n, ready, *arguments)) for n in range(processes)]
+    children = [
+        spawn.Process(target=process, args=(n, ready, *arguments), daemon=True) for n in range(processes)
+    ]
     for child in children:
         child.start()
     ready.wait()
