@@ -224,6 +224,19 @@ class Checker:
                 self.states[top] = first
         return self.states[commit]
 
+    def was_reverted(self, source, head):
+        """Whether a merge of this very commit stands reverted."""
+        if source not in self.reverted:
+            return False
+        reverts = set()
+        while op := self.commits.get(head):
+            if op["request"]["do"] == "revert" and head not in reverts:
+                reverts.add(op["request"]["commit"])
+            elif op["answer"]["parents"][1:] == [source] and head in reverts:
+                return True
+            head = op["answer"]["parents"][0]
+        return False
+
     def refusals(self, op, during):
         """Every refusal that some state during the call would justify."""
         request, family = op["request"], family_of(op["request"]["ref"])
@@ -232,6 +245,8 @@ class Checker:
             yield {"error": "NotFound"}
         for head, source in itertools.product(self.heads(request["ref"], during), sources):
             others = [self.state(commit) for commit in self.inputs(request, source)]
+            if self.was_reverted(source, head):
+                yield {"error": "Conflict", "total": 1, "cells": [["", ""]]}
             try:
                 after = model.visible(model.apply(request, op["id"], self.state(head), others))
                 if op["by"] == "writer" and not self.visible(head).items() <= after.items():
@@ -246,6 +261,10 @@ class Checker:
                 yield answer
 
     def outcomes(self):
+        reverted = (
+            self.commits[op["request"]["commit"]] for op in self.done if op["request"]["do"] == "revert"
+        )
+        self.reverted = {source for op in reverted for source in op["answer"]["parents"][1:]}
         for op in sorted(self.ops.values(), key=lambda op: op["end"]):
             request, answer = op["request"], op.get("answer", {})
             for denial in op.get("denials", []):
@@ -256,6 +275,8 @@ class Checker:
                     "delete": ["NotMerged"],
                     "pin": ["AlreadyExists"] * (True in self.exists(request["ref"], op)),
                 }
+                if "version" in request and not self.visible(request["source"]):
+                    fair["pin"].append("NotFound")  # an empty branch lacks the filter's column
                 self.demand(error(answer) in [None, *fair.get(request["do"], [])], "errors", op)
             elif error(answer):
                 self.demand(
@@ -263,6 +284,10 @@ class Checker:
                 )
             elif answer:
                 self.counts(op, request, answer)
+                into, *sources = answer["parents"]
+                self.demand(
+                    not any(self.was_reverted(s, into) for s in sources), "merges", "was reverted:", op
+                )
 
     def counts(self, op, request, answer):
         before, after = self.visible(answer["parents"][0]), self.visible(answer["id"])
@@ -307,7 +332,7 @@ class Checker:
             self.demand(
                 not wrong, "contents", where, "read:", [(w, list(w) in answer["cells"]) for w in wrong]
             )
-            tally = Counter(cell[1:] for cell in seen)
+            tally = Counter(cell[2:] for cell in seen)
             counts = [tally[cell] * size for cell in [(), *((key,) for key in samples.KEYS)]]
             self.demand(answer["counts"] == counts, "contents", where, answer["counts"], "should be", counts)
             self.demand(answer.get("missing") in (None, counts[0] - counts[1]), "contents", where, "missing")
@@ -360,7 +385,7 @@ def figures(events):
             landed.setdefault(event["op"], event["end"])
     times = sorted(end for end in landed.values() if end < finish)
     gaps = sorted(((round(b - a, 2), a) for a, b in itertools.pairwise(times)), reverse=True)
-    timeouts = sum(bool(e.get("patient")) and error(e["answer"]) == "Unavailable" for e in events)
+    timeouts = sum(e["kind"] == "op" and e["end"] - e["start"] > 59 for e in events)
     return {
         "calls": len(events),
         "timeouts": timeouts,

@@ -133,10 +133,7 @@ class Client:
 
     def send(self, op, request, token="admin", store=None, **facts):
         """One attempt. A request's `via` is the op id that made its branch, whose replay gives a handle."""
-        facts |= {
-            "patient": store is None,
-            "by": token if self.tokens.get(token) else "",
-        }  # a folder has none
+        facts["by"] = token if self.tokens.get(token) else ""  # a folder has none
         store = store or self.store(token)
 
         def branch():

@@ -44,13 +44,13 @@ def in_sight(state, cell):
 
 
 def visible(state):
-    """{(block,) or (block, key): value}, as a reader sees it."""
-    return {c[::2]: held.now.value for c, held in state.items() if held.now and in_sight(state, c)}
+    """The values of the cells that a reader sees."""
+    return {c: held.now.value for c, held in state.items() if held.now and in_sight(state, c)}
 
 
-def scanned(seen, blocks=None):
+def scanned(seen):
     """What samples.summary gives for these visible cells."""
-    blocks = sorted(c[0] for c in seen if len(c) == 1) if blocks is None else sorted(blocks)
+    blocks, seen = sorted(c[0] for c in seen if len(c) == 1), {c[::2]: v for c, v in seen.items()}
     return [
         [b, seen.get((b,)), *(None if seen.get((b, k)) == NULL else seen.get((b, k)) for k in KEYS)]
         for b in blocks
@@ -62,13 +62,18 @@ def lineage(revision):
 
 
 def superseded(held, new, op):
-    lifted = {r for r in held.removals if r.value == new or new in r.past}
+    lifted = {r for r in held.removals if r.value == new}
     past = lineage(held.now).union(*({r.name} | r.past for r in lifted))
-    return Cell(Revision(new, frozenset([op if past else new]), past), held.removals - lifted)
+    is_first = not past and not any(new in r.past for r in held.removals)
+    return Cell(Revision(new, frozenset([new if is_first else op]), past), held.removals - lifted)
 
 
 def removed(held, op):
-    return Cell(None, held.removals | {Removal(op, held.now.value, lineage(held.now))}) if held.now else held
+    return (
+        Cell(None, held.removals | {Removal(f"removal by {op}", held.now.value, lineage(held.now))})
+        if held.now
+        else held
+    )
 
 
 def write(state, cells, new, replace, op):
@@ -77,7 +82,9 @@ def write(state, cells, new, replace, op):
         held = state.get(cell, EMPTY)
         if held.now and held.now.value == new:
             if not replace:
-                after[cell] = held._replace(now=held.now._replace(names=held.now.names | {new}))
+                after[cell] = held._replace(
+                    now=held.now._replace(names=held.now.names | ({new} - held.now.past))
+                )
         elif not replace and (held.now or any(r.value == new for r in held.removals)):
             clashes.append(cell)
         else:
@@ -143,7 +150,7 @@ def revert(state, parent, commit, op):
             continue
         held = removed(state.get(cell, EMPTY), op)
         if before is not None:
-            held = superseded(held, before, op)
+            held = superseded(held._replace(now=state.get(cell, EMPTY).now), before, op)
         after[cell] = held
     if clashes:
         raise Refused("Conflict", clashes)
