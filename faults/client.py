@@ -131,9 +131,8 @@ def _describe(answer: Any) -> Reply:
         case hedgerow.Conflict():
             listed = answer.cells.to_pylist()
             cells = tuple((cell["id"] or "", samples.column_of(cell)) for cell in listed)
-            sides = tuple((cell["into_value"], cell["source_value"]) for cell in listed)
-            only_keys = all(cell["key"] for cell in listed)
-            return Reply(error="Conflict", total=answer.total, cells=cells, sides=sides if only_keys else ())
+            sides = tuple((c["into_value"], c["source_value"]) if c["key"] else (None, None) for c in listed)
+            return Reply(error="Conflict", total=answer.total, cells=cells, sides=sides)
         case hedgerow.HedgerowError():
             return Reply(error=type(answer).__name__, message=str(answer))
         case Exception():

@@ -153,9 +153,16 @@ def _names(op: Operation, outcome: Outcome) -> bool:
     named = set(op.reply.cells)
     if not (named and named <= cells.keys() and len(named) >= min(len(cells), LISTED_CONFLICTS)):
         return False
-    for cell, sides in list(zip(op.reply.cells, op.reply.sides, strict=False))[::CHECKED_SIDES_STEP]:
+    # Values become text where types vary. All keys here have one type, so that takes a row among the cells.
+    may_be_text = any(column == samples.ROW for _, column in named)
+    of_keys = [
+        pair for pair in zip(op.reply.cells, op.reply.sides, strict=False) if pair[0][1] != samples.ROW
+    ]
+    for cell, sides in of_keys[::CHECKED_SIDES_STEP]:
         number, variants = cells[cell]
-        if sides != tuple(samples.value_of(cell[1], number, variant) for variant in variants):
+        expected = tuple(samples.value_of(cell[1], number, variant) for variant in variants)
+        as_text = tuple(None if value is None else str(value) for value in expected)
+        if sides != expected and not (may_be_text and sides == as_text):
             return False
     return True
 

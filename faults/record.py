@@ -59,7 +59,7 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=
     suppressed: int = 0
     total: int = 0  # conflicts
     cells: tuple[tuple[str, str], ...] = ()  # conflicts: sample id and column
-    sides: tuple[tuple[int | None, int | None], ...] = ()  # their values, if all are keys
+    sides: tuple[tuple[int | str | None, int | str | None], ...] = ()  # their values, and None for a row's
     last_head: str = ""  # of a deleted branch
     rows: int = 0
     columns: tuple[tuple[str, int, int], ...] = ()  # name, count, checksum

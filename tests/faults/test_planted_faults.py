@@ -188,6 +188,10 @@ LIES = {
         5,
         lie("conflict", sides=lambda steps: tuple(pair[::-1] for pair in steps["conflict"].reply.sides)),
     ),
+    "values of one type become text": (
+        5,
+        lie("conflict", sides=lambda steps: tuple(tuple(map(str, p)) for p in steps["conflict"].reply.sides)),
+    ),
 }
 
 
@@ -197,6 +201,19 @@ def test_a_lie_in_the_record_is_caught(honest, name):
     calls = record.load(honest)
     plant(calls, dict(zip(SCRIPT, calls, strict=False)))
     assert promise in broken(check(calls))
+
+
+def test_values_that_are_text_beside_a_conflict_of_rows_are_checked(tmp_path):
+    steps = {step: SCRIPT[step] for step in ("trunk", "seed", "branch", "import", "theirs", "ours")}
+    steps |= {"other rows": Request("import", TRUNK, blocks=((TWO, 2),)), "conflict": SCRIPT["conflict"]}
+    play(tmp_path, steps)
+    assert verdict(tmp_path).violations == []
+    calls = record.load(tmp_path / "record")
+    by_step = dict(zip(steps, calls, strict=False))
+    sides = by_step["conflict"].reply.sides
+    assert {type(value) for pair in sides for value in pair} == {str, type(None)}
+    lie("conflict", sides=tuple(pair[::-1] for pair in sides))(calls, by_step)
+    assert 5 in broken(check(calls))
 
 
 @pytest.mark.parametrize("force", [True, False], ids=["forced", "merged"])
