@@ -51,6 +51,8 @@ Now a replace, or an import that was half duplicate, merges with no probe and no
 - A kept part of values was thrown away if this merge planned its rows again, and we thought that enough. But another merge could take
   those rows in first, masking some out, and the kept part then put values where no row was: a dropped key. One racing test failed 3 runs in 60.
   A part of values now rests on its rows' segments too.
+  The fault checker met it too, as a revert that removed 21 and not 28. The revert was right, and had found seven keys missing. A replay of
+  its 29 commits was right in order, and wrong with that one merge overtaken. So a test now overtakes plans on purpose: 13 of 60 seeds catch this.
 - We expected to need overlap remembered by position, as a stored fact. Once premises were narrow, the usual crowds settled in
   two rounds, and a plan's probe was cheap enough to repeat.
 - A merge passed on only the segments that its source *held*, not those that it had merely seen. That was in 0.3.0 too: merging an

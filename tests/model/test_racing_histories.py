@@ -1,8 +1,10 @@
 """Threads write and merge at random on a few branches. Then the model recomputes each commit from its parents.
 
+Threads seldom meet at the worst moment, so a second test overtakes plans on purpose, in an order that a seed decides.
 Whatever order the races took, each commit must be what its operation gives on the head that it landed on.
 """
 
+import asyncio
 import os
 import random
 from collections import Counter
@@ -15,7 +17,10 @@ import pytest
 from plain_model import Content, answer_of, are_named, without_nulls
 
 import hedgerow
+from hedgerow.engine.queue import Queues
+from hedgerow.engine.reservation import Reservations
 
+SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "1"))
 THREADS, STEPS = 6, 40
 STEPS_PER_NEW_ID = 2
 """The ids in use slide forward, so that there are always new ones to race for."""
@@ -134,9 +139,50 @@ class Worker:
         return [start, *takewhile(start.__ne__, (commit.id for commit in self.store.log(name)))]
 
 
+class Overtaker(Worker):
+    """Teams bring the same rows, with keys. Between a plan and its landing, it may change the plan's branch."""
+
+    def run(self):
+        rng, self.patience = self.rng, 0
+        for number in range(3):
+            self.ids = [f"s{number}.{i}" for i in range(5)]
+            self.commits, teams = [], [f"{self.name}/{number}.{i}" for i in range(3)]
+            for team in teams:
+                self.store.create_branch(team, source=rng.choice(self.trunks))
+            for _ in range(7):
+                self.change(rng.choice(teams), 0.15)
+            for branch in *self.trunks, rng.choice(teams):
+                self.patience = 2
+                if rng.random() < 0.75:
+                    self.merge(rng.choice([team for team in teams if team != branch]), branch)
+                else:
+                    self.change(branch, 0)
+                self.patience = 0
+        return self.steps
+
+    def change(self, branch, merges):
+        rng, first = self.rng, len(self.steps)
+        ids = rng.sample(self.ids, rng.randint(1, 4))
+        if self.commits and rng.random() < merges:
+            self.merge(rng.choice(self.commits), branch)
+        elif self.undoes and rng.random() < 0.3:
+            self.undo(branch, ids)
+        else:
+            self.import_rows(branch, ids)
+            if rng.random() < 0.7:
+                self.attach(branch, rng.sample(ids, rng.randint(1, len(ids))))
+        self.commits += [step.answer.id for step in self.steps[first:] if not step.heads]
+
+    def overtake(self, branch):
+        patience, self.patience = self.patience, 0
+        for _ in range(self.rng.randint(1, 3) if patience else 0):
+            self.change(branch, 0.7)
+        self.patience = max(0, patience - 1)
+
+
 @pytest.mark.parametrize("undoes", [False, True])
 @pytest.mark.parametrize("spread", [1, 30])
-@pytest.mark.parametrize("number", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "1"))))
+@pytest.mark.parametrize("number", range(SEEDS))
 def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, spread, undoes):
     # An embedded write of more than a few rows then makes several segments, and compares in parts.
     monkeypatch.setattr("hedgerow.format.segment.MAX_ROWS", 70)
@@ -151,7 +197,25 @@ def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, sp
     ]
     with ThreadPoolExecutor(THREADS) as pool:
         steps = [step for done in pool.map(Worker.run, workers) for step in done]
+    verify(store, n, steps, contents)
 
+
+@pytest.mark.parametrize("undoes", [False, True])
+@pytest.mark.parametrize("number", range(10 * SEEDS))
+def test_an_overtaken_plan_is_right_where_it_lands(tmp_path, n, monkeypatch, number, undoes):
+    async def land_late(queues, proposal, land=Queues.land):
+        await asyncio.to_thread(worker.overtake, proposal.name)
+        return await land(queues, proposal)
+
+    monkeypatch.setattr(Queues, "land", land_late)
+    monkeypatch.setattr(Reservations, "request", lambda *_: None)  # It would hold back the second overtaking.
+    store, trunks = hedgerow.connect(tmp_path), [n["left"], n["right"]]
+    contents = {store.snapshot(store.create_branch(trunk).name).id: Content() for trunk in trunks}
+    worker = Overtaker(store, trunks, n["team"], random.Random(number), 1, undoes, contents)
+    verify(store, n, worker.run(), contents)
+
+
+def verify(store, n, steps, contents):
     logs = {name: [commit.id for commit in store.log(name)] for name in store.branches() if n.among([name])}
     landed = [step for step in steps if isinstance(step.answer, hedgerow.Commit)]
     for step in sorted(landed, key=lambda step: step.answer.time):
