@@ -5,12 +5,15 @@ import functools
 import itertools
 import math
 from collections import Counter, defaultdict
+from datetime import datetime
 
 from . import model, samples
 from .client import family_of
 
 UNSAVED = ("Unavailable", "Unauthorized", "Crash")
 COMMITS = ("import", "attach", "remove", "detach", "merge", "revert")
+LISTED = 1000  # cells of a conflict
+CLOCKS_AGREE = 30  # seconds between the client's clock and a right one of the cluster's
 
 
 def error(answer):
@@ -38,7 +41,7 @@ class Checker:
         for step in (self.errors, self.op_ids, self.histories, self.listings, self.order):
             step()
         if not self.violations:  # contents make sense only on a sound history
-            for step in (self.outcomes, self.deletes, self.reads, self.logs, self.gardens):
+            for step in (self.outcomes, self.deletes, self.reads, self.logs, self.gardens, self.stamps):
                 step()
         return self.violations
 
@@ -258,6 +261,10 @@ class Checker:
                         [i, "".join(c[2:])] for c in cells for i in samples.ids(family, c[:1]).to_pylist()
                     ]
                     answer |= {"total": len(named), "cells": sorted(named)[:12]}
+                    if len(named) > LISTED and all(
+                        cell in named for cell in op.get("answer", {}).get("cells", [])
+                    ):
+                        answer["cells"] = op.get("answer", {}).get("cells")  # any of them may come first
                 yield answer
 
     def outcomes(self):
@@ -357,6 +364,11 @@ class Checker:
                 self.demand(
                     commit == self.commits.get(commit["id"], {"answer": commit})["answer"], "op ids", commit
                 )
+
+    def stamps(self):
+        for load, op in itertools.product(self.kinds["load"], self.commits.values()):
+            stamp = datetime.fromisoformat(op["answer"]["time"]).timestamp() - load["unix"] + load["start"]
+            self.demand(op["start"] - CLOCKS_AGREE < stamp < op["end"] + CLOCKS_AGREE, "time", stamp, op)
 
     def gardens(self):
         first = {}

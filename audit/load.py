@@ -56,7 +56,7 @@ class Load(Client):
         name = f"{self.run}/{kind}{number // 2}/trunk{number}"
         if name not in self.trunks:
             self.do(f"{name}/create", do="create", ref=name, source=None)
-            if kind == "bulk":
+            if kind != "few":
                 self.do(f"{name}/protect", do="protect", ref=name)
             else:
                 rows = {"blocks": list(range(8)), "value": 0, "replace": False}
@@ -69,10 +69,10 @@ class Load(Client):
         self.do(f"{name}/create", token, do="create", ref=name, source=trunk)
         return {"ref": name, "via": [f"{name}/create", trunk]}
 
-    def bulk_job(self):
+    def bulk_job(self, kind="bulk", spread=12, speed=5):
         """Imports a range that others overlap, perhaps beside a twin, and merges it into a protected trunk."""
-        trunk = self.trunk("bulk", 40)
-        first = int((time.monotonic() - self.began) % 40 * 5) + random.randrange(12)
+        trunk = self.trunk(kind, 40)
+        first = int((time.monotonic() - self.began) % 40 * speed) + random.randrange(spread)
         blocks, name = list(range(first, first + random.randint(1, 6))), f"{trunk}-{secrets.token_hex(5)}"
         dice, keys = random.random(), random.sample(KEYS, random.randint(1, 2))
 
@@ -99,6 +99,9 @@ class Load(Client):
             return job(name)
         with ThreadPoolExecutor(2) as pool:
             list(pool.map(job, [name, name if dice < 0.15 else name + "-twin"]))
+
+    def large_job(self):
+        self.bulk_job("large", spread=4, speed=0.3)
 
     def contested_job(self):
         """Replaces, removes and reverts on a dozen samples."""
@@ -137,12 +140,12 @@ class Load(Client):
     def watcher(self):
         """Asks one node for a head, as often as it can."""
         if self.trunks:
-            self.head(self.one_node(timeout=0.7), random.choice(self.trunks[-2:]))
+            self.head(self.one_node(timeout=0.7), random.choice(self.trunks[-3:]))
 
     def researcher(self):
         if not self.trunks:
             return
-        trunk, dice = random.choice(self.trunks[-3:]), random.random()
+        trunk, dice = random.choice(self.trunks[-4:]), random.random()
         if dice < 0.2:  # processes race for a pin's name
             name = f"{trunk}-pin{int(time.monotonic() - self.began) // 2}"
             request = {"source": trunk}
@@ -247,6 +250,7 @@ def process(number, ready, *arguments):
     roles = [(role, rest / load.pace) for role, rest in rests.items()] * 2 + [
         ("trespasser", 2),
         ("gardener", 4),
+        ("large_job", 4),
     ]
     roles += [[("collector", 6), ("keeper_of_tokens", 10)], [("archivist", 8)], []][min(number, 2)]
     threads = [threading.Thread(target=load.repeat, args=role) for role in roles]

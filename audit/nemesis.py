@@ -292,7 +292,7 @@ class Nemesis:
     def choose(self, node):
         kinds = ["kill", "pause", "cut_from_peers"] * 2 + ["kill_one_process", "pause_one_process", "slow"]
         kinds += ["cut_from_all", "cut_one_link", "cut_inbound", "lost_replies", "lossy_link"]
-        kinds += ["wrong_clock"] * 2 * node.skewable
+        kinds += ["wrong_clock"] * 5 * node.skewable
         disks = ["empty_disk"] * (6 if node in self.damaged else 2) + ["old_disk"] * 2 * node.old.exists()
         if (node.data / "journal").exists():
             disks += ["foreign_journal", "foreign_index", "foreign_disk"]

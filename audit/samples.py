@@ -13,7 +13,7 @@ SCALE = 10**7
 
 
 def block_size(family):
-    return 100 if family.startswith("bulk") else 1
+    return {"few": 1, "bulk": 100, "large": 2500}[family.rstrip("0123456789")]
 
 
 def numbers(family, blocks):
@@ -28,7 +28,7 @@ def ids(family, blocks):
 def payloads(names, versions):
     """Versions 2n and 2n+1 of a row have one payload, and so share their keys."""
     text = pc.binary_join_element_wise(names, pc.divide(versions, 2).cast(pa.string()), "#")
-    return pc.binary_repeat(text, 4).cast(pa.binary())
+    return pc.binary_repeat(text, 16).cast(pa.binary())
 
 
 def rows(family, blocks, version):
