@@ -36,7 +36,15 @@ async def error_of(world, clock):
 
 @pytest.mark.parametrize("own", [0, HOURS, -HOURS])
 @pytest.mark.parametrize(
-    "errors", [(HOURS, 0, 0), (-HOURS, 0, 0), (HOURS, 0, DEAD), (HOURS, 0, SILENT), (HOURS, HOURS, 0, 0, 0)]
+    "errors",
+    [
+        (HOURS, 0, 0),
+        (-HOURS, 0, 0),
+        (HOURS, 0, DEAD),
+        (HOURS, 0, SILENT),
+        (HOURS, HOURS, 0, 0, 0),
+        (HOURS, HOURS, 0, DEAD, DEAD),
+    ],
 )
 def test_wrong_clocks_are_outvoted(own, errors):
     async def story(world):
@@ -60,6 +68,24 @@ def test_a_front_whose_clock_leaps_for_a_while_keeps_the_time(clocks):
                 for _ in range(20):
                     assert abs(await error_of(world, clock)) < 0.1
                     await asyncio.sleep(1)
+        keeping.cancel()
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("error", [HOURS, -HOURS])
+def test_wrong_clocks_do_not_win_while_right_ones_are_down(size, error):
+    async def story(world):
+        minority = size // 2
+        errors = [error] * minority + [0] * (size - minority)
+        clock = clock_of(world, errors)
+        keeping = asyncio.create_task(clock.keep_forever())
+        await clock.now()
+        errors[-minority:] = [DEAD] * minority
+        for _ in range(20):
+            await asyncio.sleep(7)
+            assert abs(await error_of(world, clock)) < 0.1
         keeping.cancel()
 
     simulate(0, story)

@@ -65,7 +65,11 @@ class Clock:
         await asyncio.shield(self._polling)
 
     async def _poll(self) -> None:
-        """Of two middle times it takes the earlier, since a stamp that is too early does not spread."""
+        """The right time lies between what a majority have reached, and what a majority have not passed.
+
+        If voters are absent, that may be a range. Within it a front keeps the time that it had, or else takes the
+        earliest, since a stamp that is too early does not spread.
+        """
         offsets: list[float] = []
         majority = len(self._voters) // 2 + 1
         asking = [asyncio.create_task(_offset_of(voter)) for voter in self._voters]
@@ -75,10 +79,11 @@ class Clock:
                 if sum(abs(each - median_low(offsets)) <= TOLERANCE_SECONDS for each in offsets) >= majority:
                     break
         abandon(asking)
-        if len(offsets) >= majority:
-            self._offset = median_low(offsets)
-        elif abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
+        if abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
             self._offset = None
+        if len(offsets) >= majority:
+            earliest, latest = sorted(offsets)[-majority], sorted(offsets)[majority - 1]
+            self._offset = earliest if self._offset is None else min(max(self._offset, earliest), latest)
         self._polled_at = time.monotonic()
 
 
