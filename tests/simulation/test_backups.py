@@ -130,7 +130,7 @@ def copy_of(folder):
     return copied
 
 
-def run(seed, settings=()):
+def run(seed, settings=(), spare_the_first=True):
     async def tale(world):
         world.refs = OrderedRefs()
         story, folder, made = Story(world), beside(world, FolderRefs), []
@@ -139,9 +139,10 @@ def run(seed, settings=()):
             while story.running:
                 await story.rest(2)
                 runner, told = Process(folder), set(story.history.told)
-                # Until one has ended, none is killed or so slow that it outlasts the story's processes.
-                runner.latency = world.random.choice([0.001, 0.02, 0.3] if made else [0.001, 0.02])
-                if made and world.random.random() < 0.3:
+                # A spared run is not killed, nor so slow that it outlasts the story's processes.
+                spared = spare_the_first and not made
+                runner.latency = world.random.choice([0.001, 0.02] if spared else [0.001, 0.02, 0.3])
+                if not spared and world.random.random() < 0.3:
                     world.loop.call_later(world.random.expovariate(1), setattr, runner, "alive", False)
                 with suppress(Unavailable):
                     await back_up(lambda: world.random.choice(story.processes), folder, runner)
@@ -154,7 +155,7 @@ def run(seed, settings=()):
         await running
         last = await world.start()
         await back_up(lambda: last, folder)
-        assert made
+        assert made or not spare_the_first
         for each, told in [*world.random.sample(made, min(2, len(made))), (folder, set(story.history.told))]:
             await verify(story.history, each, told)
 
@@ -165,6 +166,12 @@ def run(seed, settings=()):
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_every_backup_is_one_whole_instant(seed, parking, caplog):
     run(seed, parking)
+    assert_no_surprises(caplog)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_so_is_one_that_follows_a_first_run_which_was_killed_or_slow(seed, caplog):
+    run(seed, EAGER_PARKING if seed % 2 else (), spare_the_first=False)
     assert_no_surprises(caplog)
 
 
