@@ -72,3 +72,9 @@ still knows whatever it has said, and echoing old messages, caught three of thos
 not resign. One voter stayed with it, and the better journal could not get a quorum. Such a leader now gives way on seeing a better journal.
 
 The next 12,000 storms of 20 simulated seconds were clean, with 2.1 million writes, 127,000 epochs and 190,000 harmed disks.
+
+**Wrong guess:** that looking at the files once a second covers their deletion. A fault test stalled once, on a loaded machine, after deleting the leader's newest
+checkpoint while one member of three was away. Deleting the checkpoint's draft gives the same stall: the rename fails, the process ends as for any failed write,
+and it returns as no voter, so the cold start waits for the absent member. A missing file says nothing bad of the disk, and memory still has everything. So such a
+checkpoint is now given up and the files inspected, and a rewrite begins again. `test_vanishing_files.py` deletes each kind of file before each step of each kind of write;
+all 15 cases failed before. Other errors still end the process, since after a failed sync nothing is known of the files.

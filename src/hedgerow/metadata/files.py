@@ -12,6 +12,7 @@ import os
 import shutil
 import threading
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -30,6 +31,7 @@ from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
 _PAGE_ROWS = 1000
+_REPLACE_ATTEMPTS = 5
 _SYNCED = os.O_WRONLY | os.O_DSYNC
 """A separate sync would have the thread wait once more for the interpreter's lock."""
 
@@ -135,7 +137,16 @@ class Files:
         self._append(_Record(writes[-1].standing, writes[-1].committed, batches))
 
     def replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
-        """Put this journal in place of the one on disk, which stays whole until then."""
+        """Put this journal in place of the one on disk, which stays whole until then.
+
+        It begins again if a file or the folder is deleted under it.
+        """
+        for _ in range(_REPLACE_ATTEMPTS - 1):
+            with suppress(FileNotFoundError):
+                return self._replace_all(standing, position, rows, batches)
+        return self._replace_all(standing, position, rows, batches)
+
+    def _replace_all(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_folder(self._folder.parent)
         self._generation = self._newest_generation()
@@ -146,13 +157,17 @@ class Files:
         self.damage = None
 
     def begin_checkpoint(self, standing: Standing, position: Position, batches: list[Batch]) -> int:
-        """Start a generation, whose checkpoint will be at `position`. `batches` are all that follow that."""
+        """Start a generation, whose checkpoint will be at `position`. `batches` are all that follow that.
+
+        Writes can go on after a `FileNotFoundError` from this or from `finish_checkpoint`.
+        """
         generation = self._generation + 1
         first = frame(_encode(_Record(standing, position, batches)), 0)
         path = self._path(_BATCHES, generation)
         _publish(path, [first])
+        descriptor = os.open(path, _SYNCED)
         self.close()
-        self._descriptor = os.open(path, _SYNCED)
+        self._descriptor = descriptor
         self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
         return generation
 
@@ -182,10 +197,14 @@ class Files:
         """Whether the files are still where the next start will look, as against deleted or swapped."""
         try:
             current = os.stat(self._path(_BATCHES, self._generation))
+            checkpoints, batches = (
+                _generations(self._folder, _CHECKPOINT),
+                _generations(self._folder, _BATCHES),
+            )
         except OSError:
             return False
         is_ours = os.path.samestat(current, os.fstat(self._descriptor)) and current.st_size == self._offset
-        return is_ours and bool(_generations(self._folder, _CHECKPOINT))
+        return is_ours and bool(checkpoints) and set(range(checkpoints[-1], self._generation)) <= set(batches)
 
     def close(self) -> None:
         if self._descriptor >= 0:

@@ -5,6 +5,7 @@ import logging
 import queue
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeAlias
 
@@ -125,13 +126,22 @@ class Disk:
             self._loop.call_soon_threadsafe(self._synced, letters)
 
     def _checkpoint(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
-        generation = self._files.begin_checkpoint(standing, position, batches)
+        """It is given up if its files are deleted under it. Ending the process could cost the quorum."""
+        try:
+            generation = self._files.begin_checkpoint(standing, position, batches)
+        except FileNotFoundError:
+            return self._end_checkpoint()
 
         def finish() -> None:
-            self._files.finish_checkpoint(generation, position, rows)
-            self._is_checkpointing = False
+            with suppress(FileNotFoundError):
+                self._files.finish_checkpoint(generation, position, rows)
+            self._end_checkpoint()
 
         threading.Thread(target=self._guarded, args=[finish], name="checkpoint", daemon=True).start()
+
+    def _end_checkpoint(self) -> None:
+        self._jobs.put(self._inspect)
+        self._is_checkpointing = False
 
     def _inspect(self) -> None:
         if not self._files.damage and not self._files.are_in_place():
