@@ -57,6 +57,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | --- | --- | --- |
 | [replicas-or-s3](replicas-or-s3.md) | Built-in replicas by default, and S3 as an option. | Stands |
 | [files-or-packs](files-or-packs.md) | Small objects share a file. | Stands |
+| [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
 | [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | Stands |
 | [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
 | [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | Stands |
@@ -73,6 +74,8 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [overload](overload.md) | Requests wait their turn unread. | Stands. Masks and premises changed its reservations. |
 | [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
 | [messages-a-cycle](messages-a-cycle.md) | Fewer messages in a cycle. | In part: claims are still announced, and the relay is gone. |
+| [work-in-a-front](work-in-a-front.md) | Less work for each request, and batched commits in a folder. | Stands |
+| [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands |
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
 | [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | Stands |
