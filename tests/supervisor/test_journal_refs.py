@@ -5,8 +5,11 @@ import os
 import signal
 
 import pytest
-from refs_rig import with_rig
+from refs_rig import eventually, outrun_the_batches, with_rig
 
+from hedgerow.cluster import ports
+from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import BULK_KEYS, Entry, scan_prefix
 from hedgerow.storage.sqlite import SqliteRefs
@@ -94,4 +97,51 @@ async def test_without_a_quorum_nothing_is_answered_and_a_commit_is_not_called_f
     assert [type(each) for each in await asyncio.gather(*calls, return_exceptions=True)] == [Unavailable] * 2
     rig.signal(followers, signal.SIGCONT)
     await rig.write()
+    await rig.check()
+
+
+@with_rig("a")
+async def test_a_commit_whose_reply_is_lost_is_not_sent_again(rig, monkeypatch):
+    await rig.serve()
+    peers, sent = rig.peers, []
+
+    async def lose_the_first_reply(node, role, method, body, call=peers.call):
+        answer = await call(node, role, method, body)
+        if method in ("commit", "get") and answer != NOT_LEADING:
+            sent.append(method)
+            if sent.count(method) == 1:
+                raise Unavailable("the connection was lost")
+        return answer
+
+    await rig.write()
+    monkeypatch.setattr(peers, "call", lose_the_first_reply)
+    refs = JournalRefs(rig.cluster, peers)
+    with pytest.raises(Unavailable, match="connection was lost"):
+        await refs.commit({"x": 0}, {"x": b"1"})
+    assert (await refs.get("x"))[0].value == b"1"
+    assert sent == ["commit", "get", "get"]
+
+
+@with_rig("abc")
+async def test_a_caller_with_the_old_cluster_file_finds_a_leader_at_a_new_address(rig):
+    await rig.serve()
+    await rig.write()
+    rig.kill("c")
+    rig.wipe("c")
+    rig.edit(f"port = {rig.cluster.node('c').ports['front']}", f"port = {ports.reserve(rig.folder, 1)[0]}")
+    await rig.serve()
+
+    if (leader := await rig.leader()) != "c":  # Leave it the best journal of the two that can elect.
+        leading, lagging = (rig.pid(name, "journal") for name in (leader, "ab".replace(leader, "")))
+        os.kill(lagging, signal.SIGSTOP)
+        await outrun_the_batches(rig)
+        os.kill(leading, signal.SIGSTOP)
+        os.kill(lagging, signal.SIGCONT)
+
+        async def leads():
+            return (await rig.member("c")).state == "leading"
+
+        await eventually(leads)
+        os.kill(leading, signal.SIGCONT)
+    await rig.write(5)
     await rig.check()

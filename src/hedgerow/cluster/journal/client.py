@@ -28,6 +28,7 @@ _RECOVERY_SECONDS = 20
 _encode = msgpack.encode
 _ENTRIES = msgpack.Decoder(list[Entry | None])
 _PAGE = msgpack.Decoder(list[tuple[str, Entry]])
+_NODE = msgpack.Decoder(Node | None)
 _REVISION = msgpack.Decoder(int | None)
 
 
@@ -153,9 +154,20 @@ class JournalRefs:
     async def _await_lead(self, node: Node) -> Node:
         while True:
             with suppress(Unavailable):
-                if await self._peers.call(node, "journal", "leads", b"") != NOT_LEADING:
+                if await self._leads(node):
                     return node
+                if (stranger := await self._unknown_leader_of(node)) and await self._leads(stranger):
+                    return stranger
             await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _leads(self, node: Node) -> bool:
+        return await self._peers.call(node, "journal", "leads", b"") != NOT_LEADING
+
+    async def _unknown_leader_of(self, node: Node) -> Node | None:
+        """The leader may have been replaced or moved since this process read the cluster file."""
+        leader: Node | None = _NODE.decode(await self._peers.call(node, "journal", "leader", b""))
+        known = {each.address("journal") for each in (*self._members, self._leader) if each}
+        return leader if leader and leader.address("journal") not in known else None
 
 
 async def ask_status(peers: Peers, node: Node) -> Status:

@@ -80,6 +80,10 @@ class Runner:
         if sender.zone in self._nodes and sender.zone != self._zone:
             self._nodes[sender.zone] = sender
 
+    def leader(self) -> Node | None:
+        """The one that this member follows, at the address from which it last greeted."""
+        return self._nodes.get(self.member.replica.leader or "")
+
     def allow(self, order: Order) -> None:
         self.member.replica.allow(order)
         self.wake()
@@ -168,7 +172,7 @@ class Runner:
         while True:
             self._every_second()
             for _ in range(_SECOND_TICKS):
-                leader = self._nodes.get(replica.leader or "")
+                leader = self.leader()
                 if leader and leader.zone != self._zone and self._peers.is_suspect(leader, "journal"):
                     replica.lose_leader()
                 self.member.tick()

@@ -40,7 +40,10 @@ class Service:
 
     def prompts(self) -> Mapping[str, Prompt]:
         refs = {"get": self._get, "scan": self._scan, "commit": self._commit}
-        return {**refs, "alive": _alive, "greeting": self._greeting}
+        return {**refs, "alive": _alive, "greeting": self._greeting, "leader": self._leader}
+
+    def _leader(self, _: bytes, reply: Reply) -> None:
+        reply(_encode(self._runner.leader()))
 
     def _greeting(self, body: bytes, reply: Reply) -> None:
         self._runner.on_greeting(body)
