@@ -81,6 +81,8 @@ class Checker:
                     self.demand(op.setdefault("answer", answer) == answer, "op ids", op, "then", event)
                 elif error(answer) == "Unauthorized":
                     op.setdefault("denials", []).append(event)
+                else:
+                    op["may still land"] = True
         for event in self.kinds["result"]:
             op, answer = self.ops.get(event["op"], {"end": math.inf}), event["answer"]
             if answer is None:
@@ -88,6 +90,9 @@ class Checker:
             elif "text" in event:
                 self.demand(error(answer) == "Unavailable", "errors", event)
             else:
+                if op.get("may still land"):
+                    op["end"] = min(op["end"], event["end"])
+                    op.setdefault("answer", answer)
                 self.demand(answer == op.get("answer"), "op ids", op, "but", event)
         for op in self.ops.values():
             self.demand("answer" in op or "denials" in op, "recovery", "never answered:", op)

@@ -141,12 +141,12 @@ def merge(into, source, prefer, op):
 
 def revert(state, parent, commit, op):
     after, clashes = dict(state), []
-    for cell in commit:
+    for cell in sorted(commit, key=len):
         before, made, now = value(parent, cell), value(commit, cell), value(state, cell)
         if before == made or now == before:
             continue
-        if now != made:
-            clashes.append(cell)
+        if now != made:  # as in a merge, a key that is out of sight refuses nothing
+            clashes += [cell] * (len(cell) == 1 or in_sight(after, cell))
             continue
         held = removed(state.get(cell, EMPTY), op)
         if before is not None:
