@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from datetime import UTC, datetime
 from itertools import permutations
 from unittest.mock import patch
 
@@ -86,6 +87,24 @@ def test_wrong_clocks_do_not_win_while_right_ones_are_down(size, error):
         for _ in range(20):
             await asyncio.sleep(7)
             assert abs(await error_of(world, clock)) < 0.1
+        keeping.cancel()
+
+    simulate(0, story)
+
+
+def test_a_new_front_that_cannot_tell_which_clock_is_right_lets_no_expired_token_in():
+    async def story(world):
+        errors = [-HOURS, 0, DEAD]
+        clock = clock_of(world, errors)
+        keeping = asyncio.create_task(clock.keep_forever())
+        long_past, past, future = (datetime.fromtimestamp(START + s, UTC) for s in (-2 * HOURS, -60, 60))
+        assert long_past < await clock.now_against(long_past)
+        assert await clock.now_against(future) < future
+        with pytest.raises(Unavailable):
+            await clock.now_against(past)
+        errors[2] = 0
+        await asyncio.sleep(2)
+        assert past < await clock.now_against(past)
         keeping.cancel()
 
     simulate(0, story)

@@ -20,11 +20,14 @@ _BETWEEN_READS_SECONDS = 0.2
 
 class Tokens:
     def __init__(
-        self, admin_token: str, refs: Callable[[], Refs], now: Callable[[], Awaitable[datetime]]
+        self,
+        admin_token: str,
+        refs: Callable[[], Refs],
+        now_against: Callable[[datetime], Awaitable[datetime]],
     ) -> None:
         self._admin = digest_of(admin_token)
         self._refs = refs
-        self._now = now
+        self._now_against = now_against
         self._valid: dict[bytes, Caller] = {}
         self._as_of = self._last_try = float("-inf")
         self._reading: asyncio.Task[None] | None = None
@@ -42,7 +45,7 @@ class Tokens:
         if digest not in self._valid:
             raise Unauthorized("the token is not valid for this cluster, or has been revoked")
         if (caller := self._valid[digest]).expires:
-            caller.require_valid(await self._now())
+            caller.require_valid(await self._now_against(caller.expires))
         return caller
 
     async def _read(self) -> None:

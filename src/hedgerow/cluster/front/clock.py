@@ -34,6 +34,8 @@ class Clock:
         self._voters = voters
         self._offset: float | None = None
         """The agreed time, less the monotonic clock."""
+        self._doubt = 0.0
+        """How much later it may be, if too few voters have agreed."""
         self._polled_at = float("-inf")
         self._polling: asyncio.Task[None] | None = None
 
@@ -54,10 +56,18 @@ class Clock:
         own, agreed = time.time(), time.monotonic() + self._offset
         return datetime.fromtimestamp(own if abs(own - agreed) <= TOLERANCE_SECONDS else agreed, UTC)
 
+    async def now_against(self, end: datetime) -> datetime:
+        """The time, if it is sure on which side of `end` it lies."""
+        now = await self.now()
+        if self._doubt > TOLERANCE_SECONDS and 0 <= (end - now).total_seconds() < self._doubt:
+            raise Unavailable("too few nodes agree on the time to tell whether the token has expired")
+        return now
+
     async def keep_forever(self) -> None:
         while True:
             await self._poll_once()
-            await asyncio.sleep(TOLERANCE_SECONDS if self._offset is None else _POLL_SECONDS)
+            is_sure = self._offset is not None and self._doubt <= TOLERANCE_SECONDS
+            await asyncio.sleep(_POLL_SECONDS if is_sure else TOLERANCE_SECONDS)
 
     async def _poll_once(self) -> None:
         if self._polling is None or self._polling.done():
@@ -83,7 +93,9 @@ class Clock:
             self._offset = None
         if len(offsets) >= majority:
             earliest, latest = sorted(offsets)[-majority], sorted(offsets)[majority - 1]
-            self._offset = earliest if self._offset is None else min(max(self._offset, earliest), latest)
+            known = (earliest, latest) if self._offset is None else (self._offset, self._offset + self._doubt)
+            self._offset, at_most = (min(max(each, earliest), latest) for each in known)
+            self._doubt = at_most - self._offset
         self._polled_at = time.monotonic()
 
 

@@ -97,7 +97,7 @@ class Front:
         gates = self._memory, writes, reads, lookups, self._others
         self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
         self._clock = Clock.of(cluster, peers)
-        self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now)
+        self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
 
     async def listen(self) -> None:
         tls = self._secrets.server_context() if self._cluster.tls else None
