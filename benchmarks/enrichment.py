@@ -15,7 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 import hedgerow
-import hedgerow.client.enriching.worker
+import hedgerow.client.enrich.worker
 from hedgerow.cluster import local
 from hedgerow.enrich.protocol import SURVEY_ROWS, FindGaps, GetScope, Job, Survey
 

@@ -21,7 +21,7 @@ import psutil
 
 from hedgerow.errors import Unavailable
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "tests/supervisor"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests/cluster"))
 from refs_rig import Rig, group_members
 
 IDLE_S = 20

@@ -18,7 +18,7 @@ import psutil
 import uvloop
 
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.logs import LoggedObjects, records
+from hedgerow.storage.object_logs import LoggedObjects, records
 from hedgerow.storage.objects import Span
 
 MIXES = {

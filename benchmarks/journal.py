@@ -23,11 +23,12 @@ import psutil
 import uvloop
 
 import hedgerow
-from hedgerow.cluster import config, journal, local, setup
+from hedgerow.cluster import journal, local
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.homes import ClusterHomes
-from hedgerow.engine.batch import Proposal
-from hedgerow.engine.log import Fence
+from hedgerow.cluster.journal.homes import ClusterHomes
+from hedgerow.cluster.settings import config, setup
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.landing.batch import Proposal
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.segment import Segment

@@ -20,9 +20,10 @@ from typing import Any
 import pyarrow as pa
 
 import hedgerow
-from hedgerow.cluster import config, local
+from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.settings import config
 from hedgerow.collect import keys
 from hedgerow.format import records
 

@@ -11,7 +11,7 @@ from contextlib import nullcontext
 from unittest.mock import patch
 
 import hedgerow
-from hedgerow.engine.reservation import Reservations
+from hedgerow.engine.landing.reservation import Reservations
 from hedgerow.engine.writing.merges import Merge
 
 

@@ -19,7 +19,7 @@ from traffic import BATCH, CORPUS, Samples, extend, native_build, native_merge, 
 from xxhash import xxh3_128_digest
 
 from hedgerow.bench.data import count_from
-from hedgerow.engine.rowset import ranges
+from hedgerow.engine.data.rowset import ranges
 from hedgerow.format.claims import POSITION_BITS, Claims, Matches, claim_ids
 from hedgerow.index import run
 

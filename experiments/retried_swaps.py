@@ -22,16 +22,17 @@ import uvloop
 from traffic import CORPUS, write
 
 import hedgerow
-from hedgerow.access import OWNER
+from hedgerow.api.access import OWNER
+from hedgerow.api.outcomes import Failure
 from hedgerow.bench.data import count_from
-from hedgerow.client.signing import signed
-from hedgerow.cluster import config, local, setup
+from hedgerow.client.op_ids import signed
+from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.settings import config, setup
 from hedgerow.cluster.worker import open_engine, relayed_refs
-from hedgerow.engine.queue import Queues
+from hedgerow.engine.landing.queue import Queues
 from hedgerow.errors import Unavailable
 from hedgerow.format import pack
-from hedgerow.outcomes import Failure
 from hedgerow.service import messages
 from hedgerow.service.registry import serve
 

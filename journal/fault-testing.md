@@ -93,8 +93,8 @@ The tests that changed with the object logs, the packed index and the two witnes
 | --- | --- |
 | `tests/index/test_shard.py` | **Yes.** The same model, damage and limits under new names. The size of a merged run is still exact. |
 | `check()` names a damaged copy | **Yes.** A flip replaces a cut, since a cut record is missing and not damaged. Node and object are still both demanded. |
-| The damage in `tests/replicas` | **No; tightened.** A zeroed copy had become a flip, and an emptied file a cut. Both are back, for files and for logs. |
-| `tests/supervisor` on gRPC and `Comparer` | **Yes.** The same requests and assertions. One rig has no workers, so its test now supplies `indexing` as it does `whole`. |
+| The damage in `tests/cluster/replicas` | **No; tightened.** A zeroed copy had become a flip, and an emptied file a cut. Both are back, for files and for logs. |
+| `tests/cluster/node` on gRPC and `Comparer` | **Yes.** The same requests and assertions. One rig has no workers, so its test now supplies `indexing` as it does `whole`. |
 | New kinds change what a seed draws | **No; tightened.** The first six draws of the suite's two seeds lost every old disk and all damage to objects. A third run asks for those by name. |
 | Three two-node faults are not held to 3 s | **Yes.** The limit is for one node down, and several faults at once never had it. Every other check applies to them. |
 | The load does not wait for a running `gc()` | **Yes.** The audit's two collections come after it, and are now a violation if they overrun. |
@@ -265,7 +265,7 @@ on separate machines, which was put down to a lost majority.
 
 **Review of `808cc91`.** The check fired 11 times in the ten runs, each after a `delete etcd` on that node.
 With one node of three down and another's `member/snap` unreadable for 1.5 s, writes now go on. All six
-cases of `tests/supervisor/test_lost_files.py` fail without the check for lost files. The newest also fails with either half of
+cases of `tests/cluster/node/test_lost_files.py` fail without the check for lost files. The newest also fails with either half of
 this commit taken out. No probe lost an acknowledged write. Two errors from the folder still stop a member that is needed:
 
 | error | what happens | a fix that worked in a copy |

@@ -222,7 +222,7 @@ with 33 cycles a second of 1,000 samples. None gave a wrong answer or an error, 
 | the whole cluster killed, and started with bad disks | 3 | 3.6 s |
 | several faults at once or in a row | 15 | 6.3 s |
 
-These are small samples. Such runs seldom harm a member while it catches up, so `tests/supervisor/test_catch_up_soak.py` aims at each step of that, with the refs alone.
+These are small samples. Such runs seldom harm a member while it catches up, so `tests/cluster/journal/test_catch_up_soak.py` aims at each step of that, with the refs alone.
 With `HEDGEROW_SOAK_ROUNDS=25` and `HEDGEROW_SOAK_SEED=11`, its 50 rounds lost none of 46,787 writes and needed no operator. Writes resumed
 a median of 1.6 s after the nodes started, and at most 3.8 s.
 

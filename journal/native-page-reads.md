@@ -7,7 +7,7 @@ where a thread waited for a core about as long as it ran. Compare figures only w
 **Problem.** At 10 million rows a folder scanned on one core, in 320 to 460 ms, and 1,000 ids took 57 to 65 ms. Both were Python
 for each page: 7,800 pages in a scan, and about 2,700 in the look-up. Format 2 had changed neither by more than the noise.
 
-**Choice.** `engine/_pages.c` finds a read's pages, reads them and checks them, and gives up the interpreter lock once. It takes
+**Choice.** `engine/data/_pages.c` finds a read's pages, reads them and checks them, and gives up the interpreter lock once. It takes
 only what the system's cache holds. On any trouble at all it gives nothing, and the read goes the old way, which alone knows about
 other copies, repair, slow disks and narrower types. So the fast way has no failures of its own to handle.
 

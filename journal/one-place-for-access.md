@@ -4,9 +4,9 @@
 someone else's name. A token had one of three ranks, and the front checked only that.
 
 **Shape.** Three facts decide a request, and they become known at three times: its target, on arrival; whether that is protected, when the
-operation reads the ref; and whether it supersedes anything, when it has a plan. So `access.py` has every rule, `serve` asks it for a
+operation reads the ref; and whether it supersedes anything, when it has a plan. So `api/access.py` has every rule, `serve` asks it for a
 `Permit` before any handler runs, and the engine shows the later facts to that permit. A request that declares nothing is refused to
-a limited token and on a protected branch. `tests/operating/test_access_table.py` fails until a new request has an entry.
+a limited token and on a protected branch. `tests/cluster/front/test_access_table.py` fails until a new request has an entry.
 
 | where protection is kept | verdict |
 | --- | --- |

@@ -38,7 +38,7 @@ The table had measured steady connections, and the cost that mattered was making
 
 The client had the same flaw: while it waited, it opened a new TLS connection each second to ask whether the node
 was alive. Now the front sends `100 Continue` on the waiting connection every 250 ms, and silence is the signal.
-`http.client` swallows those lines, so the client reads its own responses (`client/connection.py`).
+`http.client` swallows those lines, so the client reads its own responses (`client/http/connection.py`).
 
 ## As built
 

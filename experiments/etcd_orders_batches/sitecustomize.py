@@ -22,9 +22,9 @@ def patch():
     from msgspec.structs import replace
 
     from hedgerow.cluster.journal.runner import Runner
-    from hedgerow.cluster.secrets import Secrets
+    from hedgerow.cluster.settings.secrets import Secrets
     from hedgerow.metadata.messages import Append, Missed
-    from hedgerow.tasks import spawn
+    from hedgerow.util.tasks import spawn
 
     plain_init, plain_send = Runner.__init__, Runner._send
 

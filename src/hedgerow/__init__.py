@@ -1,10 +1,24 @@
-"""hedgerow: a versioned store for training samples. Start with `connect`."""
+"""hedgerow: a versioned store for training samples. Start with `connect`.
+
+Each folder imports only from those below it, which `.importlinter` checks.
+
+    cli                         the `hedgerow` command
+    cluster                     a node's processes, and how they reach each other
+    corpus, torch, bench        files in and out, PyTorch datasets, and the benchmark
+    client                      `Store`, `Branch` and `Snapshot`
+    service                     the requests that a store serves, and their handlers
+    backup, collect, enrich     backups, the garbage collector, and the rules of enrichment
+    engine                      writes, merges and reads: the same in a folder and in a cluster
+    index, metadata             which segments hold an id; the journal that keeps a cluster's refs
+    filters, ordering           conditions on rows, and orders for training
+    format                      the stored bytes
+    storage, values             the interfaces `Refs` and `Objects`; Arrow values
+    api, errors, util           what all of these share
+"""
 
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-# Python refuses to import its thread pools once the main thread has ended, which may be before the first use.
-from hedgerow import threads  # noqa: F401
 from hedgerow.errors import (
     AlreadyExists,
     Conflict,
@@ -19,19 +33,22 @@ from hedgerow.errors import (
     WrongStore,
 )
 
+# Python refuses to import its thread pools once the main thread has ended, which may be before the first use.
+from hedgerow.util import threads  # noqa: F401
+
 if TYPE_CHECKING:
+    from hedgerow.api.differences import Origin
+    from hedgerow.api.outcomes import Commit, RefInfo
+    from hedgerow.api.report import EnrichmentReport
     from hedgerow.client.snapshot import Snapshot
     from hedgerow.client.store import Branch, Store, accept_refs, connect, restore
-    from hedgerow.differences import Origin
-    from hedgerow.outcomes import Commit, RefInfo
-    from hedgerow.report import EnrichmentReport
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
         **dict.fromkeys(("Branch", "Store", "accept_refs", "connect", "restore"), "client.store"),
-        **dict.fromkeys(("Commit", "RefInfo"), "outcomes"),
-        "EnrichmentReport": "report",
-        "Origin": "differences",
+        **dict.fromkeys(("Commit", "RefInfo"), "api.outcomes"),
+        "EnrichmentReport": "api.report",
+        "Origin": "api.differences",
     }
 
     def __getattr__(name: str) -> object:

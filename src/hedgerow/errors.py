@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     import pyarrow as pa
 
-    from hedgerow.report import EnrichmentReport
+    from hedgerow.api.report import EnrichmentReport
 
 
 class HedgerowError(Exception):

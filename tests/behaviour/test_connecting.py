@@ -8,8 +8,8 @@ from contextlib import suppress
 import pytest
 
 import hedgerow
-from hedgerow.client import remote
-from hedgerow.cluster import secrets
+from hedgerow.client.http import remote
+from hedgerow.cluster.settings import secrets
 from hedgerow.service.messages import GetRef
 
 

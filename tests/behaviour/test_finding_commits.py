@@ -7,7 +7,7 @@ import pytest
 from lab import table
 
 from hedgerow import InvalidInput, NotFound
-from hedgerow.limits import short_commit_id
+from hedgerow.api.limits import short_commit_id
 
 TICK = timedelta(microseconds=1)
 

@@ -6,7 +6,7 @@ from lab import column, counts, numbered, refused, table
 
 import hedgerow
 from hedgerow import Conflict
-from hedgerow.engine.segments import Segments
+from hedgerow.engine.data.segments import Segments
 
 IDS = numbered(160)
 MEGABYTES = pa.array([bytes(1 << 20)] * len(IDS))

@@ -106,7 +106,7 @@ store.gc()
 
 @pytest.mark.parametrize("changes", range(0, 20, 2))
 def test_an_embedded_collection_survives_kill_9(tmp_path, changes, monkeypatch):
-    monkeypatch.setattr("hedgerow.engine.lease.LAPSE_SECONDS", 0.2)
+    monkeypatch.setattr("hedgerow.engine.coordination.lease.LAPSE_SECONDS", 0.2)
     store = hedgerow.connect(tmp_path)
     store.create_branch("main").import_rows(rows("a"))
     store.branch("main").import_rows(rows("a", "b"))

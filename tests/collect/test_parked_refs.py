@@ -7,10 +7,11 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.folder import open_folder
+from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import parking
 from hedgerow.collect.routine import Collector
-from hedgerow.engine import directory, tables
+from hedgerow.engine import sorted_tables
+from hedgerow.engine.operations import directory
 from hedgerow.engine.writing import naming
 from hedgerow.format import records
 from hedgerow.storage.refs import scan_prefix
@@ -42,8 +43,8 @@ def store(tmp_path, monkeypatch):
     monkeypatch.setattr(Collector, "run", stand_by)
     monkeypatch.setattr(parking, "MAX_RESIDENT", 0)
     monkeypatch.setattr(parking, "IDLE_SECONDS", 0)
-    monkeypatch.setattr(tables, "LEAF_KEYS", 3)
-    monkeypatch.setattr(tables, "FAN_OUT", 2)
+    monkeypatch.setattr(sorted_tables, "LEAF_KEYS", 3)
+    monkeypatch.setattr(sorted_tables, "FAN_OUT", 2)
     monkeypatch.setattr(naming, "PAGE", 4)
     store = hedgerow.connect(tmp_path)
     store.create_branch("main")

@@ -15,8 +15,9 @@ import pytest
 from enrich_rig import calls, environment, ids, load, note, until
 
 import hedgerow
-from hedgerow.cluster import config, local, setup
-from hedgerow.cluster.homes import candidates
+from hedgerow.cluster import local
+from hedgerow.cluster.journal.homes import candidates
+from hedgerow.cluster.settings import config, setup
 from hedgerow.enrich.protocol import GetScope, Job
 
 WORKERS = int(os.environ.get("STORM_WORKERS", "100"))
@@ -87,7 +88,7 @@ def test_storm(cluster, tmp_path, killed_node):
 
 
 if __name__ == "__main__":
-    import hedgerow.client.enriching.worker
+    import hedgerow.client.enrich.worker
 
     store, count = hedgerow.connect(os.environ["HEDGEROW_STORE"]), WORKERS // PROCESSES
     start = threading.Event()

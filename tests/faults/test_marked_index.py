@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from faults.clusters import LoopbackCluster
-from hedgerow.cluster import ports, setup
+from hedgerow.cluster.settings import ports, setup
 
 MARKS = {1: False, 2: True, 3: True}
 ROWS = 300

@@ -17,7 +17,7 @@ from faults.record import Block, Recorder, Request
 from faults.report import judge
 from faults.scenarios import Actor, Plan
 from faults.trial import _longest_gaps
-from hedgerow.engine import bundles
+from hedgerow.engine.data import bundles
 from hedgerow.engine.reading.bundler import Bundler
 
 TRUNK, WORK, PIN, GARDEN = "run/space/main", "run/space/work", "run/space/pin", "run/garden/main"

@@ -18,7 +18,7 @@ import pyarrow as pa
 from fixture_story import Story, digests, log
 
 import hedgerow
-from hedgerow.client.folder import open_folder
+from hedgerow.client.local.folder import open_folder
 from hedgerow.collect import archive, epochs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.reading import bundler

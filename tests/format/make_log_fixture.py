@@ -11,7 +11,7 @@ from pathlib import Path
 
 from make_fixture import FIXTURES
 
-from hedgerow.storage.logs import LoggedObjects
+from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import epoch_of, object_name
 
 LOGS = FIXTURES / "v1-logs.tar.gz"

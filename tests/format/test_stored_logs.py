@@ -7,7 +7,7 @@ import pytest
 from make_log_fixture import LOGS, first_objects, write_logs
 from spec_reader import logged_objects
 
-from hedgerow.storage.logs import LoggedObjects
+from hedgerow.storage.object_logs import LoggedObjects
 
 
 @pytest.fixture(params=["stored", "stored, without indexes", "written now"])

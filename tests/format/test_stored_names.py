@@ -3,7 +3,7 @@
 import pytest
 
 from hedgerow import errors
-from hedgerow.outcomes import Failure
+from hedgerow.api.outcomes import Failure
 from hedgerow.service import handlers, messages, registry  # noqa: F401
 from hedgerow.service.fingerprints import STORED_NAMES, fingerprint
 

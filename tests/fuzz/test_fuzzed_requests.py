@@ -10,10 +10,10 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow.client.connection import Connection
+from hedgerow.api.outcomes import Failure
+from hedgerow.client.http.connection import Connection
 from hedgerow.enrich import protocol
 from hedgerow.filters import parse
-from hedgerow.outcomes import Failure
 from hedgerow.service import changes, messages, questions, wire
 
 ROUNDS = 400

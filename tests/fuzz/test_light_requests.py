@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from hedgerow.engine.intake import take_in
+from hedgerow.engine.operations.intake import take_in
 from hedgerow.errors import InvalidInput
 from hedgerow.service import light_columns, wire
 

@@ -14,10 +14,11 @@ import psutil
 import pytest
 
 import hedgerow
-from hedgerow.cluster import local, ports, setup
-from hedgerow.cluster.config import Cluster
+from hedgerow.cluster import local
 from hedgerow.cluster.replicas import open_objects
-from hedgerow.storage.logs import LoggedObjects
+from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings.config import Cluster
+from hedgerow.storage.object_logs import LoggedObjects
 
 sys.path.append(str(Path(__file__).parents[1] / "storage"))
 from garage_server import GARAGE, garage

@@ -10,8 +10,8 @@ from contextlib import closing
 import pytest
 
 import hedgerow
-from hedgerow.client import folder as folders
 from hedgerow.client import session
+from hedgerow.client.local import folder as folders
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.index import run, table

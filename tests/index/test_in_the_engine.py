@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import hedgerow
-from hedgerow import _native
-from hedgerow.engine import lookup
+from hedgerow.engine.cells import lookup
+from hedgerow.format import _native
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index.shard import Shard
 

@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 from xxhash import xxh3_128_digest
 
-from hedgerow import _native
 from hedgerow.errors import Unavailable
+from hedgerow.format import _native
 from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import chain, cover, run, slots, table

@@ -5,7 +5,7 @@ import inspect
 import pytest
 from journal_world import World
 
-from hedgerow.metadata import election, leadership, member, replica, table
+from hedgerow.metadata import election, key_map, leadership, member, replica
 
 STORM_MILLISECONDS = 20_000
 
@@ -34,7 +34,7 @@ MUTATIONS = {
     "serves before its opening batch": (leadership, "self._chain.committed.epoch == self.epoch", "True"),
     "reads are not confirmed": (member, "reads[0].round <= confirmed", "True"),
     "failed guards are not confirmed": (member, " and flights[0].round <= confirmed", ""),
-    "guards ignore what is in flight": (table, "drafted.get(key) or rows.get(key)", "rows.get(key)"),
+    "guards ignore what is in flight": (key_map, "drafted.get(key) or rows.get(key)", "rows.get(key)"),
 }
 
 

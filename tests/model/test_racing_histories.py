@@ -17,8 +17,8 @@ import pytest
 from plain_model import Content, answer_of, are_named, without_nulls
 
 import hedgerow
-from hedgerow.engine.queue import Queues
-from hedgerow.engine.reservation import Reservations
+from hedgerow.engine.landing.queue import Queues
+from hedgerow.engine.landing.reservation import Reservations
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "1"))
 THREADS, STEPS = 6, 40
@@ -186,7 +186,7 @@ class Overtaker(Worker):
 def test_every_commit_follows_from_its_parents(store, n, monkeypatch, number, spread, undoes):
     # An embedded write of more than a few rows then makes several segments, and compares in parts.
     monkeypatch.setattr("hedgerow.format.segment.MAX_ROWS", 70)
-    monkeypatch.setattr("hedgerow.engine.layouts._PART_BYTES", 2000)
+    monkeypatch.setattr("hedgerow.engine.data.layouts._PART_BYTES", 2000)
     trunks = [n[f"trunk{i}"] for i in range(2 + number % 2)]
     for trunk in trunks:
         store.create_branch(trunk)

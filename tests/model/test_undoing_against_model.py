@@ -380,7 +380,7 @@ def shrink_limits(monkeypatch, rows):
     for module in "format.segment", "engine.writing.undo", "engine.writing.moves":
         monkeypatch.setattr(f"hedgerow.{module}.MAX_ROWS", rows)
     for tail in "SHARED_TAIL", "PRIVATE_TAIL":
-        monkeypatch.setattr(f"hedgerow.engine.batch.{tail}", 6)
+        monkeypatch.setattr(f"hedgerow.engine.landing.batch.{tail}", 6)
 
 
 SHAPES = {"few ids": (3, None), "tiny segments": (7, 3), "large masks": (110, 90)}

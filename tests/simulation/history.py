@@ -5,9 +5,9 @@ from contextlib import suppress
 
 import pyarrow as pa
 
+from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.collect import check, epochs, full
 from hedgerow.errors import NotFound, Unavailable
-from hedgerow.outcomes import Commit, RefOutcome
 from hedgerow.service import messages
 
 PATIENT = 200

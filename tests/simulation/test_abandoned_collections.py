@@ -11,7 +11,7 @@ from world import simulate
 
 from hedgerow.collect import keys
 from hedgerow.collect.routine import ROUND_SECONDS, Collector
-from hedgerow.engine.lease import LAPSE_SECONDS, Lease
+from hedgerow.engine.coordination.lease import LAPSE_SECONDS, Lease
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import records
 from hedgerow.service import messages

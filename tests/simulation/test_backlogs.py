@@ -6,9 +6,9 @@ import pytest
 from history import History
 from world import simulate
 
-from hedgerow.engine import queue
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.landing import queue
 from hedgerow.errors import Unavailable
-from hedgerow.outcomes import Commit
 
 
 def land_backlog(seed, merges, before_call, settings=()):

@@ -11,13 +11,13 @@ from test_collector_races import Lab
 from test_random_histories import Story, assert_no_surprises
 from world import EAGER_PARKING, MemoryRefs, Process, World, _Link, simulate
 
-from hedgerow.access import OWNER
+from hedgerow.api.access import OWNER
+from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.backup import contents, cut, restoring, saving
 from hedgerow.collect import check
 from hedgerow.collect.routine import Collector
 from hedgerow.errors import HedgerowError, NotFound, Unavailable, WrongStore
 from hedgerow.format import records
-from hedgerow.outcomes import Commit, RefOutcome
 from hedgerow.service import messages
 from hedgerow.service.registry import serve
 from hedgerow.storage.refs import Entry

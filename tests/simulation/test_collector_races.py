@@ -8,12 +8,12 @@ import pytest
 from history import History, collect
 from world import simulate
 
+from hedgerow.api.outcomes import Commit
 from hedgerow.collect import epochs, full, keys
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.lease import Lease
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.errors import NotFound, Unavailable
 from hedgerow.format import records
-from hedgerow.outcomes import Commit
 from hedgerow.service import messages
 
 

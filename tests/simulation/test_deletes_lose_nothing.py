@@ -9,10 +9,10 @@ from history import History
 from test_random_histories import SEEDS
 from world import EAGER_PARKING, simulate
 
+from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.writing import merged
 from hedgerow.format import records
-from hedgerow.outcomes import Commit, RefOutcome
 from hedgerow.service import messages
 
 NAMES = ["main", "a", "b", "c", "d"]

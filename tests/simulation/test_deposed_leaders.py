@@ -7,10 +7,11 @@ import pytest
 from history import History
 from world import simulate
 
-from hedgerow.engine import batch, operation
-from hedgerow.engine.pooling import PooledRefs
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.landing import batch
+from hedgerow.engine.operations import operation
+from hedgerow.engine.operations.pooling import PooledRefs
 from hedgerow.errors import InvalidInput
-from hedgerow.outcomes import Commit
 from hedgerow.service import messages
 from hedgerow.storage.refs import REIGN, Entry
 

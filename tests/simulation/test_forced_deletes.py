@@ -5,7 +5,7 @@ from itertools import count
 from history import History
 from world import simulate
 
-from hedgerow.outcomes import Commit, RefOutcome
+from hedgerow.api.outcomes import Commit, RefOutcome
 
 
 async def story(world, stop_at):

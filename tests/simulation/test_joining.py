@@ -5,11 +5,11 @@ import asyncio
 import pytest
 from world import simulate
 
-from hedgerow.access import Permit
-from hedgerow.engine.operation import Intent, perform
+from hedgerow.api.access import Permit
+from hedgerow.api.outcomes import RefOutcome
+from hedgerow.engine.operations.operation import Intent, perform
 from hedgerow.errors import OpIdReused, Unavailable
 from hedgerow.format import records
-from hedgerow.outcomes import RefOutcome
 
 WORK_SECONDS = 30
 DONE = RefOutcome("branch", "done", "")

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from world import simulate
 
-from hedgerow.engine.commits import Commits
+from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.reading import search
 from hedgerow.format import tree
 from hedgerow.service import messages

@@ -10,14 +10,14 @@ from test_collector_races import Lab, at_every_call
 from test_random_histories import SEEDS, Story, assert_no_surprises
 from world import EAGER_PARKING, simulate
 
+from hedgerow.api.outcomes import Commit, Failure, RefOutcome
 from hedgerow.collect import epochs, parking
 from hedgerow.collect.routine import Collector
-from hedgerow.engine import directory
-from hedgerow.engine.log import Fence
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.operations import directory
 from hedgerow.engine.writing import naming
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.outcomes import Commit, Failure, RefOutcome
 from hedgerow.service import messages
 
 

@@ -17,13 +17,13 @@ import pytest
 from history import PATIENT, History, collect
 from world import EAGER_PARKING, simulate
 
+from hedgerow.api.outcomes import Commit
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
-from hedgerow.engine import queue
-from hedgerow.engine.log import Fence
-from hedgerow.engine.version import Version
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.landing import queue
 from hedgerow.errors import NotFound, Unavailable
-from hedgerow.outcomes import Commit
 
 SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 24))
 

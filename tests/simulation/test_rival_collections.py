@@ -7,7 +7,7 @@ from history import History, collect
 from world import simulate
 
 from hedgerow.collect import keys
-from hedgerow.engine.lease import LAPSE_SECONDS
+from hedgerow.engine.coordination.lease import LAPSE_SECONDS
 
 TAKEN = keys.FULL, keys.FULL_LEASE
 """Only the start of a collection writes both."""

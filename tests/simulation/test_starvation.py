@@ -10,11 +10,11 @@ from history import History
 from msgspec.structs import replace
 from world import simulate
 
-from hedgerow.engine.lease import LAPSE_SECONDS
-from hedgerow.engine.reservation import Reservations
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.coordination.lease import LAPSE_SECONDS
+from hedgerow.engine.landing.reservation import Reservations
 from hedgerow.errors import Unavailable
 from hedgerow.format.change import Change, Counts, Plan, Premises
-from hedgerow.outcomes import Commit
 from hedgerow.service import messages
 
 ROWS = [f"r{number}" for number in range(2000)]

@@ -11,7 +11,7 @@ from plain_model import Content
 from test_random_histories import SEEDS, Story, assert_no_surprises
 from world import simulate
 
-from hedgerow.engine import batch
+from hedgerow.engine.landing import batch
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.service import messages
 

@@ -15,10 +15,12 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 import hedgerow.service.handlers  # noqa: F401
-from hedgerow.access import OWNER
+from hedgerow.api.access import OWNER
 from hedgerow.collect import archive, keys, ledger, logparts, parking, survivors
-from hedgerow.engine import batch, log, tables
+from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import segment_log as log
+from hedgerow.engine.landing import batch
 from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
 from hedgerow.index.feed import Feed
@@ -50,8 +52,8 @@ EAGER_PARKING = [
     (parking, "IDLE_SECONDS", 0),
     (parking, "QUIET_SECONDS", 0),
     (parking, "_REFS_AT_ONCE", 3),
-    (tables, "LEAF_KEYS", 2),
-    (tables, "FAN_OUT", 2),
+    (sorted_tables, "LEAF_KEYS", 2),
+    (sorted_tables, "FAN_OUT", 2),
 ]
 
 

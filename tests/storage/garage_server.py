@@ -6,8 +6,8 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from hedgerow.cluster.config import S3
-from hedgerow.cluster.ports import reserve
+from hedgerow.cluster.settings.config import S3
+from hedgerow.cluster.settings.ports import reserve
 
 GARAGE = Path(__file__).parents[2] / ".tools/garage/bin/garage"
 

@@ -6,7 +6,7 @@ import os
 import pytest
 
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.logs import LoggedObjects, records
+from hedgerow.storage.object_logs import LoggedObjects, records
 from hedgerow.storage.objects import object_name
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.logs import LoggedObjects
+from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
 
 

@@ -11,7 +11,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.logs import LoggedObjects, listing, records, writes
+from hedgerow.storage.object_logs import LoggedObjects, listing, records, writes
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
 
 FRAME_BYTES = 56

@@ -6,12 +6,12 @@ import pytest
 from garage_server import GARAGE, garage
 from msgspec.structs import replace
 
-from hedgerow.cluster.config import Cluster
 from hedgerow.cluster.replicas import open_objects
+from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.audit import ONLY_COPY, Copies, audit
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 s3 = pytest.importorskip("hedgerow.storage.s3")
 pytestmark = pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")

@@ -8,9 +8,9 @@ import pyarrow as pa
 from hedgerow.backup.cut import Cut
 from hedgerow.collect.ledger import Ledger, Names
 from hedgerow.collect.sweep import read_op
-from hedgerow.engine.log import Log
-from hedgerow.engine.segments import Segments
-from hedgerow.engine.tables import SortedTables
+from hedgerow.engine.data.segment_log import Log
+from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, Root, SortedTable, decode
 from hedgerow.format.segment import Segment

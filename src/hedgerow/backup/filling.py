@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from hedgerow.backup.cut import RESTORED
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.sweep import Swept
-from hedgerow.engine import directory, identity
+from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
+from hedgerow.engine.operations import directory
 from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavailable, WrongStore
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY

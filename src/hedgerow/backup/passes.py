@@ -14,10 +14,10 @@ from typing import TypeAlias
 from hedgerow.backup import contents, protocol
 from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import Exchange
-from hedgerow.engine.lease import SLOW_SECONDS
+from hedgerow.engine.coordination.lease import SLOW_SECONDS
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, passes
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 OBJECTS_AT_ONCE = 8
 HOLD_SECONDS = 120

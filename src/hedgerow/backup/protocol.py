@@ -6,8 +6,8 @@ from typing import Annotated, Any, TypeAlias, TypeVar
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.request import Access, Request
 from hedgerow.errors import InvalidInput
-from hedgerow.request import Access, Request
 from hedgerow.storage.objects import NAME, Bytes
 
 T = TypeVar("T")

@@ -3,13 +3,13 @@
 import os
 from collections.abc import Awaitable, Callable, Sequence
 
+from hedgerow.api.outcomes import Copied
 from hedgerow.backup import protocol
 from hedgerow.backup.cut import changes_between
 from hedgerow.backup.filling import is_loaded, transactions
 from hedgerow.backup.passes import Copier, Progress
 from hedgerow.backup.protocol import Exchange
 from hedgerow.format import records
-from hedgerow.outcomes import Copied
 from hedgerow.storage.objects import Bytes, Objects
 
 

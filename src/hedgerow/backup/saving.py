@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Sequence
 
+from hedgerow.api.outcomes import Copied
 from hedgerow.backup import contents
 from hedgerow.backup.cut import UNTIDY, Cut, Values, changes_between, read_all
 from hedgerow.backup.passes import Copier, Progress
@@ -11,7 +12,6 @@ from hedgerow.collect.ledger import Names
 from hedgerow.engine import identity
 from hedgerow.errors import InvalidInput, WrongStore
 from hedgerow.format import records
-from hedgerow.outcomes import Copied
 from hedgerow.storage.audit import audit
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs

@@ -10,10 +10,10 @@ import click
 from tqdm import tqdm
 
 import hedgerow
+from hedgerow.api.outcomes import Copied
 from hedgerow.cli.novelty import making_store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, safe
-from hedgerow.outcomes import Copied
 
 
 @click.command()

@@ -20,7 +20,7 @@ from hedgerow.cli.options import (
     store_option,
 )
 from hedgerow.cli.output import echo_json, echo_table, safe
-from hedgerow.client.pruning import delete_merged
+from hedgerow.client.admin.pruning import delete_merged
 
 
 def _age(ref: RefInfo) -> str:

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import click
 
-from hedgerow.cluster import config, local, setup
+from hedgerow.api.hosts import DEFAULT_PORT
+from hedgerow.cluster import local
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.supervisor import run_node
-from hedgerow.cluster.secrets import Secrets
-from hedgerow.hosts import DEFAULT_PORT
+from hedgerow.cluster.settings import config, setup
+from hedgerow.cluster.settings.secrets import Secrets
 
 folder_argument = click.argument("folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path))
 file_argument = click.argument("cluster_file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
@@ -86,7 +87,9 @@ def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None
     """Start refs that are waiting for members or disks that will not return."""
     asyncio.run(operator.recover(described := config.load(cluster_file), without, salvage))
     if salvage:
-        from hedgerow.cluster.belonging import note_salvage  # `hedgerow node` does without NumPy and Arrow.
+        from hedgerow.cluster.node.identity import (
+            note_salvage,  # `hedgerow node` does without NumPy and Arrow.
+        )
 
         asyncio.run(note_salvage(described))
     click.echo("The refs are serving again. The other members will catch up by themselves.")

@@ -8,9 +8,9 @@ from typing import BinaryIO
 import click
 
 from hedgerow import Commit, NotFound, Store
+from hedgerow.api.limits import short_commit_id
 from hedgerow.cli.options import Callback, json_option, parse_time, store_option
 from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, safe
-from hedgerow.limits import short_commit_id
 
 
 def _echo_commit(commit: Commit) -> None:

@@ -8,10 +8,10 @@ from datetime import timedelta
 import click
 
 from hedgerow import InvalidInput, Store
+from hedgerow.api.request import Access
 from hedgerow.cli.options import json_option, parse_age, store_option
 from hedgerow.cli.output import echo_json, echo_table, safe
 from hedgerow.client.session import Session
-from hedgerow.request import Access
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token, digest_of
 
 

@@ -10,10 +10,10 @@ from typing import Any, Protocol, TypeVar
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.outcomes import Failure
+from hedgerow.api.request import Request
 from hedgerow.client import keyring
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
-from hedgerow.outcomes import Failure
-from hedgerow.request import Request
 from hedgerow.service.messages import Operation
 
 T = TypeVar("T")
@@ -92,10 +92,10 @@ class Session:
     def _open(self, token: str | None) -> Transport:
         # Imported here, so that a worker does not load the engine.
         if self.is_remote:
-            from hedgerow.client.remote import Remote
+            from hedgerow.client.http.remote import Remote
 
             return Remote(self.target.removeprefix(SCHEME), token, self.ca_file)
-        from hedgerow.client.embedded import Embedded
+        from hedgerow.client.local.embedded import Embedded
 
         return Embedded(self.target)
 

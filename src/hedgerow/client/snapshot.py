@@ -14,10 +14,10 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.client import display, filters, scans
+from hedgerow.client.reading import display, filters, scans
+from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
+from hedgerow.client.reading.streams import Source
 from hedgerow.client.session import Session
-from hedgerow.client.shuffle import buffers, default_buffer_rows
-from hedgerow.client.streams import Source
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.filters import Where, parse
 from hedgerow.filters.bits import are_narrow
@@ -136,13 +136,13 @@ class Snapshot:
 
     def to_dataset(self) -> pyarrow.dataset.Dataset:
         """An Arrow dataset for DuckDB. Each query reads only the columns and rows that it needs."""
-        from hedgerow.client.dataset import Dataset
+        from hedgerow.client.reading.dataset import Dataset
 
         return Dataset(self)
 
     def to_polars(self) -> polars.LazyFrame:
         """A `LazyFrame`. Each query reads only the columns and rows that it needs."""
-        from hedgerow.client.frames import lazy_frame
+        from hedgerow.client.reading.frames import lazy_frame
 
         return lazy_frame(self)
 

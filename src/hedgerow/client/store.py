@@ -11,18 +11,20 @@ from typing import Any, Literal, TypeVar
 
 import pyarrow as pa
 
-from hedgerow import limits
-from hedgerow.client import changes, keyring, logs
+from hedgerow.api import limits
+from hedgerow.api.differences import Origin
+from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
+from hedgerow.api.report import EnrichmentReport
+from hedgerow.api.request import Request
+from hedgerow.client import keyring
+from hedgerow.client.op_ids import signed
+from hedgerow.client.reading import changes
+from hedgerow.client.reading import history as logs
 from hedgerow.client.session import SCHEME, Session
-from hedgerow.client.signing import signed
 from hedgerow.client.snapshot import Snapshot, id_table
-from hedgerow.differences import Origin
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound
 from hedgerow.filters import Where, parse
-from hedgerow.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
-from hedgerow.report import EnrichmentReport
-from hedgerow.request import Request
 from hedgerow.service import messages
 
 T = TypeVar("T")
@@ -73,7 +75,7 @@ def restore(
 
     If the target is the backup's own folder, that becomes a store which can be written to.
     """
-    from hedgerow.client import backups
+    from hedgerow.client.admin import backups
 
     return backups.restore(_folder(folder), _session(target, token, timeout, ca_file), progress)
 
@@ -243,7 +245,7 @@ class Store:
         progress: Callable[[int], object] = lambda _: None,
     ) -> Snapshot:
         """Copy a pin to another store, with the same digest. Safe to rerun. `progress` gets the rows done."""
-        from hedgerow.client.copying import copy
+        from hedgerow.client.admin.copying import copy
 
         if not isinstance(to, Store):
             raise InvalidInput(f"a pin is copied to a store from hedgerow.connect, not to {to!r:.80}")
@@ -260,7 +262,7 @@ class Store:
 
         `verify` also reads all that the folder holds, and replaces what is damaged. `progress` gets the bytes sent.
         """
-        from hedgerow.client import backups
+        from hedgerow.client.admin import backups
 
         return backups.back_up(self.session, _folder(to), bool(verify), progress)
 
@@ -294,8 +296,8 @@ class Store:
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         """
-        from hedgerow.client.enriching.order import Order
-        from hedgerow.client.enriching.worker import enrich
+        from hedgerow.client.enrich.order import Order
+        from hedgerow.client.enrich.worker import enrich
 
         return enrich(self.session, Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes))
 

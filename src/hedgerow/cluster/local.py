@@ -16,13 +16,13 @@ from typing import Any, TypeVar
 
 import aiohttp
 
-from hedgerow.cluster import config, ports, setup
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.protocol import Supervisors
-from hedgerow.cluster.secrets import Secrets, write_private
+from hedgerow.cluster.settings import config, ports, setup
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput, NotFound, Unavailable, WrongStore
-from hedgerow.threads import Pool
+from hedgerow.util.threads import Pool
 
 T = TypeVar("T")
 

@@ -11,32 +11,32 @@ from functools import partial
 
 import uvloop
 
-from hedgerow.cluster import config
-from hedgerow.cluster.belonging import Belonging, stamp_forever, when_available
-from hedgerow.cluster.board import ClusterBoard, board_handlers
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.enriching import RunHome
 from hedgerow.cluster.etcd.arbiter import connect_arbiter
-from hedgerow.cluster.folder import Folder
 from hedgerow.cluster.front.clock import clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
-from hedgerow.cluster.homes import ClusterHomes, LeaderHomes, candidates, log_entries
+from hedgerow.cluster.home.board import ClusterBoard, board_handlers
+from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.funnels import Funnel
+from hedgerow.cluster.journal.homes import ClusterHomes, LeaderHomes, candidates, log_entries
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import Service
-from hedgerow.cluster.logs import log_as_json
+from hedgerow.cluster.node.folder import Folder
+from hedgerow.cluster.node.identity import Belonging, stamp_forever, when_available
+from hedgerow.cluster.node.json_logs import log_as_json
+from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
-from hedgerow.cluster.status import Survey
+from hedgerow.cluster.settings import config
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.collect.routine import Collector
-from hedgerow.engine.answers import MemoryBoard
+from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.identity import open_store, stamp
-from hedgerow.engine.log import Log
 from hedgerow.engine.reading.bundler import Bundler
 
 _BUNDLERS = 8

@@ -10,7 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import encode
-from hedgerow.tasks import offload
+from hedgerow.util.tasks import offload
 
 LEAST_KEYS = 1000
 LEAST_BYTES = 1 << 20

@@ -2,15 +2,16 @@
 
 from collections.abc import Sequence
 
+from hedgerow.api.outcomes import Checked, Finding
 from hedgerow.collect import deletion, epochs, keys, logparts, mark
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
-from hedgerow.engine import identity, index_audit
+from hedgerow.engine import identity
+from hedgerow.engine.cells import index_audit
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.segment import Segment
-from hedgerow.outcomes import Checked, Finding
 from hedgerow.storage.audit import Copies, audit
 from hedgerow.storage.objects import Absent, Damaged
 

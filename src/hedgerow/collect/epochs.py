@@ -3,15 +3,15 @@
 from collections.abc import Callable, Mapping
 
 from hedgerow.collect import keys
+from hedgerow.engine.coordination.lease import has_lapsed
 from hedgerow.engine.core import Engine
-from hedgerow.engine.lease import has_lapsed
-from hedgerow.engine.log import Fence
+from hedgerow.engine.data.segment_log import Fence
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, SortedTable, decode, encode
 from hedgerow.storage.objects import Bytes, object_name
 from hedgerow.storage.refs import Refs
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 
 async def current(refs: Refs) -> Fence:

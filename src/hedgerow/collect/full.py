@@ -10,19 +10,19 @@ from contextlib import suppress
 from datetime import datetime
 from functools import partial
 
+from hedgerow.api.outcomes import Collected
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, survivors
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
 from hedgerow.collect.sweep import Swept, read_op, sweep
+from hedgerow.engine.coordination.lease import Lease, has_lapsed
 from hedgerow.engine.core import Engine
-from hedgerow.engine.lease import Lease, has_lapsed
-from hedgerow.engine.log import Fence
+from hedgerow.engine.data.segment_log import Fence
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode
-from hedgerow.outcomes import Collected
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import BULK_KEYS, Entry, prefix_end
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 DUE_BRANCHES = 1000
 DUE_SECONDS = 86400

@@ -5,11 +5,11 @@ from collections.abc import AsyncIterator, Iterable, Mapping
 from itertools import islice
 from typing import TypeAlias, TypeVar
 
-from hedgerow.engine.directory import Listing
+from hedgerow.engine.operations.directory import Listing
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode
 from hedgerow.storage.refs import BULK_KEYS, Entry, Refs, prefix_end
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 T = TypeVar("T")
 Page: TypeAlias = list[tuple[str, Entry]]

@@ -9,12 +9,12 @@ from contextlib import suppress
 
 from hedgerow.collect import epochs, keys
 from hedgerow.engine.core import Engine
-from hedgerow.engine.log import BLOCK
+from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.refs import BULK_KEYS
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 _PARTS_AT_ONCE = 256
 _BLOCKS_AT_ONCE = 8

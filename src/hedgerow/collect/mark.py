@@ -6,14 +6,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from hedgerow.collect import keys, ledger, logparts
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import roots
-from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
+from hedgerow.engine.operations import directory
 from hedgerow.format import pack, records
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import Ref, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import epoch_of
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 _PACKS_AT_ONCE = 16
 

@@ -13,13 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from hedgerow.collect import deletion, epochs, keys
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.lease import Lease
-from hedgerow.engine.merge_records import joined, stored
-from hedgerow.engine.tables import Pairs, SortedTables, TableWriter
+from hedgerow.engine.landing.merge_records import joined, stored
+from hedgerow.engine.sorted_tables import Pairs, SortedTables, TableWriter
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, Ref, encode, ref_in
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 T = TypeVar("T")
 

@@ -6,7 +6,7 @@ from typing import Any
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Damaged
-from hedgerow.tasks import retry
+from hedgerow.util.tasks import retry
 
 _PAUSES_SECONDS = (0.05, 0.2, 0.5, 1, 2, 4)
 

@@ -15,14 +15,15 @@ from hedgerow.collect import deletion, epochs, full, keys, ledger, logparts
 from hedgerow.collect.archive import Archived, Archiver
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
-from hedgerow.engine import directory, identity
+from hedgerow.engine import identity
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.lease import Lease
+from hedgerow.engine.operations import directory
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import encode, name_of, ref_in
 from hedgerow.storage.refs import BULK_KEYS, prefix_end
-from hedgerow.tasks import finish, spawn
+from hedgerow.util.tasks import finish, spawn
 
 ROUND_SECONDS = 30.0
 ROUND_KEYS = 30_000

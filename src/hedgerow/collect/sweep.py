@@ -8,13 +8,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
+from hedgerow.api.outcomes import Commit, RefOutcome
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts
 from hedgerow.collect.ledger import Ledger, Names
-from hedgerow.engine import directory
 from hedgerow.engine.core import Engine
+from hedgerow.engine.operations import directory
 from hedgerow.format import pack, records
 from hedgerow.format.records import OpRecord, Root, decode, encode
-from hedgerow.outcomes import Commit, RefOutcome
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import Refs
 

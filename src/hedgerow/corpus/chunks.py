@@ -13,13 +13,13 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow.api.limits import MAX_COLUMNS, MAX_ID_BYTES
 from hedgerow.corpus.json_values import from_json
 from hedgerow.corpus.model import Chunk, Item, Problem, Reading, Row
 from hedgerow.corpus.names import DURATION_KEY, SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS
 from hedgerow.corpus.times import Timing
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
-from hedgerow.limits import MAX_COLUMNS, MAX_ID_BYTES
 
 CHUNK_ROWS = 4096
 CHUNK_BYTES = 8 << 20

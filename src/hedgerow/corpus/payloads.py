@@ -31,7 +31,7 @@ from hedgerow.corpus.model import (
     Unreadable,
 )
 from hedgerow.corpus.outside import Bounds
-from hedgerow.threads import Pool
+from hedgerow.util.threads import Pool
 
 PIECE_BYTES = 8 << 20  # a thread stops reading once it holds this much
 MAX_PAYLOAD_BYTES = 1 << 30

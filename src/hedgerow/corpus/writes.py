@@ -17,7 +17,7 @@ from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.errors import Conflict, InvalidInput, NotFound
-from hedgerow.threads import Pool
+from hedgerow.util.threads import Pool
 
 # With one more piece of audio it stays under 32 MiB, above which malloc maps fresh pages for every copy.
 BATCH_BYTES = 22 << 20

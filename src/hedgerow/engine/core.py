@@ -9,26 +9,26 @@ from typing import Protocol
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.answers import Answers, MemoryBoard
-from hedgerow.engine.batch import Proposal
-from hedgerow.engine.bundles import Bundles
-from hedgerow.engine.commits import Commits
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.coordination.answers import Answers, MemoryBoard
+from hedgerow.engine.coordination.joining import Turns
+from hedgerow.engine.data.bundles import Bundles
+from hedgerow.engine.data.segment_log import Fence, Log, Sequencer, Upstream
+from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.graph.commits import Commits
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.identity import Identity, open_store
-from hedgerow.engine.joining import Turns
-from hedgerow.engine.log import Fence, Log, Sequencer, Upstream
-from hedgerow.engine.queue import Queues
-from hedgerow.engine.segments import Segments
-from hedgerow.engine.tables import SortedTables
-from hedgerow.engine.version import Version
+from hedgerow.engine.landing.batch import Proposal
+from hedgerow.engine.landing.queue import Queues
+from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, Store, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
-from hedgerow.outcomes import Commit
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import BULK_KEYS, Entry, Refs
-from hedgerow.tasks import Cache
+from hedgerow.util.tasks import Cache
 
 _MERGES_REMEMBERED = 256
 

@@ -8,9 +8,9 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
+from hedgerow.api.request import Access, Position, Request
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
-from hedgerow.request import Access, Position, Request
 
 HEARTBEAT_SECONDS = 2.0
 LEASE_SECONDS = 8.0

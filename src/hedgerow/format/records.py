@@ -5,9 +5,9 @@ from typing import TypeAlias
 
 import msgspec
 
+from hedgerow.api.outcomes import Outcome, RefKind
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment
-from hedgerow.outcomes import Outcome, RefKind
 from hedgerow.storage.refs import Entry
 
 STORE = "store"

@@ -1,1 +1,5 @@
-"""The store-wide index of claims. It is computed from the log, so losing it costs only time."""
+"""The store-wide index of claims: for an id or a key, the segments that have something for it.
+
+It is computed from the log, so losing it costs only time. Start at `interface`, then `shard`. New claims go into a
+`table` in memory, which is saved as a sorted `run`. A `chain` of those covers the log, and `native` probes them.
+"""

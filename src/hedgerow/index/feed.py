@@ -7,13 +7,13 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.segment import Segment
 from hedgerow.index.slots import ALL, Slots, stretches
 from hedgerow.storage.objects import Bytes, matches
-from hedgerow.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly
 
 _FETCHES_AT_ONCE = 256
 
 
 class Log(Protocol):
-    """What the index needs of `engine.log.Log`."""
+    """What the index needs of `engine.data.segment_log.Log`."""
 
     async def read(self, first: int, count: int) -> Sequence[Segment | None]: ...
 

@@ -24,7 +24,7 @@ from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Table
 from hedgerow.index.twins import Families, signature
-from hedgerow.tasks import Cache, spawn
+from hedgerow.util.tasks import Cache, spawn
 
 _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21

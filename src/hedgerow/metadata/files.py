@@ -23,9 +23,9 @@ from msgspec.structs import replace
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.election import are_foreign
 from hedgerow.metadata.frames import frame, unframe
+from hedgerow.metadata.key_map import Rows
 from hedgerow.metadata.member import Saved, store_id
 from hedgerow.metadata.messages import Standing, Write
-from hedgerow.metadata.table import Rows
 from hedgerow.storage.refs import Entry
 from hedgerow.storage.syncing import sync_folder
 

@@ -12,9 +12,9 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hedgerow.metadata.chain import Chain, Position
+from hedgerow.metadata.key_map import Changes, Draft, Row, Rows, Table
 from hedgerow.metadata.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.metadata.replica import Replica
-from hedgerow.metadata.table import Changes, Draft, Row, Rows, Table
 from hedgerow.storage.refs import REIGN, Guard
 
 MAX_BATCHES_IN_FLIGHT = 2

@@ -1,7 +1,7 @@
 """The requests that show what changed: between two commits, and over the life of one sample."""
 
-from hedgerow.differences import Origin, Part
-from hedgerow.request import Request
+from hedgerow.api.differences import Origin, Part
+from hedgerow.api.request import Request
 
 
 class ListParts(Request[list[Part]], frozen=True):

@@ -8,7 +8,8 @@ from typing import Annotated, NamedTuple
 import msgspec
 import pyarrow as pa
 
-from hedgerow import limits, values
+from hedgerow import values
+from hedgerow.api import limits
 
 START = b"hedgerow"
 """An Arrow stream starts otherwise."""

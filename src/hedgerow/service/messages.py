@@ -5,8 +5,8 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
-from hedgerow.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
-from hedgerow.request import Access, IfProtected, Position, Request
+from hedgerow.api.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
+from hedgerow.api.request import Access, IfProtected, Position, Request
 
 MAX_DELETES = 500
 

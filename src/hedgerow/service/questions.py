@@ -4,8 +4,8 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hedgerow.api.request import Position, Request
 from hedgerow.filters.bits import SPAN_ROWS
-from hedgerow.request import Position, Request
 
 MAX_PARTS_ASKED = 64
 MAX_LOCATED = 1 << 17

@@ -5,14 +5,14 @@ from typing import Any, TypeAlias, TypeVar, get_type_hints
 
 import pyarrow as pa
 
-from hedgerow.access import Caller
+from hedgerow.api.access import Caller
+from hedgerow.api.request import Request
 from hedgerow.backup import filling
 from hedgerow.backup.protocol import Transfer
 from hedgerow.engine.core import Engine
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import InvalidInput
 from hedgerow.format import records
-from hedgerow.request import Request
 
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
 H = TypeVar("H", bound=Handler)

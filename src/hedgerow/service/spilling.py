@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from hedgerow.engine.answers import Part
+from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import reads
-from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput
 from hedgerow.ordering.durations import Windows, columns_of
 from hedgerow.ordering.stream import Stream

@@ -6,9 +6,9 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from hedgerow.access import Caller
+from hedgerow.api.access import Caller
+from hedgerow.api.request import Access, Request
 from hedgerow.format.records import TOKEN
-from hedgerow.request import Access, Request
 
 T = TypeVar("T")
 

@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.hosts import PROTOCOL
 from hedgerow.errors import InvalidInput
-from hedgerow.hosts import PROTOCOL
 from hedgerow.service import light_columns
 
 PATH = f"/v{PROTOCOL}/"

@@ -7,7 +7,7 @@ import msgspec
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Damaged, Objects
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 ONLY_COPY = "the store"
 

@@ -34,7 +34,7 @@ from hedgerow.storage.objects import (
     prefix_of,
 )
 from hedgerow.storage.syncing import sync_folder
-from hedgerow.threads import Pool
+from hedgerow.util.threads import Pool
 
 RESERVE_BYTES = 1 << 30
 """The free space (or a tenth of a small disk) that objects leave for the ref store and the index."""

@@ -8,7 +8,7 @@ from typing import NamedTuple, Protocol, TypeAlias
 from blake3 import blake3
 
 from hedgerow.errors import Unavailable
-from hedgerow.tasks import offload
+from hedgerow.util.tasks import offload
 
 Bytes: TypeAlias = bytes | bytearray | memoryview
 Place: TypeAlias = tuple[bytes, int]

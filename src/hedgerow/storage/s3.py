@@ -27,7 +27,7 @@ from hedgerow.storage.objects import (
     passes,
     prefix_of,
 )
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, S3Credential

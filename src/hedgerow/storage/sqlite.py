@@ -23,7 +23,7 @@ from hedgerow.storage.host_lock import HostLock
 from hedgerow.storage.mounts import may_write, refresh
 from hedgerow.storage.refs import Entry, Guard
 from hedgerow.storage.sqlite_copy import SqliteCopy
-from hedgerow.tasks import Batcher, Waiting
+from hedgerow.util.tasks import Batcher, Waiting
 
 T = TypeVar("T")
 

@@ -5,8 +5,8 @@ from typing import Any
 
 from hedgerow.client.batching.mixture import Mixture, Sources, positive
 from hedgerow.client.batching.plan import ByDuration, BySize, Epoch
+from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import whole_number
-from hedgerow.client.streams import prefetch
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns

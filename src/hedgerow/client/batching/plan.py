@@ -11,8 +11,8 @@ from functools import cached_property
 
 import numpy as np
 
-from hedgerow.client import questions
 from hedgerow.client.batching.mixture import Mixture
+from hedgerow.client.reading import questions
 from hedgerow.client.session import Session
 from hedgerow.format.claims import I64
 from hedgerow.ordering.durations import Windows, columns_of

@@ -11,7 +11,7 @@ from contextlib import suppress
 from enum import IntEnum
 from typing import cast
 
-from hedgerow.hosts import PROTOCOL
+from hedgerow.api.hosts import PROTOCOL
 from hedgerow.storage.objects import Bytes
 
 _HEAD = struct.Struct("<IIBB")

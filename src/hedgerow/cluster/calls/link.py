@@ -11,7 +11,7 @@ from itertools import count, islice
 from time import monotonic
 
 from hedgerow.cluster.calls.frames import Framed, Kind, greeting
-from hedgerow.cluster.config import Node, Role
+from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes
 

@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Node, Role
+from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
 
 Request = TypeVar("Request")

@@ -9,11 +9,11 @@ from typing import TypeVar
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.cluster.calls.link import Link
-from hedgerow.cluster.config import Cluster, Node, Role
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, Role
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Bytes
-from hedgerow.tasks import abandon
+from hedgerow.util.tasks import abandon
 
 T = TypeVar("T")
 

@@ -10,11 +10,11 @@ from time import monotonic
 from typing import TypeAlias
 
 from hedgerow.cluster.calls.frames import Framed, Kind, greeting
-from hedgerow.cluster.config import Cluster, Node, Role
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, Role
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 Handler: TypeAlias = Callable[[bytes], Awaitable[Bytes]]
 Hint: TypeAlias = Callable[[bytes], None]

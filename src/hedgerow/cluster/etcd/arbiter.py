@@ -12,12 +12,12 @@ from collections.abc import Sequence
 from functools import partial
 
 from hedgerow.cluster.calls.peers import first_answer
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.etcd.client import Client, Pair
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.arbiter import Claim
-from hedgerow.tls import client_tls
+from hedgerow.util.tls import client_tls
 
 DEADLINE_S = 2.0
 _RESEND_S = 0.06

@@ -6,12 +6,12 @@ from collections.abc import Awaitable, Callable
 from datetime import datetime
 from time import monotonic
 
-from hedgerow.access import Caller
+from hedgerow.api.access import Caller
 from hedgerow.errors import Unauthorized
 from hedgerow.service.handlers.tokens import unrevoked_tokens
 from hedgerow.service.tokens import FIRST_ADMIN, digest_of
 from hedgerow.storage.refs import Refs
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 FRESH_SECONDS = 2.0
 _BETWEEN_READS_SECONDS = 0.2

@@ -15,9 +15,9 @@ from statistics import median_low
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Cluster
+from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import Unavailable
-from hedgerow.tasks import abandon, spawn
+from hedgerow.util.tasks import abandon, spawn
 
 TOLERANCE_SECONDS = 1.0
 """Clocks that are this close agree. An answer that took longer says too little, and is dropped."""

@@ -14,7 +14,7 @@ import httptools
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 JOINED_BYTES = 64 << 10
 STALLED_UPLOAD_SECONDS = 10

@@ -16,8 +16,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Node
-from hedgerow.cluster.status import NodeReport, Survey
+from hedgerow.cluster.node.status import NodeReport, Survey
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 
 _BUCKET_SECONDS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30)

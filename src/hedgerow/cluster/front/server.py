@@ -15,30 +15,30 @@ from typing import Any, TypeAlias
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import hedgerow.service.handlers  # noqa: F401
-from hedgerow import limits
-from hedgerow.access import Caller
+from hedgerow.api import limits
+from hedgerow.api.access import Caller
+from hedgerow.api.outcomes import Failure
+from hedgerow.api.request import Request
+from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node
-from hedgerow.cluster.enriching import ClusterCoordinator
-from hedgerow.cluster.front.accepting import Acceptor
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
+from hedgerow.cluster.front.listener import Acceptor
 from hedgerow.cluster.front.metrics import FrontMetrics
-from hedgerow.cluster.reach import Reach
-from hedgerow.cluster.secrets import Secrets
-from hedgerow.cluster.status import Survey
+from hedgerow.cluster.home.enrich import ClusterCoordinator
+from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.engine.core import Engine
 from hedgerow.enrich import protocol
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
-from hedgerow.outcomes import Failure
-from hedgerow.request import Request
 from hedgerow.service import changes, messages, wire
 from hedgerow.service.registry import REQUESTS, serve
-from hedgerow.service.weighing import weigh
-from hedgerow.tasks import offload, spawn
+from hedgerow.service.sizes import weigh
+from hedgerow.util.tasks import offload, spawn
 
 _HELD_BYTES = 128 << 20
 _UNSENT_BYTES = 512 << 20

@@ -12,8 +12,8 @@ import numpy as np
 import numpy.typing as npt
 
 from hedgerow.cluster.calls.peers import Hedging, Peers
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.indexing.protocol import REQUEST, Share, decode_matches, shares
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches
 from hedgerow.format.records import encode
 from hedgerow.format.segment import Segment

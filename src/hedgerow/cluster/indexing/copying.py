@@ -11,7 +11,7 @@ import msgspec
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import encode
 from hedgerow.index.run import Extent

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index.slots import Slots, deal
 

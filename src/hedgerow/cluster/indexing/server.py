@@ -13,11 +13,11 @@ import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Hint
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.protocol import REQUEST, encode_matches, shares
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.engine.data.segment_log import BLOCK, Log
 from hedgerow.engine.identity import Identity
-from hedgerow.engine.log import BLOCK, Log
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import Claims
 from hedgerow.format.records import encode
@@ -26,7 +26,7 @@ from hedgerow.index.feed import Feed, Slicer
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
-from hedgerow.tasks import Cache, spawn
+from hedgerow.util.tasks import Cache, spawn
 
 T = TypeVar("T")
 

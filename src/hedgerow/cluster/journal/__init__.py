@@ -2,6 +2,7 @@
 
 runner      the process of one member: its ticks, its messages and the arbiter; with `disk` and `transfers`
 service     what a member answers to callers
+homes       the leader's other work: it numbers segments, and lands the commits of shared branches
 client      the refs, as every other process sees them; under load it calls through `funnels`
 """
 

@@ -8,15 +8,15 @@ from time import monotonic
 
 from msgspec import msgpack
 
+from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.peers import Peers, first_answer
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.journal.funnels import METHODS, Route
 from hedgerow.cluster.journal.protocol import NOT_LEADING, Status
-from hedgerow.cluster.reach import Reach
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.metadata.election import Order
 from hedgerow.storage.refs import Entry, Guard
-from hedgerow.tasks import abandon, spawn
+from hedgerow.util.tasks import abandon, spawn
 
 _SEARCH_SECONDS = 2.5
 _RETRY_SECONDS = 0.05

@@ -11,10 +11,10 @@ from typing import TypeAlias
 
 from hedgerow.metadata.chain import Batch, Position
 from hedgerow.metadata.files import Files
+from hedgerow.metadata.key_map import Rows
 from hedgerow.metadata.member import Member
 from hedgerow.metadata.messages import Letter, Standing, Synced, Write
 from hedgerow.metadata.replica import TICK_SECONDS
-from hedgerow.metadata.table import Rows
 
 LEAST_BATCH_BYTES = 16 << 20
 """A checkpoint is written once the batches since the last one take this much, and as much as it did."""

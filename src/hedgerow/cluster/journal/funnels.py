@@ -11,9 +11,9 @@ from time import monotonic
 
 from hedgerow.cluster.calls.peers import Peers, ranked
 from hedgerow.cluster.calls.serving import Prompt, Reply
-from hedgerow.cluster.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 METHODS = {method: f"journal-{method}" for method in ("get", "commit", "append", "land")}
 """The leader's frequent calls, and their names at a funnel."""

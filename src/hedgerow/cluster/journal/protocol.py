@@ -5,7 +5,7 @@ from typing import Literal, TypeAlias
 
 import msgspec
 
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.settings.config import Node
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
 

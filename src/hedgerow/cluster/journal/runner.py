@@ -10,10 +10,10 @@ from typing import NoReturn
 from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.protocol import State, Status, folder_of
 from hedgerow.cluster.journal.transfers import Transfers
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.arbiter import Arbiter
 from hedgerow.metadata.election import Order
@@ -21,7 +21,7 @@ from hedgerow.metadata.files import Files
 from hedgerow.metadata.member import Member
 from hedgerow.metadata.messages import Append, Letter, Message, Snapshot
 from hedgerow.metadata.replica import TICK_SECONDS
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 KEPT_BYTES = 32 << 20
 """Of committed batches, in memory. A member that is further behind gets a snapshot."""

@@ -13,8 +13,8 @@ from hedgerow.cluster.journal.protocol import HOLD_SECONDS, NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.election import Order
+from hedgerow.metadata.key_map import Table
 from hedgerow.metadata.member import FAILED
-from hedgerow.metadata.table import Table
 from hedgerow.storage.refs import REIGN, Entry, Guard
 
 _LOST = "the leader of the refs has lost its majority"

@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Node
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.files import decode_page, pages
+from hedgerow.metadata.key_map import Rows
 from hedgerow.metadata.messages import Message, Snapshot
-from hedgerow.metadata.table import Rows
-from hedgerow.tasks import abandon, spawn
+from hedgerow.util.tasks import abandon, spawn
 
 _NAME_BYTES = 8
 _PAGES_AT_ONCE = 4

@@ -14,12 +14,12 @@ from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
-from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.etcd.arbiter import Arbiter
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.etcd_process import EtcdProcess, listen_url
 from hedgerow.cluster.node.protocol import EtcdState, Generation, Supervisors
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, majority
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 
 _FLAGS = (

@@ -8,10 +8,10 @@ from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 from pathlib import Path
 
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.etcd.version import Program
 from hedgerow.cluster.node import children
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.settings.secrets import Secrets
 
 _FLAGS = ("--client-cert-auth", "--peer-client-cert-auth", "--logger=zap", "--log-level=error")
 

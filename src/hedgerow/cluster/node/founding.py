@@ -9,11 +9,11 @@ import asyncio
 import logging
 from time import monotonic
 
-from hedgerow.cluster.config import Cluster, Node, majority
-from hedgerow.cluster.folder import Folder
 from hedgerow.cluster.journal import folder_of
+from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import Migration
 from hedgerow.cluster.node.protocol import FoundingState, Status, Supervisors, Waiting, Waiver
+from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.errors import Unavailable
 from hedgerow.metadata import files
 

@@ -6,9 +6,9 @@ from time import monotonic
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.node.protocol import Supervisors, Waiver
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, majority
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_S = 0.2

@@ -9,9 +9,9 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
-from hedgerow.cluster.config import Node
+from hedgerow.api.hosts import PROTOCOL
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.hosts import PROTOCOL
 
 T = TypeVar("T")
 

@@ -13,21 +13,21 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node, load
 from hedgerow.cluster.etcd.version import find_etcd
-from hedgerow.cluster.folder import Folder
-from hedgerow.cluster.logs import log_as_json
 from hedgerow.cluster.node import migration
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.etcd_member import EtcdMember
+from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.founding import Founding
+from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.protocol import EtcdState, Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, load
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.hosts import PROTOCOL
 
 _JOURNAL_S = 0.5
 

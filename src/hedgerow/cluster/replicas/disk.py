@@ -22,10 +22,10 @@ from pathlib import Path
 
 import msgspec
 
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.messages import Condition, Progress
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.logs import LoggedObjects
+from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
 
 DELETIONS_KEPT_SECONDS = 30 * 86400

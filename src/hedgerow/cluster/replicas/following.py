@@ -10,7 +10,6 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, Names
 from hedgerow.cluster.replicas.messages import (
@@ -21,8 +20,9 @@ from hedgerow.cluster.replicas.messages import (
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import RESTART_SECONDS
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 FETCHES_AT_ONCE = 16
 CATCH_UP_POLL_SECONDS = 0.2

@@ -6,12 +6,12 @@ import shutil
 from msgspec import msgpack, structs
 
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import read_feed
 from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import NAME_LENGTH, Absent, Bytes, Damaged, passes
 

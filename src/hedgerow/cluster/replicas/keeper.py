@@ -11,7 +11,6 @@ from time import monotonic, thread_time
 from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import unpack
@@ -22,6 +21,7 @@ from hedgerow.cluster.replicas.messages import (
 )
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Damaged, epoch_of
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from hedgerow.cluster.calls.peers import ranked
-from hedgerow.cluster.config import Cluster, Node, majority
+from hedgerow.cluster.settings.config import Cluster, Node, majority
 
 SLOTS = 4096
 

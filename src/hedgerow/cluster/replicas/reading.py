@@ -8,13 +8,13 @@ from functools import partial
 import msgspec
 
 from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import (
     INSPECT,
     Read,
 )
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, passes
 

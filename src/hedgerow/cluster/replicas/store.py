@@ -6,7 +6,6 @@ from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster, Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import (
     DELETE,
@@ -20,6 +19,7 @@ from hedgerow.cluster.replicas.messages import (
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import Writer
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.audit import Copies
 from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span

@@ -1,12 +1,12 @@
 """What an operator asks about the copies."""
 
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.config import Cluster
 from hedgerow.cluster.replicas.messages import (
     STATUS,
     NodeStatus,
 )
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Cluster
 
 
 async def storage_status(cluster: Cluster, peers: Peers) -> dict[str, NodeStatus | None]:

@@ -7,15 +7,15 @@ from time import monotonic
 from typing import Any
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import (
     INSPECT,
 )
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
-from hedgerow.tasks import spawn
+from hedgerow.util.tasks import spawn
 
 BACKLOG_BYTES = 48 << 20
 """A node this far behind is sent only the copies that a majority needs. Repair fetches the rest."""

@@ -3,11 +3,11 @@
 import heapq
 from functools import partial
 
-from hedgerow.engine.commits import Commits
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.graph.commits import Commits
 from hedgerow.format import pack, tree
 from hedgerow.format.pack import Pointer
-from hedgerow.outcomes import Commit
-from hedgerow.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly
 
 MAX_PAGE = 2000
 _PACKS_AT_ONCE = 32

@@ -11,17 +11,17 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.lease import Lease
-from hedgerow.engine.log import Fence
-from hedgerow.engine.memo import Memo
+from hedgerow.engine.data.memo import Memo
+from hedgerow.engine.data.segment_log import Fence
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.bundle import Bundle, BundleList, Entries, Part, encode_part, parts_of
 from hedgerow.format.claims import claimed_addresses
 from hedgerow.format.segment import Segment, decode_type
 from hedgerow.storage.objects import Absent, Damaged
-from hedgerow.tasks import map_limited, spawn
+from hedgerow.util.tasks import map_limited, spawn
 
 FAN_IN = 16
 MAX_VALUE_BYTES = 256

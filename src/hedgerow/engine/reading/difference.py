@@ -11,16 +11,17 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.differences import DIFF_SCHEMA, MAX_CELLS, Part
-from hedgerow.engine import layouts, lookup
+from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Part
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.rowset import ranges
-from hedgerow.engine.version import Version
+from hedgerow.engine.data import layouts
+from hedgerow.engine.data.rowset import ranges
+from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
-from hedgerow.tasks import map_eagerly, map_limited, offload
+from hedgerow.util.tasks import map_eagerly, map_limited, offload
 
 _KEYS_A_PART = 4
 _BYTES_A_CELL = 4096

@@ -6,11 +6,11 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.column_names import producer_and_key
-from hedgerow.engine import lookup
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.rowset import RowSet
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import selection
-from hedgerow.engine.rowset import RowSet
-from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
 from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN

@@ -9,19 +9,19 @@ import pyarrow as pa
 from blake3 import blake3
 
 from hedgerow import values
-from hedgerow.engine import lookup
-from hedgerow.engine.answers import Part
+from hedgerow.engine.cells import lookup
+from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import reads
 from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.views import held_positions
-from hedgerow.engine.version import Version
 from hedgerow.filters import bits
 from hedgerow.filters.filter import Filter
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claim_ids, distinct, grouped
 from hedgerow.format.states import MASKED, ROWS
-from hedgerow.tasks import offload
+from hedgerow.util.tasks import offload
 
 _READ_BYTES = 32 << 20
 _decode = lru_cache(4)(Filter.decode)

@@ -7,18 +7,18 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.differences import Origin, State
-from hedgerow.engine import lookup, row_revisions, value_revisions
+from hedgerow.api.differences import Origin, State
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.row_revisions import Anchors
 from hedgerow.engine.core import Engine
-from hedgerow.engine.intake import checked_ids
-from hedgerow.engine.lookup import Found
-from hedgerow.engine.operation import writers
-from hedgerow.engine.row_revisions import Anchors
-from hedgerow.engine.version import Version
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.intake import checked_ids
+from hedgerow.engine.operations.operation import writers
 from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_addresses, claim_ids
 from hedgerow.format.states import LIVE, SEEN
-from hedgerow.outcomes import Commit
 
 
 class _Cell(NamedTuple):

@@ -8,14 +8,14 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine import index_audit, lookup
+from hedgerow.engine.cells import index_audit, lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.intake import checked_ids
+from hedgerow.engine.data.rowset import RowSet, Runs, ranges
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.reading import selection
 from hedgerow.engine.reading.selection import select
 from hedgerow.engine.reading.views import addresses_at
-from hedgerow.engine.rowset import RowSet, Runs, ranges
-from hedgerow.engine.version import Version
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct

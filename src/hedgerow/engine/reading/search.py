@@ -11,10 +11,11 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
-from hedgerow.engine.commits import Commits
+from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
-from hedgerow.engine.intake import checked_ids
-from hedgerow.engine.operation import writers
+from hedgerow.engine.graph.commits import Commits
+from hedgerow.engine.operations.intake import checked_ids
+from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading import provenance
 from hedgerow.engine.reading.ancestry import writer_of
 from hedgerow.errors import NotFound
@@ -22,8 +23,7 @@ from hedgerow.format import tree
 from hedgerow.format.claims import POSITION_BITS, claim_ids, distinct
 from hedgerow.format.pack import Pointer
 from hedgerow.format.states import LIVE, SEEN
-from hedgerow.outcomes import Commit
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 Test: TypeAlias = Callable[[Pointer], Awaitable[bool]]
 """Once true of a commit, it is true of all that follow it."""

@@ -7,14 +7,14 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
-from hedgerow.engine import lookup
+from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.rowset import RowSet, Runs
-from hedgerow.engine.segments import Types
-from hedgerow.engine.version import Version
+from hedgerow.engine.data.rowset import RowSet, Runs
+from hedgerow.engine.data.segments import Types
+from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, distinct
-from hedgerow.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly
 
 _MAX_READ_BYTES = 9 << 28
 """Room for the largest value that can be written, and its neighbours."""

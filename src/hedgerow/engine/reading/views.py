@@ -7,10 +7,10 @@ from functools import cached_property
 import numpy as np
 
 from hedgerow.engine.core import Engine
-from hedgerow.engine.memo import Memo
-from hedgerow.engine.rowset import ranges
-from hedgerow.engine.segments import Segments
-from hedgerow.engine.version import Version
+from hedgerow.engine.data.memo import Memo
+from hedgerow.engine.data.rowset import ranges
+from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.graph.version import Version
 from hedgerow.errors import HedgerowError
 from hedgerow.format import tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, grouped

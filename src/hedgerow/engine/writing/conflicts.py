@@ -8,11 +8,11 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, producer_and_key
+from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operation import writers
+from hedgerow.engine.operations.operation import writers
 from hedgerow.errors import Conflict
 from hedgerow.format.claims import I64
-from hedgerow.outcomes import Commit
 
 LISTED = 1000
 _TEXT_CHARACTERS = 200

@@ -21,10 +21,11 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column
-from hedgerow.engine.batch import TICK, Proposal
-from hedgerow.engine.log import Fence
-from hedgerow.engine.operation import Attempt, Stale
-from hedgerow.engine.version import Version
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.landing.batch import TICK, Proposal
+from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
 from hedgerow.format import masks
 from hedgerow.format import segment as segments
@@ -33,8 +34,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment, encode_type
 from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
-from hedgerow.outcomes import Commit
-from hedgerow.tasks import map_limited, offload
+from hedgerow.util.tasks import map_limited, offload
 
 _MOST_REPLAYED_SEGMENTS = 128
 """A plan that names more is not kept in its commit."""

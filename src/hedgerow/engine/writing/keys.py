@@ -7,19 +7,21 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import revisions, values
+from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine import layouts, value_revisions
-from hedgerow.engine.value_revisions import LINK, NAMES, PAST, REMOVALS, Revisions
-from hedgerow.engine.version import Version
+from hedgerow.engine.cells import merge_rules as revisions
+from hedgerow.engine.cells import value_revisions
+from hedgerow.engine.cells.merge_rules import MERGES, Policy
+from hedgerow.engine.cells.value_revisions import LINK, NAMES, PAST, REMOVALS, Revisions
+from hedgerow.engine.data import layouts
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import patches
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.states import SEEN
-from hedgerow.revisions import MERGES, Policy
-from hedgerow.tasks import offload
+from hedgerow.util.tasks import offload
 
 T = TypeVar("T")
 U = TypeVar("U")

@@ -12,9 +12,10 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-from hedgerow.engine import directory, merge_records
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operation import Attempt
+from hedgerow.engine.landing import merge_records
+from hedgerow.engine.operations import directory
+from hedgerow.engine.operations.operation import Attempt
 from hedgerow.format import records
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in

@@ -23,10 +23,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from hedgerow.api.column_names import key_column
-from hedgerow.engine import lookup, row_revisions, value_revisions
-from hedgerow.engine.log import Fence
-from hedgerow.engine.operation import Attempt, outcomes
-from hedgerow.engine.version import Version
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells.merge_rules import Policy
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.operation import Attempt, outcomes
 from hedgerow.engine.writing import keys, moves, rows
 from hedgerow.engine.writing.conflicts import revert_conflict
 from hedgerow.engine.writing.draft import Draft, Source, propose
@@ -47,9 +49,7 @@ from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
-from hedgerow.outcomes import Commit
-from hedgerow.revisions import Policy
-from hedgerow.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly
 
 _SEGMENTS_AT_ONCE = 4
 _NO_RIVALS = np.zeros(0, np.int64)

@@ -6,9 +6,10 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.column_names import key_column
-from hedgerow.engine import layouts, lookup, value_revisions
-from hedgerow.engine.value_revisions import LINK
-from hedgerow.engine.version import Version
+from hedgerow.engine.cells import lookup, value_revisions
+from hedgerow.engine.cells.value_revisions import LINK
+from hedgerow.engine.data import layouts
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import keys, patches
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch

@@ -4,18 +4,18 @@ import os
 
 from msgspec.structs import replace
 
-from hedgerow import limits
-from hedgerow.engine import directory, pooling
+from hedgerow.api import limits
+from hedgerow.api.outcomes import Outcome, RefInfo, RefKind, RefOutcome
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operation import Attempt, Stale
+from hedgerow.engine.operations import directory, pooling
+from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.writing import merged, subsets
 from hedgerow.errors import AlreadyExists, NotFound, NotMerged
 from hedgerow.format import records
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.format.records import Ref, decode, encode
-from hedgerow.outcomes import Outcome, RefInfo, RefKind, RefOutcome
 from hedgerow.storage.refs import prefix_end
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 PAGE = 2000
 

@@ -1,8 +1,8 @@
 """Computed values that undoing has overtaken between the reading of their rows and their arrival."""
 
-from hedgerow.engine import row_revisions
-from hedgerow.engine.commit_ids import resolve_commit
-from hedgerow.engine.version import Version
+from hedgerow.engine.cells import row_revisions
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, Mask
 

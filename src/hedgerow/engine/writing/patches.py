@@ -9,7 +9,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, claim_addresses
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 _SEGMENTS_AT_ONCE = 8
 

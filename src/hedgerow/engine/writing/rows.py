@@ -6,16 +6,17 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import revisions, values
-from hedgerow.engine import layouts, lookup, row_revisions
-from hedgerow.engine.lookup import Found
-from hedgerow.engine.row_revisions import Anchors
+from hedgerow import values
+from hedgerow.engine.cells import lookup, merge_rules, row_revisions
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import MERGES, Lineage, Policy, Ruling
+from hedgerow.engine.cells.row_revisions import Anchors
+from hedgerow.engine.data import layouts
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
-from hedgerow.revisions import MERGES, Lineage, Policy, Ruling
 
 
 class Offer(NamedTuple):
@@ -139,7 +140,7 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
         content, payloads = row_revisions.name_rows(arrays(offer.table))
         there = row_revisions.RowRevisions(Lineage.first(content), payloads.to_pylist(), [])
     equal = values.equal(here.lineage.content, there.lineage.content)
-    ruling = revisions.join(here.lineage, there.lineage, equal, policy)
+    ruling = merge_rules.join(here.lineage, there.lineage, equal, policy)
     if ruling.refused.any():
         await _compare(draft, offer, ours.rows, np.flatnonzero(ruling.refused & (ours.rows != 0)), True)
         removed = np.flatnonzero(ruling.refused & (ours.rows == 0))

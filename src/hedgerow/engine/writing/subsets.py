@@ -13,21 +13,21 @@ import numpy as np
 from msgspec.structs import replace
 
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.engine import lookup, row_revisions
-from hedgerow.engine.batch import TICK
-from hedgerow.engine.operation import Attempt, Stale
+from hedgerow.api.outcomes import RefOutcome
+from hedgerow.engine.cells import lookup, row_revisions
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.landing.batch import TICK
+from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.views import held_positions
-from hedgerow.engine.version import Version
 from hedgerow.format import masks, pack, records, tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claimed_addresses
 from hedgerow.format.pack import Node, Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER, OpRecord, encode
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS
-from hedgerow.outcomes import RefOutcome
 from hedgerow.storage.objects import epoch_of
-from hedgerow.tasks import map_eagerly, map_limited
+from hedgerow.util.tasks import map_eagerly, map_limited
 
 PACK_BYTES = 1 << 20
 """A reader loads a whole pack for one mask."""

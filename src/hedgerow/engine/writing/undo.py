@@ -8,12 +8,13 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine import lookup, row_revisions, value_revisions
-from hedgerow.engine.intake import Intake
-from hedgerow.engine.lookup import Found
-from hedgerow.engine.operation import Attempt
-from hedgerow.engine.value_revisions import Revisions
-from hedgerow.engine.version import Version
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.value_revisions import Revisions
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.intake import Intake
+from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import keys, moves, rows
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
@@ -21,8 +22,7 @@ from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
 from hedgerow.format.states import SEEN
-from hedgerow.outcomes import Commit
-from hedgerow.tasks import map_limited
+from hedgerow.util.tasks import map_limited
 
 _SEGMENTS_AT_ONCE = 4
 

@@ -7,19 +7,19 @@ whether the branch has any of it and who its rivals are. A write that is likely 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine import lookup
-from hedgerow.engine.intake import Intake
-from hedgerow.engine.lookup import Found
-from hedgerow.engine.operation import Attempt
-from hedgerow.engine.value_revisions import Revisions
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import lookup
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import Policy
+from hedgerow.engine.cells.value_revisions import Revisions
+from hedgerow.engine.operations.intake import Intake
+from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import keys, moves, outdated, rows
 from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
 from hedgerow.format.claims import claim_addresses
-from hedgerow.outcomes import Commit
-from hedgerow.revisions import Policy
-from hedgerow.tasks import map_limited, offload
+from hedgerow.util.tasks import map_limited, offload
 
 _COMPARE_FIRST_BYTES = 8 << 20
 """A larger part is not stored on a guess, since a rerun would upload it for nothing."""

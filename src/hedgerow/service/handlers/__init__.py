@@ -4,11 +4,11 @@ from hedgerow.service.handlers import (
     backups,
     changes,
     collection,
-    enrichment,
+    enrich,
     operations,
     questions,
     reading,
     tokens,
 )
 
-__all__ = ["backups", "changes", "collection", "enrichment", "operations", "questions", "reading", "tokens"]
+__all__ = ["backups", "changes", "collection", "enrich", "operations", "questions", "reading", "tokens"]

@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from hedgerow.differences import Origin, Part
+from hedgerow.api.differences import Origin, Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import difference, provenance
 from hedgerow.service.changes import Compare, GetHistory, ListParts

@@ -4,14 +4,14 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from hedgerow.api.outcomes import Checked, Collected, Failure
 from hedgerow.collect import check, deletion, epochs, full
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
-from hedgerow.outcomes import Checked, Collected, Failure
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
-from hedgerow.tasks import retry, spawn
+from hedgerow.util.tasks import retry, spawn
 
 T = TypeVar("T")
 

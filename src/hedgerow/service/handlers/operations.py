@@ -2,21 +2,21 @@
 
 import pyarrow as pa
 
-from hedgerow import limits
-from hedgerow.access import Caller, Permit
-from hedgerow.engine import directory, pooling
+from hedgerow.api import limits
+from hedgerow.api.access import Caller, Permit
+from hedgerow.api.outcomes import Commit, Failure, Outcome
+from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.intake import Intake, take_in
-from hedgerow.engine.lease import Lease
-from hedgerow.engine.operation import Attempt, Intent, Stale, outcomes, perform
+from hedgerow.engine.operations import directory, pooling
+from hedgerow.engine.operations.intake import Intake, take_in
+from hedgerow.engine.operations.operation import Attempt, Intent, Stale, outcomes, perform
 from hedgerow.engine.writing import merges, naming, undo, writes
 from hedgerow.errors import InvalidInput, OpIdReused, Unauthorized, Unavailable
-from hedgerow.outcomes import Commit, Failure, Outcome
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.registry import handler
-from hedgerow.service.weighing import weigh
-from hedgerow.tasks import map_limited, offload
+from hedgerow.service.sizes import weigh
+from hedgerow.util.tasks import map_limited, offload
 
 
 def intent_of(

@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.answers import MAX_PARTS, Part
+from hedgerow.engine.coordination.answers import MAX_PARTS, Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading.passing import Passing, locate, sift
 from hedgerow.errors import InvalidInput
@@ -14,7 +14,7 @@ from hedgerow.service import questions
 from hedgerow.service.handlers.reading import column_of, version_at
 from hedgerow.service.registry import handler
 from hedgerow.service.spilling import Spilling
-from hedgerow.tasks import map_eagerly
+from hedgerow.util.tasks import map_eagerly
 
 _PARTS_AT_ONCE = 8
 

@@ -6,21 +6,22 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
-from hedgerow import limits, values
+from hedgerow import values
+from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column
-from hedgerow.engine import directory
-from hedgerow.engine.commit_ids import resolve_commit
+from hedgerow.api.outcomes import Commit, RefInfo, RefKind
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operation import resolve
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations import directory
+from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.operation import resolve
 from hedgerow.engine.reading import ancestry, reads, search
 from hedgerow.engine.reading.views import View
-from hedgerow.engine.version import Version
 from hedgerow.engine.writing import naming
 from hedgerow.errors import InvalidInput
-from hedgerow.outcomes import Commit, RefInfo, RefKind
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
-from hedgerow.service.weighing import weigh
+from hedgerow.service.sizes import weigh
 from hedgerow.storage.objects import Absent
 
 _Rows: TypeAlias = tuple[list[messages.Sparse] | None, pa.Table]

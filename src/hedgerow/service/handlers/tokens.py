@@ -4,7 +4,7 @@ from datetime import timedelta
 
 from msgspec import structs
 
-from hedgerow import limits
+from hedgerow.api import limits
 from hedgerow.engine.core import Engine
 from hedgerow.errors import AlreadyExists, InvalidInput, NotFound
 from hedgerow.format.records import decode, encode

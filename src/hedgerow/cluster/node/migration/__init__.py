@@ -12,12 +12,12 @@ import shutil
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
-from hedgerow.cluster.config import Cluster, Node, majority
 from hedgerow.cluster.node.migration import choice, existing
 from hedgerow.cluster.node.migration.dump import Dump
 from hedgerow.cluster.node.migration.old_copy import COPY_FOLDER, OLD_FOLDER, OpenCopy
 from hedgerow.cluster.node.protocol import FoundingState, OldCopy, Waiting
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Cluster, Node, majority
+from hedgerow.cluster.settings.secrets import Secrets
 
 
 class Migration(AbstractAsyncContextManager["Migration"]):

@@ -14,11 +14,11 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from hedgerow.cluster.config import Node
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.node.migration import dump
 from hedgerow.cluster.node.migration.dump import Dump
 from hedgerow.cluster.node.protocol import OldCopy, Waiting
+from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 
 _COMPACTED = "required revision has been compacted"

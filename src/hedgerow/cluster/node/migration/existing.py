@@ -2,14 +2,14 @@
 
 import msgspec
 
-from hedgerow.cluster.config import ExistingEtcd
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.node.migration import dump
 from hedgerow.cluster.node.migration.dump import Dump
 from hedgerow.cluster.node.protocol import Waiting
+from hedgerow.cluster.settings.config import ExistingEtcd
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Entry
-from hedgerow.tls import client_tls
+from hedgerow.util.tls import client_tls
 
 _STORE = "store"
 _KEY = dump.PREFIX + _STORE.encode()

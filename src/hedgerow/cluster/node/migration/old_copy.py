@@ -6,13 +6,13 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from hedgerow.cluster.config import Node, available_cores
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.etcd_process import EtcdProcess
 from hedgerow.cluster.node.migration import audit, dump, wal
 from hedgerow.cluster.node.protocol import OldCopy
-from hedgerow.cluster.secrets import Secrets
+from hedgerow.cluster.settings.config import Node, available_cores
+from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 
 OLD_FOLDER = "etcd"

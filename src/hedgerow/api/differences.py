@@ -1,0 +1,37 @@
+"""What a diff and a sample's history are made of."""
+
+from typing import Any, Literal, NamedTuple, TypeAlias
+
+import msgspec
+import pyarrow as pa
+
+from hedgerow.api.outcomes import Commit
+
+DIFF_SCHEMA = pa.schema([(name, pa.string()) for name in ("id", "producer", "key", "change")])
+MAX_CELLS = 1 << 18
+"""The most rows and values that one request compares."""
+
+State: TypeAlias = Literal["current", "equal", "superseded", "removed"]
+
+
+class Part(NamedTuple):
+    """The rows of a segment that only one of two commits holds, or a few of its keys."""
+
+    segment: int
+    first_key: int
+    cells: int
+    """How many rows or values it has. Large ones count as several."""
+
+
+class Origin(msgspec.Struct, frozen=True):
+    """One write or removal of a sample's row, for which `producer`, `key` and `value` are None, or of a key."""
+
+    producer: str | None
+    key: str | None
+    state: State
+    """`equal` is another write of the current value. `removed` is a value that left with its row."""
+    commit: Commit
+    rewritten_by: list[Commit]
+    """The merges that stored it again, oldest first."""
+    value: Any = None
+    is_removal: bool = False

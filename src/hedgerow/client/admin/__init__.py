@@ -1,0 +1,1 @@
+"""Work on whole stores, pins or sets of branches: backups and restores, copies, and pruning."""

@@ -1,0 +1,127 @@
+"""Backups and restores from a caller's process: the folder, its lock, and the way to the store."""
+
+import asyncio
+import fcntl
+import os
+import shutil
+from collections.abc import Coroutine, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pyarrow as pa
+
+from hedgerow.api.outcomes import Copied
+from hedgerow.api.request import Request
+from hedgerow.backup import passes, restoring, saving
+from hedgerow.backup.passes import Progress
+from hedgerow.backup.protocol import Exchange, FindLacking
+from hedgerow.client.local.embedded import event_loop
+from hedgerow.client.local.folder import BACKUP_LOCK
+from hedgerow.client.session import Session
+from hedgerow.engine import identity
+from hedgerow.errors import InvalidInput, NotFound, WrongStore
+from hedgerow.service import messages
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.util.threads import Pool
+
+T = TypeVar("T")
+
+_NOTICE_SECONDS = 2.5
+"""A node looks at the store's role once a second."""
+
+
+def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
+    session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
+    found_there = (
+        set(os.listdir(folder)) - {BACKUP_LOCK, "lost+found", "writer"} if folder.is_dir() else set()
+    )
+    if found_there and "refs.sqlite" not in found_there:
+        raise InvalidInput(
+            f"{folder} holds other files, such as {min(found_there)!r}; give the backup a new folder"
+        )
+    with _alone_in(folder) as (refs, objects), _exchanging(session) as source:
+
+        async def absent(names: Sequence[str]) -> list[str]:
+            held = await asyncio.to_thread(lambda: set(filter(objects.holds, names)))
+            for epoch in set(map(epoch_of, held)):  # A run that was killed may not have synced them.
+                await objects.sync(epoch)
+            return [name for name in names if name not in held]
+
+        try:
+            copied = _run(saving.save(source, refs, objects, absent, verify, progress))
+        except (InvalidInput, WrongStore) as error:
+            raise type(error)(f"cannot back up to {folder}: {error}") from None
+        found = _run(identity.read(refs))
+        _remove_indexes(folder, but=found.history.mark.history if found else "")
+        return copied
+
+
+def restore(folder: Path, target: Session, progress: Progress) -> Copied:
+    if not (folder / "refs.sqlite").exists():
+        raise NotFound(f"there is no backup in {folder}")
+    if not target.is_remote and Path(target.target).resolve() == folder.resolve():
+        with _alone_in(folder) as (refs, objects):
+            _run(saving.promote(refs, objects))
+        _remove_indexes(folder)
+        return Copied()
+
+    async def reopen() -> None:
+        if target.is_remote:
+            await asyncio.sleep(_NOTICE_SECONDS)
+        else:
+            _remove_indexes(Path(target.target))
+
+    with _exchanging(Session(str(folder), None, None, target.timeout)) as source, _exchanging(target) as send:
+        copied = _run(restoring.restore(source, FolderObjects(folder / "objects"), send, reopen, progress))
+    target.call(messages.ListRefs("\U0010fffe", False))  # It answers once the store serves.
+    return copied
+
+
+def _remove_indexes(folder: Path, but: str = "") -> None:
+    """Every process that has one of them open then opens the folder again."""
+    for index in folder.glob("index/*"):
+        if index.name != but:
+            shutil.rmtree(index, ignore_errors=True)
+
+
+@contextmanager
+def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, FolderObjects]]:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        lock = (folder / BACKUP_LOCK).open("a")
+    except OSError as error:
+        raise InvalidInput(f"{folder} cannot hold a backup: {error.strerror}") from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InvalidInput(f"another backup to {folder} is running") from None
+        refs = SqliteRefs(folder / "refs.sqlite")
+        try:
+            yield refs, FolderObjects(folder / "objects")
+        finally:
+            _run(refs.close())
+            fcntl.flock(lock, fcntl.LOCK_UN)  # A child that was forked meanwhile shares the lock.
+
+
+@contextmanager
+def _exchanging(session: Session) -> Iterator[Exchange]:
+    async def exchange(request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        return await asyncio.get_running_loop().run_in_executor(threads, session.exchange, request, data)
+
+    threads = Pool(passes.OBJECTS_AT_ONCE + 1, "hedgerow-backup")
+    try:
+        yield exchange
+    finally:
+        threads.shutdown(wait=False)
+
+
+def _run(work: Coroutine[Any, Any, T]) -> T:
+    running = asyncio.run_coroutine_threadsafe(work, event_loop(os.getpid()))
+    try:
+        return running.result()
+    finally:
+        running.cancel()

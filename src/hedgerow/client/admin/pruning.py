@@ -1,0 +1,39 @@
+"""Deleting many merged branches in few requests."""
+
+from collections.abc import Iterator, Sequence
+
+from hedgerow.api.outcomes import Failure, Outcome, RefInfo
+from hedgerow.client.op_ids import signed
+from hedgerow.client.session import Session
+from hedgerow.errors import NotFound, NotMerged
+from hedgerow.service.messages import MAX_DELETES, DeleteBranch, DeleteBranches
+from hedgerow.util.threads import Pool
+
+_REQUESTS_AT_ONCE = 3
+
+
+def delete_merged(session: Session, refs: Sequence[RefInfo]) -> Iterator[str]:
+    """Yields the names that went. One that was written to, deleted or made again since it was listed is left.
+
+    Any other refusal is raised at the end.
+    """
+
+    def send(start: int) -> list[Outcome]:
+        batch = refs[start : start + MAX_DELETES]
+        return session.call(
+            DeleteBranches([DeleteBranch(it.name, False, it.head, **signed(None)) for it in batch])
+        )
+
+    refusal = None
+    with Pool(_REQUESTS_AT_ONCE, "hedgerow-prune") as pool:
+        outcomes = (each for answer in pool.map(send, range(0, len(refs), MAX_DELETES)) for each in answer)
+        try:
+            for ref, outcome in zip(refs, outcomes, strict=True):
+                if not isinstance(outcome, Failure):
+                    yield ref.name
+                elif not isinstance(error := outcome.exception(), NotMerged | NotFound):
+                    refusal = refusal or error
+        finally:
+            pool.shutdown(wait=False, cancel_futures=True)
+    if refusal:
+        raise refusal

@@ -1,0 +1,70 @@
+"""What a worker is asked to do."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import pyarrow as pa
+
+from hedgerow.api import limits
+from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.client.snapshot import Snapshot
+from hedgerow.enrich import protocol
+from hedgerow.errors import InvalidInput
+from hedgerow.filters import Where
+from hedgerow.filters.filter import Filter
+
+
+@dataclass(frozen=True)
+class Order:
+    """The arguments of `Store.enrich`."""
+
+    trunk: str
+    producer: str
+    keys: Sequence[str]
+    fn: Callable[[pa.Table], Any]
+    columns: Sequence[str] | None
+    where: "Where | None"
+    batch_size: int
+    batch_bytes: int
+
+    def __post_init__(self) -> None:
+        _ = self.filter  # Bad text is refused even if nothing is missing.
+        limits.check_plain_name("the producer", self.producer)
+        keys = self.keys
+        if not isinstance(keys, list | tuple) or not keys:
+            raise InvalidInput(f"keys must be a list of names, not {keys!r:.200}")
+        for key in keys:
+            limits.check_name("the key", key, limits.MAX_COLUMN_NAME_BYTES)
+        if "id" in keys or len(set(keys)) < len(keys):
+            raise InvalidInput(f"the keys must differ from each other and from 'id', unlike {keys!r:.200}")
+        if not callable(self.fn):
+            raise InvalidInput(f"fn must be a function, not {self.fn!r:.80}")
+        if not isinstance(self.batch_size, int) or not 1 <= self.batch_size <= protocol.MAX_BATCH_ROWS:
+            raise InvalidInput(
+                f"batch_size must be 1 to {protocol.MAX_BATCH_ROWS:,}, not {self.batch_size!r}"
+            )
+        if not isinstance(self.batch_bytes, int) or not 1 <= self.batch_bytes <= limits.MAX_WRITE_BYTES // 2:
+            raise InvalidInput(
+                f"batch_bytes must be 1 to {limits.MAX_WRITE_BYTES // 2:,}, not {self.batch_bytes!r}"
+            )
+
+    @cached_property
+    def filter(self) -> Filter | None:
+        return None if self.where is None else Filter(self.where)
+
+    def input_columns(self, snapshot: Snapshot) -> list[str]:
+        if self.columns is None:
+            own = self._outputs()
+            return [name for name in snapshot.schema.names if name not in own]
+        names: list[str] = snapshot._select(self.columns or ["id"]).names
+        return names if "id" in names else ["id", *names]
+
+    def input_keys(self, snapshot: Snapshot) -> tuple[str, ...]:
+        """The keys that a row must have: those that were asked for by name."""
+        named = () if self.columns is None else self.input_columns(snapshot)
+        return tuple(sorted({name for name in named if is_key_column(name)} - self._outputs()))
+
+    def _outputs(self) -> set[str]:
+        return {key_column(self.producer, key) for key in self.keys}

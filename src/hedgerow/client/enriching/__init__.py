@@ -1,1 +1,0 @@
-"""The client's side of enrichment: a `worker` computes the batches that its `link` leases from the coordinator."""

@@ -1,0 +1,133 @@
+"""One HTTP connection to a node. While a node works on a request it keeps sending `100 Continue`, so silence
+means that it is dead, paused or cut off. `http.client` would hide those signs of life."""
+
+import socket
+import ssl
+import sys
+import time
+from contextlib import suppress
+from typing import TypeVar
+
+from hedgerow.client.http import heads
+from hedgerow.client.http.heads import ForeignReply, Head
+from hedgerow.service import wire
+
+T = TypeVar("T", bytes, int)
+Address = tuple[str, int]
+
+_MAX_BODY_BYTES = 16 << 30
+_SEND_BYTES = 1 << 20
+_JOINED_BYTES = 16 << 10
+
+
+class Connection:
+    """Every failure is an `OSError`, after which the connection must be closed."""
+
+    def __init__(self, address: Address, tls: ssl.SSLContext | None, silence_seconds: float) -> None:
+        self.address = address
+        self.reusable = True
+        self.silence_seconds = silence_seconds
+        self._input = b""
+        self._socket = socket.create_connection(address, silence_seconds)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls:
+            self._socket = tls.wrap_socket(self._socket, server_hostname=address[0])
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def is_idle(self) -> bool:
+        """False if the node has closed it since its last use."""
+        self._drain()
+        return self.reusable and not self._input
+
+    def post(
+        self, path: str, token: str, body: bytes | memoryview, deadline: float
+    ) -> tuple[int, memoryview]:
+        """The status and the body of the answer. The deadline is in `time.monotonic` seconds."""
+        head = (
+            f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n"
+            f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
+        ).encode()
+        began = time.monotonic()
+        self._set_timeout(began, deadline)
+        if len(body) <= _JOINED_BYTES:
+            self._socket.sendall(head + body)
+        else:
+            self._cork(True)
+            self._socket.sendall(head)
+            self._upload(memoryview(body), deadline)
+            self._cork(False)
+        while not (answer := self._final_head()):
+            _check(deadline)
+            if time.monotonic() - began > self.silence_seconds:
+                self._set_timeout(began, deadline)
+            self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
+        return answer.status, self._body(answer)
+
+    def _cork(self, is_on: bool) -> None:
+        """TLS writes 16 KiB at a time, and each would be a packet that wakes the node. Only Linux can hold them."""
+        if sys.platform == "linux":
+            with suppress(OSError):  # The node may have refused the upload, and hung up.
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
+
+    def _set_timeout(self, began: float, deadline: float) -> None:
+        now = time.monotonic()
+        timeout = max(self.silence_seconds, min(now - began, wire.LONGEST_SILENCE_SECONDS))
+        self._socket.settimeout(max(0.01, min(timeout, deadline - now)))
+
+    def _upload(self, unsent: memoryview, deadline: float) -> None:
+        while len(unsent):
+            _check(deadline)
+            try:
+                unsent = unsent[self._socket.send(unsent[:_SEND_BYTES]) :]
+                if len(unsent):
+                    self._drain()
+            except OSError as error:
+                heard = self._drain()
+                if not (self._final_head() or (heard and isinstance(error, TimeoutError))):
+                    raise
+            if len(unsent) and self._final_head():  # A refusal can come before the end.
+                self.reusable = False
+                return
+
+    def _final_head(self) -> Head | None:
+        while (head := Head.starting(self._input)) and head.is_interim:
+            self._input = self._input[head.size :]
+        return head
+
+    def _body(self, head: Head) -> memoryview:
+        if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
+            raise ForeignReply(head.status)
+        self.reusable &= head.keeps_alive
+        body = wire.allocate(head.body_size)
+        start, self._input = self._input[head.size : head.size + len(body)], b""
+        body[: len(start)], at = start, len(start)
+        while at < len(body):
+            at += _nonempty(self._socket.recv_into(body[at:]))
+        return body
+
+    def _drain(self) -> bool:
+        """Take in what has arrived, without waiting. Returns whether there was any."""
+        before, timeout = len(self._input), self._socket.gettimeout()
+        self._socket.setblocking(False)
+        try:
+            while len(self._input) <= heads.MAX_BYTES:
+                self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            pass
+        except OSError:
+            self.reusable = False
+        self._socket.settimeout(timeout)
+        return len(self._input) > before
+
+
+def _nonempty(received: T) -> T:
+    if not received:
+        raise ConnectionError("it closed the connection")
+    return received
+
+
+def _check(deadline: float) -> None:
+    if time.monotonic() >= deadline:
+        raise TimeoutError("it did not answer")

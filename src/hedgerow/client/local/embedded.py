@@ -1,0 +1,71 @@
+"""The embedded store: the engine over a folder, on an event loop in a thread of the caller's process."""
+
+import asyncio
+import os
+import threading
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+
+import hedgerow.service.handlers  # noqa: F401
+from hedgerow.api.access import OWNER
+from hedgerow.api.request import Request
+from hedgerow.backup.protocol import BeginRestore
+from hedgerow.client.local.folder import OpenFolder
+from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.service.messages import AcceptRefs, Collect, DeleteBranches, Operation
+from hedgerow.service.registry import serve
+from hedgerow.storage.mounts import may_write
+from hedgerow.util.threads import Pool
+
+_Write = Operation | DeleteBranches
+
+
+class Embedded:
+    def __init__(self, folder: str) -> None:
+        self._path = Path(folder)
+        self._open: OpenFolder | None = None
+        self._opening = asyncio.Lock()
+
+    def send(
+        self, request: Request[Any], data: pa.Table | None, deadline: float
+    ) -> tuple[Any, pa.Table | None]:
+        return asyncio.run_coroutine_threadsafe(self._serve(request, data), event_loop(os.getpid())).result()
+
+    async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
+            raise Unauthorized(f"this process has no right to write to {self._path}")
+        async with self._opening:
+            folder = await self._ready_for(request)
+        # A process that only reads leaves the collecting to others, unless it meets a collection left undone.
+        if isinstance(request, _Write):
+            folder.start_collector()
+        try:
+            return await serve(folder.engine, folder.coordinator, OWNER, request, data)
+        except Unavailable:
+            folder.start_collector()
+            raise
+
+    async def _ready_for(self, request: Request[Any]) -> OpenFolder:
+        while True:
+            if self._open is None:
+                self._open = await OpenFolder.at(self._path, even_torn=isinstance(request, AcceptRefs))
+            if await self._open.is_current(writes=isinstance(request, _Write | Collect)):
+                if not isinstance(request, AcceptRefs):
+                    return self._open
+                folder, self._open = self._open, None
+                return folder
+            self._open = None
+
+
+def event_loop(pid: int) -> asyncio.AbstractEventLoop:
+    if pid not in _loops:
+        loop = asyncio.new_event_loop()
+        loop.set_default_executor(Pool(thread_name_prefix="hedgerow"))
+        if _loops.setdefault(pid, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True).start()
+    return _loops[pid]
+
+
+_loops: dict[int, asyncio.AbstractEventLoop] = {}

@@ -1,0 +1,132 @@
+"""Opening a store's folder, and noticing when it is no longer what was opened."""
+
+import shutil
+from pathlib import Path
+from time import monotonic
+
+from hedgerow.backup.sealed import SealedObjects, SealedRefs
+from hedgerow.client.local.folder_board import FolderBoard
+from hedgerow.collect.routine import Collector
+from hedgerow.engine import identity
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data.segment_log import Log
+from hedgerow.engine.identity import Identity
+from hedgerow.engine.reading.bundler import Bundler
+from hedgerow.enrich.folder import FolderCoordinator
+from hedgerow.errors import InvalidInput, Unavailable, WrongStore
+from hedgerow.format import records
+from hedgerow.index.feed import Feed
+from hedgerow.index.shard import Shard
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.mounts import may_write, working_folder
+from hedgerow.storage.sqlite import SqliteRefs
+from hedgerow.util.tasks import spawn
+
+BACKUP_LOCK = "backup.lock"
+CACHE_BYTES = 2 << 30
+STAMP_SECONDS = 1.0
+"""A process stamps before its first write, and before any other that comes this long after a stamp."""
+
+
+class OpenFolder:
+    """Stamps come before writes and never in the background, so that an idle folder stands still for a backup."""
+
+    def __init__(self, path: Path, engine: Engine, opened: Identity) -> None:
+        self.engine = engine
+        working = working_folder(path)
+        self.coordinator = FolderCoordinator(working / "runs")
+        engine.answers.board = FolderBoard(working / "answers")
+        self._path = path
+        self._signs = list(filter(Path.is_dir, {_index_folder(at, opened) for at in (path, working)}))
+        """They go when the folder is deleted, or when another process starts a new history in it."""
+        self._seen = opened
+        self._seen_at = monotonic()
+        self._has_stamped = self._is_collecting = self._is_outdated = False
+
+    @classmethod
+    async def at(cls, path: Path, *, even_torn: bool = False) -> "OpenFolder":
+        """Refs that have gone back in time without their objects are refused, unless `even_torn`."""
+        opened: list[Identity] = []
+
+        def index(found: Identity, log: Log) -> Shard:
+            opened.append(found)
+            if may_write(path):
+                _index_folder(path, found).mkdir(parents=True, exist_ok=True)
+            files = _index_folder(working_folder(path), found)
+            return Shard(files, Feed(log))
+
+        refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
+        try:
+            await _check_place(path, objects)
+            if (opening := await identity.read(refs)) is None and (path / BACKUP_LOCK).exists():
+                raise WrongStore(identity.UNFINISHED)
+            if opening and opening.role == records.BACKUP:
+                await refs.close()
+                refs, objects = SealedRefs(path / "refs.sqlite"), SealedObjects(path / "objects")
+            found = await identity.survey(refs, objects, (await identity.open_store(refs, objects)).store)
+            if found.is_torn and not even_torn:
+                raise WrongStore(f"{identity.advice(found.kept)}. Look for a newer refs.sqlite, or its -wal")
+            engine = await Engine.open(refs, objects, CACHE_BYTES, index)
+        except WrongStore as error:
+            refs.disconnect()  # The operator is about to move these files.
+            raise WrongStore(f"{path}: {error}") from None
+        except (FileExistsError, NotADirectoryError, PermissionError) as error:
+            raise InvalidInput(f"{path} cannot hold a store: {error.strerror}") from None
+        except OSError as error:
+            raise Unavailable(f"{path} cannot be opened: {error}") from None
+        if may_write(path) and not engine.role:
+            engine.bundles.on_miss = Bundler(engine, "embedded").nudge
+        return cls(path, engine, opened[0])
+
+    async def is_current(self, *, writes: bool) -> bool:
+        """Whether the folder still holds the store, and the history, that were opened. It stamps if that is due."""
+        writes = writes and not self.engine.role
+        is_first = writes and not self._has_stamped
+        is_due = writes and self._seen.is_older_than(STAMP_SECONDS)
+        if self._is_there() and (is_first or is_due or monotonic() - self._seen_at > STAMP_SECONDS):
+            await self._look()
+            if self._is_there() and (is_first or (writes and self._seen.is_older_than(STAMP_SECONDS))):
+                await identity.stamp(self.engine.refs, self.engine.objects, self.engine.store)
+                await self._look()
+                self._has_stamped = True
+                if is_first and self._is_there():
+                    self._remove_other_indexes()
+        return self._is_there()
+
+    def start_collector(self) -> None:
+        if not (self._is_collecting or self.engine.role) and may_write(self._path):
+            self._is_collecting = True
+            spawn(Collector(self.engine).run(wanted=self._is_there))
+
+    async def _look(self) -> None:
+        found = await identity.read(self.engine.refs)
+        if found and found.continues(self._seen):
+            self._seen, self._seen_at = found, monotonic()
+        else:
+            self._is_outdated = True
+
+    def _is_there(self) -> bool:
+        return not self._is_outdated and all(map(Path.is_dir, self._signs))
+
+    def _remove_other_indexes(self) -> None:
+        for sign in self._signs:
+            for other in set(sign.parent.iterdir()) - {sign}:
+                shutil.rmtree(other, ignore_errors=True)
+
+
+async def open_folder(path: Path) -> Engine:
+    return (await OpenFolder.at(path)).engine
+
+
+async def _check_place(path: Path, objects: FolderObjects) -> None:
+    """SQLite would make empty refs, whose files could spoil the right ones when those are put back."""
+    if not (refs := path / "refs.sqlite").exists():
+        if (path / "cluster.toml").exists():
+            raise InvalidInput(f"{path} is a cluster's folder: connect to the cluster's hedgerow:// URL")
+        path.mkdir(parents=True, exist_ok=True)
+        if (contents := await identity.describe_contents(objects)) and not refs.exists():
+            raise WrongStore(f"refs.sqlite is missing, but the folder holds {contents}. Put it back")
+
+
+def _index_folder(path: Path, found: Identity) -> Path:
+    return path / "index" / found.history.mark.history

@@ -1,0 +1,184 @@
+"""Streams of a commit's rows, fetched a few requests ahead."""
+
+import os
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from itertools import chain
+from typing import Any, TypeVar
+
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.api.request import Request
+from hedgerow.client.session import Session
+from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.claims import I64
+from hedgerow.service import messages
+from hedgerow.service.messages import Piece
+from hedgerow.util.threads import Pool
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+BATCH_ROWS = 1 << 18
+BATCH_BYTES = 16 << 20
+WINDOW_ROWS = 1 << 19
+WINDOW_BYTES = 32 << 20
+"""A plain scan's batches may be as large as a full segment, since its time goes with their number."""
+_BATCH_PIECES = 1024
+_JOINED_PIECES = 256
+"""What a piece that stands for many tiny segments counts as."""
+_PREFETCH = 8
+_MOST_PREFETCH = 16
+_MOST_THREADS = 512
+_SHARE_ROWS = 100
+_SEARCH_ROWS = 1 << 20
+_SHARED_ROWS = range(2 * _SHARE_ROWS, 16_384)
+"""The look-ups that are shared among a cluster's processes. Shares of a larger one would read the same pages."""
+
+
+@dataclass(frozen=True)
+class Source:
+    """A commit, and how many rows it has."""
+
+    session: Session
+    commit: str
+    rows: int
+
+    def between(self, start: int, stop: int, columns: list[str]) -> Iterator[pa.RecordBatch]:
+        """The rows from `start` to `stop`."""
+        windows = _windows(self._pieces(start, stop, columns), WINDOW_ROWS, WINDOW_BYTES)
+        requests = (messages.Read(self.commit, window, columns, self.session.is_remote) for window in windows)
+        for answer in prefetch(
+            self.session.exchange, requests, most=_MOST_PREFETCH if self.session.is_remote else 0
+        ):
+            yield from _restored(*answer).to_batches()
+
+    def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
+        """The rows at each group of positions. A group makes one batch, or more if it turns out large."""
+        request = messages.Take(self.commit, columns, self.session.is_remote)
+        asked = (pa.table({"position": positions}) for positions in groups)
+        for wanted, answer in prefetch(lambda each: (each, self.session.exchange(request, each)), asked):
+            first = _restored(*answer)
+            yield from first.to_batches()
+            if len(first) < len(wanted):
+                for table in self.answers(request, wanted.slice(len(first))):
+                    yield from table.to_batches()
+
+    def look_up(self, request: messages.Get | messages.Take, wanted: pa.Table) -> pa.Table:
+        """The rows of `wanted`, in its order."""
+        if len(wanted) in _SHARED_ROWS and self.session.is_remote:
+            step = max(-(-len(wanted) // _PREFETCH), _SHARE_ROWS)
+            shares = (wanted.slice(start, step) for start in range(0, len(wanted), step))
+            with suppress(InvalidInput, NotFound):  # A refusal must count and number all the rows asked for.
+                answered = prefetch(lambda share: pa.concat_tables(self.answers(request, share)), shares)
+                return pa.concat_tables(answered)
+        return pa.concat_tables(self.answers(request, wanted))
+
+    def answers(self, request: Request[Any], wanted: pa.Table) -> Iterator[pa.Table]:
+        """Ask until every row of `wanted` is answered."""
+        step = BATCH_ROWS
+        while True:
+            table = _restored(*self.session.exchange(request, wanted.slice(0, step)))
+            yield table
+            wanted, step = wanted.slice(len(table)), min(2 * len(table), BATCH_ROWS)
+            if not len(wanted):
+                return
+
+    def missing(self, producer: str, key: str, count: int) -> Iterator[pa.RecordBatch]:
+        """The ids of the `count` rows that lack a key."""
+        windows = _searches(self._holders(producer, key, count))
+        for table in prefetch(
+            lambda w: self.session.fetch(messages.MissingIn(self.commit, producer, key, w)), windows
+        ):
+            yield from (batch for batch in table.to_batches() if len(batch))
+            if not (count := count - len(table)):
+                return
+
+    def _holders(self, producer: str, key: str, count: int) -> Iterable[Piece]:
+        """Pieces that hold all the rows that lack a key. A guess at where they are is proved by their count."""
+
+        def count_in(pieces: Iterable[Piece]) -> int:
+            asked = (messages.CountMissing(self.commit, producer, key, each) for each in _searches(pieces))
+            return sum(prefetch(self.session.call, asked))
+
+        # They are most often among the newest rows,
+        start, step, left = self.rows, count, count
+        while left and self.rows - start + step <= max(count, self.rows // 32) <= self.rows // 8:
+            left -= count_in(self._pieces(start - step, start))
+            start, step = start - step, 2 * step
+        if not left:
+            return self._pieces(start, self.rows)
+        # or else in a few long stretches, which a sample of the rows will meet.
+        if count <= self.rows // 8:
+            windows = _searches(self._pieces(0, start))
+            asked = (messages.SampleMissing(self.commit, producer, key, window) for window in windows)
+            suspects = list(chain.from_iterable(prefetch(self.session.call, asked)))
+            if (
+                sum(stop - first for _, first, stop, _ in suspects) <= self.rows // 4
+                and count_in(suspects) == left
+            ):
+                return chain(suspects, self._pieces(start, self.rows))
+        return self._pieces(0, self.rows)
+
+    def _pieces(self, start: int, stop: int, columns: list[str] | None = None) -> Iterator[Piece]:
+        while start < stop:
+            for piece in self.session.call(messages.ListPieces(self.commit, start, stop, columns)):
+                yield piece
+                start += piece[2] - piece[1]
+
+
+def _restored(sparse: list[messages.Sparse] | None, table: pa.Table) -> pa.Table:
+    """It takes many short steps, so threads that did it at once would mostly pass the interpreter lock around."""
+    return values.restore(sparse, table) if sparse else table
+
+
+def _searches(pieces: Iterable[Piece]) -> Iterator[list[Piece]]:
+    return _windows(pieces, _SEARCH_ROWS, None)
+
+
+def _windows(pieces: Iterable[Piece], most_rows: int, most_bytes: int | None) -> Iterator[list[Piece]]:
+    """Group pieces into requests."""
+    window: list[Piece] = []
+    rows = size_bytes = count = 0
+    for piece in pieces:
+        segment, first, last, piece_bytes = piece
+        weight = 1 if segment else _JOINED_PIECES
+        rows, size_bytes, count = rows + last - first, size_bytes + piece_bytes, count + weight
+        if window and (rows > most_rows or count > _BATCH_PIECES or (most_bytes and size_bytes > most_bytes)):
+            yield window
+            window, rows, size_bytes, count = [], last - first, piece_bytes, weight
+        window.append(piece)
+    if window:
+        yield window
+
+
+def prefetch(
+    fetch: Callable[[T], U], items: Iterable[T], at_once: int = _PREFETCH, most: int = 0
+) -> Iterator[U]:
+    """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
+    ahead: deque[Future[U]] = deque()
+    answered = False
+    try:
+        for item in items:
+            ahead.append(_threads(os.getpid()).submit(fetch, item))
+            if len(ahead) == at_once < most and answered and not ahead[0].done():
+                at_once += 1
+            elif len(ahead) >= at_once:
+                answered = True
+                yield ahead.popleft().result()
+        while ahead:
+            yield ahead.popleft().result()
+    finally:
+        for unwanted in ahead:
+            unwanted.cancel()
+
+
+@cache
+def _threads(pid: int) -> Pool:
+    """They are kept, since a new thread takes fresh memory, which costs more than a look-up. A fork needs its own."""
+    return Pool(_MOST_THREADS, "hedgerow-read")

@@ -1,0 +1,44 @@
+"""Whether this node is cut off from the others, as against waiting for refs that are slow for everyone."""
+
+import asyncio
+from contextlib import suppress
+from time import monotonic
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.settings.config import Node, majority
+from hedgerow.errors import Unavailable
+from hedgerow.util.tasks import abandon, spawn
+
+_FRESH_SECONDS = 0.25
+
+
+class Reach:
+    """An answer from the refs proves that we reach a majority. Without one, the members themselves are asked."""
+
+    def __init__(self, peers: Peers, members: list[Node]) -> None:
+        self._peers = peers
+        self._members = members
+        self._proved_at = self._doubted_at = 0.0
+        self._asking: asyncio.Task[None] | None = None
+
+    def prove(self) -> None:
+        self._proved_at = monotonic()
+
+    def is_lost(self) -> bool:
+        """Whether nothing has settled the doubt that the last call raised. Call it at intervals."""
+        is_lost = self._doubted_at > self._proved_at
+        if monotonic() - self._proved_at > _FRESH_SECONDS and (not self._asking or self._asking.done()):
+            self._doubted_at, self._asking = monotonic(), spawn(self._ask_around())
+        return is_lost
+
+    async def _ask_around(self) -> None:
+        lacking = majority(self._members)
+        calls = [spawn(self._peers.call(member, "journal", "alive", b"")) for member in self._members]
+        try:
+            for call in asyncio.as_completed(calls):
+                with suppress(Unavailable):
+                    await call
+                    if not (lacking := lacking - 1):
+                        return self.prove()
+        finally:
+            abandon(calls)

@@ -1,0 +1,58 @@
+"""A listening socket that takes all its waiting connections at once.
+
+uvloop's own takes one for each turn of the loop. A busy process has few turns a second, so new callers, and
+those who ask whether it is alive, would wait long enough to take it for dead.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+
+from hedgerow.util.tasks import spawn
+
+_BACKLOG = 4096
+_REST_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class Acceptor:
+    """Several processes may listen on one port."""
+
+    def __init__(
+        self, server: Callable[[], asyncio.BaseProtocol], host: str, port: int, tls: ssl.SSLContext | None
+    ) -> None:
+        self._server = server
+        self._tls = tls
+        self._loop = asyncio.get_running_loop()
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._socket = socket.create_server((host, port), family=family, backlog=_BACKLOG, reuse_port=True)
+        self._socket.setblocking(False)
+        self._watch()
+
+    def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+
+    def _watch(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket.fileno(), self._accept)
+
+    def _accept(self) -> None:
+        try:
+            for _ in range(_BACKLOG):
+                spawn(self._open(self._socket.accept()[0]))
+        except (BlockingIOError, ConnectionError):
+            pass
+        except OSError as error:
+            logger.warning("cannot accept a connection: %s", error)
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.call_later(_REST_SECONDS, self._watch)
+
+    async def _open(self, connection: socket.socket) -> None:
+        with suppress(OSError):  # The caller left, or failed the TLS handshake.
+            await self._loop.connect_accepted_socket(self._server, connection, ssl=self._tls)

@@ -1,0 +1,141 @@
+"""Keeps a node's processes to one store and one history of it: that of the refs."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.replicas import open_objects
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.engine import identity
+from hedgerow.engine.core import Engine
+from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.format import marks
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import Bytes
+from hedgerow.storage.refs import Refs
+
+T = TypeVar("T")
+
+WATCH_SECONDS = 1.0
+_RETRY_SECONDS = 0.2
+_NODES_A_SECOND = 10
+"""A stamp reaches every node, so a large cluster makes fewer."""
+_WARNING_SECONDS = 600
+_SALVAGE_SECONDS = 60
+
+logger = logging.getLogger(__name__)
+
+
+async def when_available(
+    attempt: Callable[[], Awaitable[T]], refused: Callable[[str], None] = lambda _: None
+) -> T:
+    """A refusal is said once, and tried again: the operator may put the right refs back."""
+    said = ""
+    while True:
+        try:
+            return await attempt()
+        except Unavailable as error:
+            logger.info("waiting for the refs: %s", error)
+            await asyncio.sleep(_RETRY_SECONDS)
+        except WrongStore as error:
+            if str(error) != said:
+                logger.error("refusing to serve: %s", error)
+            refused(said := str(error))
+            await asyncio.sleep(WATCH_SECONDS)
+
+
+class Belonging:
+    """One process's check that the node's disk is not another store's, and that the refs stay the same refs."""
+
+    def __init__(self, me: Node, refs: Refs) -> None:
+        self.is_foreign = False
+        """Whether the disk has been found to be another store's."""
+        self._me = me
+        self._refs = refs
+        self._seen: identity.Identity | None = None
+        self._disk = FolderObjects(Path(me.data, "objects"))
+        self._refusal: str | None = f"{me.name} has yet to check its disk against the refs"
+
+    async def check_disk(self) -> None:
+        stores = {mark.store for mark in marks.parse(await self._disk.marks()) if mark.stamps}
+        if stores and (found := await identity.read(self._refs)) and found.store.id not in stores:
+            self._refusal = (
+                f"{self._disk.path} on {self._me.name} holds the objects of store {min(stores)}, "
+                f"but the refs are those of store {found.store.id}"
+            )
+            self.is_foreign = True
+            raise WrongStore(self._refusal)
+        self._refusal, self.is_foreign = None, False
+
+    def guard(self, handlers: Mapping[str, Handler], but: Collection[str] = ()) -> dict[str, Handler]:
+        """These handlers, which refuse until the disk has passed."""
+
+        async def guarded(handler: Handler, body: bytes) -> Bytes:
+            if self._refusal:
+                raise Unavailable(self._refusal)
+            return await handler(body)
+
+        return {name: it if name in but else partial(guarded, it) for name, it in handlers.items()}
+
+    def kept(self) -> str:
+        """What waits for an operator, as of the last look."""
+        return identity.advice(kept) if self._seen and (kept := self._seen.history.kept) else ""
+
+    def _continues(self, found: identity.Identity | None) -> bool:
+        return not self._seen or bool(found and found.continues(self._seen))
+
+    async def watch(self) -> None:
+        """Returns once the refs have gone back in time or been replaced. What the process remembers is then wrong."""
+        while True:
+            with suppress(Unavailable):
+                found = await identity.read(self._refs, may_be_stale=True)
+                if not self._continues(found) and not self._continues(
+                    found := await identity.read(self._refs)
+                ):
+                    return
+                self._seen = found
+            await asyncio.sleep(WATCH_SECONDS if self._seen else _RETRY_SECONDS)
+
+
+async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn:
+    """Stamp while the store changes. The keeper of each rank steps in if those before it do not."""
+    seconds = max(WATCH_SECONDS, len(cluster.nodes) / _NODES_A_SECOND)
+    clock, next_warning = asyncio.get_running_loop().time, 0.0
+
+    async def stamp_if_due() -> str:
+        found = await identity.read(engine.refs, may_be_stale=True)
+        if found and found.progress != found.history.progress and found.is_older_than(seconds * rank * 3):
+            await identity.stamp(engine.refs, engine.objects, engine.store)
+        return found.history.kept if found else ""
+
+    while True:
+        await asyncio.sleep(seconds)
+        if (kept := await when_available(stamp_if_due)) and clock() >= next_warning:
+            logger.warning("%s", identity.advice(kept))
+            next_warning = clock() + _WARNING_SECONDS
+
+
+async def note_salvage(cluster: Cluster) -> None:
+    """Start a new history, and wait for every process to notice. No mark need show the last second's writes."""
+    me = cluster.nodes[0]
+    peers = Peers(cluster, me)
+    refs = JournalRefs(cluster, peers)
+
+    async def stamp() -> None:
+        if found := await identity.read(refs):
+            await identity.stamp(refs, open_objects(cluster, me, peers), found.store, salvaged=True)
+            await asyncio.sleep(2 * WATCH_SECONDS)
+
+    try:
+        await asyncio.wait_for(when_available(stamp), _SALVAGE_SECONDS)
+    except TimeoutError:
+        raise Unavailable("the refs are salvaged, but too few nodes answer: restart every node") from None
+    finally:
+        await peers.close()

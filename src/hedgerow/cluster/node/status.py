@@ -1,0 +1,146 @@
+"""The state of a cluster, gathered from all its nodes at once."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import msgspec
+
+from hedgerow.cluster import journal
+from hedgerow.cluster.calls.link import Disconnected
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.node.protocol import Supervisors
+from hedgerow.cluster.replicas.messages import (
+    STATUS,
+    NodeStatus,
+)
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.errors import Unavailable
+
+T = TypeVar("T")
+
+_PATIENCE_SECONDS = 8
+_INDEX_LAG_SECONDS = 2
+_INDEX_POLL_SECONDS = 0.1
+
+
+class NodeReport(msgspec.Struct):
+    """A figure is None if the node has no such role, or if the process that knows it did not answer."""
+
+    name: str
+    zone: str
+    up: bool = False
+    waiting_for: str | None = None
+    restarts: dict[str, int] | None = None
+    refs_serving: bool | None = None
+    refs_leading: bool | None = None
+    refs_revision: int | None = None
+    refs_keys: int | None = None
+    etcd_serving: bool | None = None
+    cpu_seconds: float | None = None
+    cpu_by_role: dict[str, float] | None = None
+    rss_bytes: int | None = None
+    written_bytes: int | None = None
+    stored_bytes: int | None = None
+    disk_free_bytes: int | None = None
+    disk_total_bytes: int | None = None
+    objects: int | None = None
+    missing_copies: int | None = None
+    misplaced_copies: int | None = None
+    whole: bool | None = None
+    full: bool | None = None
+    index_position: int | None = None
+    indexing: bool | None = None
+    """Its index does not answer, or is well behind another node's."""
+    queues: dict[str, int] | None = None
+
+
+class Survey:
+    def __init__(self, cluster: Cluster, peers: Peers) -> None:
+        self._cluster = cluster
+        self._peers = peers
+        self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
+
+    async def status(self) -> dict[str, Any]:
+        reports = await asyncio.gather(*map(self.report, self._cluster.nodes))
+        newest = max(report.index_position or 0 for report in reports)
+        pairs = zip(self._cluster.nodes, reports, strict=True)
+        await asyncio.gather(
+            *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up)
+        )
+        return {"nodes": reports, "spare_failures": spare_failures(self._cluster, reports)}
+
+    async def report(self, node: Node) -> NodeReport:
+        status, usage, member, copies, position = await asyncio.gather(
+            self._supervisors.status(node),
+            _answer(lambda: self._supervisors.usage(node)),
+            self._member(node),
+            self._copies(node),
+            self._position(node),
+        )
+        if status and status.wrong_release():
+            return NodeReport(node.name, node.zone, waiting_for=status.wrong_release())
+        report = NodeReport(node.name, node.zone, up=bool(status or usage), index_position=position)
+        if status:
+            report.waiting_for, report.restarts = status.waiting_for, status.restarts
+            report.refs_serving, report.etcd_serving = status.is_voter, status.etcd_serving
+        if usage:
+            report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
+            report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes
+            report.stored_bytes = usage.index_bytes + (copies.stored_bytes if copies else 0)
+            report.stored_bytes += member.disk_bytes if member else 0
+            report.disk_free_bytes, report.disk_total_bytes = usage.disk_free_bytes, usage.disk_total_bytes
+        if copies:
+            report.objects, report.whole, report.full = copies.objects, copies.whole, copies.full
+            report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
+        if member:
+            report.refs_serving = member.is_voter and member.leader is not None
+            report.refs_leading, report.queues = member.state == "leading", member.queues
+            report.refs_revision, report.refs_keys = member.revision, member.keys
+        return report
+
+    async def _judge_index(self, node: Node, report: NodeReport, newest: int) -> None:
+        """Under load every index is a moment behind some other, so it is given that moment."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_INDEX_LAG_SECONDS):
+                while report.index_position is not None and report.index_position < newest:
+                    await asyncio.sleep(_INDEX_POLL_SECONDS)
+                    report.index_position = await self._position(node)
+        report.indexing = report.index_position is None or report.index_position < newest
+
+    async def _member(self, node: Node) -> journal.Status | None:
+        return await _answer(lambda: journal.ask_status(self._peers, node)) if node.refs else None
+
+    async def _copies(self, node: Node) -> NodeStatus | None:
+        return await _answer(lambda: STATUS.call(self._peers, node, None)) if node.storage else None
+
+    async def _position(self, node: Node) -> int | None:
+        answer = (
+            await _answer(lambda: self._peers.call(node, "index", "position", b"")) if node.index else None
+        )
+        return int(answer) if answer else None
+
+
+def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
+    """How many more nodes may fail, whichever they are. It is negative once too many have."""
+    pairs = list(zip(cluster.nodes, reports, strict=True))
+    without_copies = {node.zone for node, it in pairs if node.storage and (not it.whole or it.full)}
+    without_index = {node.zone for node, it in pairs if node.index and (not it.up or it.indexing)}
+    without_refs = {node.zone for node, it in pairs if node.refs and not it.refs_serving}
+    minority = len(cluster.zones()) // 2
+    without_etcd = {node.zone for node, it in pairs if it.etcd_serving is False}
+    # A leader serves on without etcd. Only the next failure would need it.
+    failed_refs = max(len(without_refs), min(len(without_refs | without_etcd), minority))
+    return minority - max(len(without_copies), len(without_index), failed_refs)
+
+
+async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:
+    try:
+        async with asyncio.timeout(_PATIENCE_SECONDS):
+            with suppress(Disconnected):
+                return await question()
+            return await question()
+    except (Unavailable, TimeoutError):
+        return None

@@ -1,0 +1,289 @@
+"""The cluster file, which every node shares: the machines, their zones and their folders."""
+
+import os
+from collections import Counter
+from collections.abc import Sized
+from pathlib import Path
+from typing import Annotated, Literal, TypeAlias, get_args
+
+import msgspec
+
+from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
+from hedgerow.errors import InvalidInput
+
+Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal", "etcd_peer", "etcd"]
+"""What listens on each of a node's ports. They are consecutive, in this order.
+
+A stray node of 0.3.0 looks for etcd at the sixth. It must not find an empty one there, and take it for a new store.
+"""
+
+ROLES: tuple[Role, ...] = get_args(Role)
+MAX_INDEX_NODES = 32
+"""In each zone: one for each slot of the index."""
+DEFAULT_DATA = "/var/lib/hedgerow"
+
+
+class Node(msgspec.Struct, frozen=True):
+    name: str
+    host: str
+    zone: str
+    data: str
+    """The folder with all of the node's state."""
+    ports: dict[Role, int]
+    cores: int
+    """How many cores the node may use. It sets the number of processes and the memory budget."""
+    storage: bool = True
+    """Whether it holds objects."""
+    refs: bool = True
+    """Whether it is its zone's member: it keeps the journal, and runs etcd if the cluster has its own."""
+    retire: bool = False
+    """Whether it hands its objects to the other machines of its zone, so that it can be removed."""
+    index: bool = False
+    """Whether it holds a share of its zone's index."""
+
+    def __hash__(self) -> int:
+        return hash(self.name)
+
+    def address(self, role: Role) -> str:
+        """`host:port`, as it is written in a URL."""
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{host}:{self.ports[role]}"
+
+    def listen_host(self) -> str:
+        """Every interface, unless the node is on loopback."""
+        if is_loopback(self.host):
+            return self.host
+        return "::" if ":" in self.host else "0.0.0.0"
+
+
+class ExistingEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An etcd cluster that someone else runs, used in place of the nodes' own."""
+
+    endpoints: Annotated[list[Annotated[str, msgspec.Meta(pattern="^https?://")]], msgspec.Meta(min_length=1)]
+    ca: str | None = None
+    certificate: str | None = None
+    key: str | None = None
+
+
+class S3(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A bucket that holds the objects, in place of the nodes' disks."""
+
+    endpoint: Annotated[str, msgspec.Meta(pattern="^https?://[^/]")]
+    bucket: Annotated[str, msgspec.Meta(min_length=1)]
+    prefix: str = "hedgerow"
+    region: str = "us-east-1"
+    credentials: str = "s3.toml"
+    """The file of keys. This path and `ca` start from the secrets folder."""
+    ca: str | None = None
+    proxy: Annotated[str, msgspec.Meta(pattern="^https?://[^/]")] | None = None
+
+
+class Cluster(msgspec.Struct, frozen=True):
+    nodes: list[Node]
+    secrets: str
+    """The folder of keys, certificates and tokens."""
+    tls: bool
+    """False only when every node is on loopback. etcd uses mutual TLS either way."""
+    memory_gb_per_core: float = 3
+    etcd: ExistingEtcd | None = None
+    s3: S3 | None = None
+
+    def node(self, name: str) -> Node:
+        for node in self.nodes:
+            if node.name == name:
+                return node
+        raise InvalidInput(f"no node is named {name!r}; there are {', '.join(n.name for n in self.nodes)}")
+
+    def zones(self) -> dict[str, list[Node]]:
+        """The storage nodes of each zone, in the order of the file."""
+        zones: dict[str, list[Node]] = {}
+        for node in self.nodes:
+            if node.storage:
+                zones.setdefault(node.zone, []).append(node)
+        return zones
+
+    def members(self) -> list[Node]:
+        """The nodes that keep the journal: one in each zone."""
+        return [node for node in self.nodes if node.refs]
+
+    def etcd_members(self) -> list[Node]:
+        """The nodes that run etcd. A lone member needs nobody to name it leader."""
+        members = self.members()
+        return [] if self.etcd or len(members) == 1 else members
+
+    def survives(self) -> str:
+        """One sentence on the failures that lose nothing and stop nothing."""
+        zones = self.zones()
+        spare = len(zones) // 2
+        if not spare:
+            return "It keeps one copy of the data: it survives restarts, but not the loss of a disk."
+        if all(len(nodes) == 1 for nodes in zones.values()):
+            return f"It survives the loss of any {spare} of its {len(zones)} storage nodes."
+        return f"It survives the loss of any {spare} of its {len(zones)} zones, with all their nodes."
+
+
+_Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]*$", max_length=253)]
+_Host = Annotated[str, msgspec.Meta(pattern=r"^([A-Za-z0-9_.-]+|[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*)$")]
+_Port = Annotated[int, msgspec.Meta(ge=1, le=65536 - len(ROLES))]
+_Cores = Annotated[int, msgspec.Meta(ge=1)]
+
+
+class _NodeEntry(msgspec.Struct, forbid_unknown_fields=True):
+    host: _Host
+    name: _Name | None = None
+    zone: _Name | None = None
+    data: str | None = None
+    port: _Port | None = None
+    cores: _Cores | None = None
+    storage: bool = True
+    refs: bool | None = None
+    retire: bool = False
+    index: bool = False
+
+
+class _File(msgspec.Struct, forbid_unknown_fields=True):
+    nodes: list[_NodeEntry]
+    zones: Literal[1, 3, 5] | None = None
+    data: str = DEFAULT_DATA
+    port: _Port = DEFAULT_PORT
+    cores: _Cores | None = None
+    memory_gb_per_core: Annotated[float, msgspec.Meta(gt=0)] = 3
+    secrets: str = "secrets"
+    tls: bool | None = None
+    etcd: ExistingEtcd | None = None
+    s3: S3 | None = None
+
+
+def load(path: Path | str) -> Cluster:
+    path = Path(path).absolute()
+    try:
+        return parse(path.read_text(), path.parent)
+    except OSError as error:
+        raise InvalidInput(f"cannot read the cluster file {path}: {error.strerror}") from None
+    except (InvalidInput, UnicodeDecodeError) as error:
+        raise InvalidInput(f"{path}: {error}") from None
+
+
+def parse(text: str, folder: Path) -> Cluster:
+    """Check a cluster file and fill in its defaults. Relative paths start from `folder`."""
+    try:
+        file = msgspec.toml.decode(text, type=_File)
+    except msgspec.DecodeError as error:
+        raise InvalidInput(str(error)) from None
+    zones = _zones(file)
+    members = _members(file, zones)
+    indexed = _index_holders(file, zones)
+    nodes = [
+        Node(
+            name=entry.name or entry.host,
+            host=entry.host,
+            zone=zones[position],
+            data=str(folder / (entry.data or file.data)),
+            ports={role: (entry.port or file.port) + offset for offset, role in enumerate(ROLES)},
+            cores=entry.cores or file.cores or available_cores(),
+            storage=entry.storage,
+            refs=position in members,
+            retire=entry.retire,
+            index=position in indexed,
+        )
+        for position, entry in enumerate(file.nodes)
+    ]
+    _check_distinct(nodes)
+    staying = len({node.zone for node in nodes if node.storage and not node.retire})
+    if staying not in (1, 3, 5):
+        raise InvalidInput(f"{staying} zones would be left: add a machine to the zone of one that retires")
+    remote = not all(is_loopback(node.host) for node in nodes)
+    if remote and file.tls is False:
+        raise InvalidInput("tls = false is allowed only when every node is on loopback")
+    etcd = file.etcd
+    if etcd:
+        paths = (path and str(folder / path) for path in (etcd.ca, etcd.certificate, etcd.key))
+        etcd = ExistingEtcd(etcd.endpoints, *paths)
+    return Cluster(
+        nodes=nodes,
+        secrets=str(folder / file.secrets),
+        tls=remote or bool(file.tls),
+        memory_gb_per_core=file.memory_gb_per_core,
+        etcd=etcd,
+        s3=file.s3,
+    )
+
+
+def majority(voters: Sized) -> int:
+    return len(voters) // 2 + 1
+
+
+def available_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def default_zones(machines: int, zones: int | None = None) -> list[str]:
+    """Deal machines into zones in turn, so that adding one at the end moves no other."""
+    count = zones or (5 if machines >= 5 else 3 if machines >= 3 else 1)
+    return [f"zone{position % count + 1}" for position in range(machines)]
+
+
+def _zones(file: _File) -> list[str]:
+    storage = [entry for entry in file.nodes if entry.storage]
+    if not storage:
+        raise InvalidInput("there must be at least one storage node")
+    names = [entry.zone for entry in storage if entry.zone]
+    if not names:
+        names = default_zones(len(storage), file.zones)
+    elif len(names) < len(storage):
+        lacking = next(entry for entry in storage if not entry.zone)
+        raise InvalidInput(f"{lacking.name or lacking.host} needs a zone, since other storage nodes have one")
+    count = len(set(names))
+    if count not in (1, 3, 5):
+        raise InvalidInput(f"the storage nodes are in {count} zones, and must be in 1, 3 or 5")
+    if file.zones not in (None, count):
+        raise InvalidInput(f"zones = {file.zones}, but the storage nodes are in {count}")
+    dealt = iter(names)
+    zones = [next(dealt) if entry.storage else entry.zone or names[0] for entry in file.nodes]
+    if unknown := set(zones) - set(names):
+        raise InvalidInput(f"zone {min(unknown)} has no storage node")
+    return zones
+
+
+def _members(file: _File, zones: list[str]) -> set[int]:
+    """The positions of the nodes that keep the journal: in each zone the one marked, or else the first."""
+    members = set()
+    for zone in dict.fromkeys(zones):
+        entries = {position: entry for position, entry in enumerate(file.nodes) if zones[position] == zone}
+        marked = [position for position, entry in entries.items() if entry.refs]
+        willing = [position for position, entry in entries.items() if entry.refs is None and entry.storage]
+        if file.etcd:  # There, `refs = false` on every node is a way of saying that none runs etcd.
+            willing += [position for position, entry in entries.items() if entry.storage]
+        chosen = marked or willing[:1]
+        if len(chosen) != 1:
+            raise InvalidInput(f"zone {zone} needs exactly one node with refs = true, and has {len(chosen)}")
+        members.add(chosen[0])
+    return members
+
+
+def _index_holders(file: _File, zones: list[str]) -> set[int]:
+    """The positions of the nodes that hold the index: in each zone those marked, or else its storage nodes."""
+    staying = {position: entry for position, entry in enumerate(file.nodes) if not entry.retire}
+    holders: set[int] = set()
+    for zone in set(zones):
+        marked = [position for position, entry in staying.items() if zones[position] == zone and entry.index]
+        storage = [
+            position for position, entry in staying.items() if zones[position] == zone and entry.storage
+        ]
+        holders.update((marked or storage)[:MAX_INDEX_NODES])
+    return holders
+
+
+def _check_distinct(nodes: list[Node]) -> None:
+    claims = Counter(
+        claim
+        for node in nodes
+        for claim in (
+            f"the name {node.name}",
+            f"the folder {node.data} on {node.host}",
+            *(f"port {port} on {node.host} (a node takes {len(ROLES)})" for port in node.ports.values()),
+        )
+    )
+    for claim, count in claims.items():
+        if count > 1:
+            raise InvalidInput(f"{count} nodes have {claim}")

@@ -1,0 +1,50 @@
+"""Writes the cluster file and the secrets of a new cluster."""
+
+import json
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from hedgerow.cluster.settings import config, secrets
+from hedgerow.cluster.settings.config import Cluster
+from hedgerow.errors import InvalidInput
+
+CLUSTER_FILE = "cluster.toml"
+_LARGE_ZONE = 6
+"""In a zone of this many machines, the first keeps the journal and nothing else. Every operation waits for it."""
+
+Settings = Mapping[str, str | int | None]
+
+
+def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: int | None = None) -> Cluster:
+    """Zones are written out, so that adding or removing a node later moves no other."""
+    path = folder / CLUSTER_FILE
+    if path.exists():
+        raise InvalidInput(f"{path} already exists")
+    if zones and len(nodes) < zones:
+        raise InvalidInput(f"{zones} zones need at least {zones} machines")
+    tables = [_table(settings)]
+    dealt = config.default_zones(len(nodes), zones)
+    for position, (node, zone) in enumerate(zip(nodes, dealt, strict=True)):
+        is_set_apart = dealt.index(zone) == position and dealt.count(zone) >= _LARGE_ZONE
+        role = {"storage": False, "refs": True} if is_set_apart else {}
+        tables.append("[[nodes]]\n" + _table({**node, "zone": zone, **role}))
+    text = "\n".join(filter(None, tables))
+    cluster = config.parse(text, folder.absolute())
+    folder.mkdir(parents=True, exist_ok=True)
+    secrets.create(cluster.secrets, [node.host for node in cluster.nodes])
+    path.write_text(text)
+    return cluster
+
+
+def client_url(nodes: Sequence[config.Node]) -> str:
+    """It leaves out the machines that are set apart for the journal, unless there are no others."""
+    serving = [node for node in nodes if node.storage or node.index or not node.refs] or nodes
+    return "hedgerow://" + ",".join(node.address("front") for node in serving)
+
+
+def _table(settings: Settings) -> str:
+    return "".join(
+        f"{name} = {json.dumps(value, ensure_ascii=False)}\n"
+        for name, value in settings.items()
+        if value is not None
+    )

@@ -1,0 +1,5 @@
+"""Cells: a sample's row, or one of its keys. Which revision of each does a commit hold, and which should stand?
+
+Start at `merge_rules`, which does no I/O and is the only place that decides between two revisions. `lookup` finds a
+cell by asking the index and keeping what the commit holds. `row_revisions` and `value_revisions` read the stored ones.
+"""

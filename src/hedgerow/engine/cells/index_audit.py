@@ -1,0 +1,68 @@
+"""Testing the index against the segments from which it was made."""
+
+import logging
+from collections.abc import Mapping
+
+import numpy as np
+
+from hedgerow.engine.core import Engine
+from hedgerow.errors import Unavailable
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims
+from hedgerow.format.segment import Segment
+from hedgerow.index.interface import Index
+from hedgerow.util.tasks import map_limited
+
+SAMPLED_CLAIMS = 256
+"""Of each segment, which is several for each slot. A run's checksums find damage; this finds the wrong segment."""
+_NUMBER_BITS = 32
+
+logger = logging.getLogger(__name__)
+
+
+async def mend(
+    engine: Engine, copies: Mapping[str, Index], segments: Mapping[int, Segment]
+) -> dict[str, int]:
+    """Have each copy that misplaces a claim of these segments made again. Returns those, each with such a segment.
+
+    A copy that does not answer is passed over, as long as one does.
+    """
+
+    async def sample(number: int) -> tuple[Claims, I64]:
+        claims = await engine.segments.claims(segments[number])
+        step = slice(None, None, 1 + len(claims.keys) // SAMPLED_CLAIMS)
+        return claims.take(step), claims.positions()[step] + (number << POSITION_BITS)
+
+    samples = await map_limited(sample, segments, 8)
+    wrong, failures = {}, []
+    for name, index in copies.items():
+        try:
+            for exact in True, False:
+                number = await _misplaced(index, [each for each in samples if each[0].exact == exact])
+                if number and any((await engine.log.read(number, 1))[:1]):  # Or it was collected meanwhile.
+                    logger.warning("%s is wrong about segment %d; rebuilding it from the log", name, number)
+                    wrong[name] = number
+                    await index.rebuild()
+                    break
+        except Unavailable as error:
+            failures.append(error)
+    if len(failures) == len(copies) and not wrong:
+        raise failures[0]
+    return wrong
+
+
+async def _misplaced(index: Index, samples: list[tuple[Claims, I64]]) -> int:
+    """A segment one of whose claims the index does not give at its address, or 0."""
+    if not samples:
+        return 0
+    keys, details = (np.concatenate([claims[part] for claims, _ in samples]) for part in (0, 1))
+    addresses = np.concatenate([addresses for _, addresses in samples])
+    found = await index.probe(
+        Claims(keys, details, samples[0][0].exact), int(addresses.max() >> POSITION_BITS)
+    )
+    expected = addresses[found.queries]
+    pairs = found.numbers() << _NUMBER_BITS | expected >> POSITION_BITS
+    are_twins = np.isin(pairs, found.twins[0] << _NUMBER_BITS | found.twins[1])
+    differences = (found.addresses ^ expected) & np.where(are_twins, POSITION_MASK, -1)
+    right = (differences == 0) & (found.details == details[found.queries])
+    lacking = np.delete(addresses, found.queries[right])
+    return int(lacking[0] >> POSITION_BITS) if len(lacking) else 0

@@ -1,0 +1,232 @@
+"""Finding what a version holds for an id or an address. The index proposes; what the version holds decides."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data.rowset import RowSet, Runs, ranges
+from hedgerow.engine.graph.version import Version
+from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_ids, distinct
+from hedgerow.format.states import LIVE, MASKED, ROWS
+
+
+class Found(NamedTuple):
+    """What a version has for some ids: addresses, or 0."""
+
+    rows: I64
+    revisions: I64
+    """Only a row that was ever removed or replaced has its revision stored."""
+
+    def take(self, which: I64) -> "Found":
+        return Found(self.rows[which], self.revisions[which])
+
+
+async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
+    """Every claim that could be live in the version and matches one of these."""
+    if not len(claims.keys) or not version.manifest.last:
+        return Matches.unpack(b"")
+    return await engine.index.probe(claims, version.manifest.last)
+
+
+async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims]) -> list[Matches]:
+    """Probe several producers' claims of the same rows in one request."""
+    if len(claims) == 1 or not (count := len(claims[0].keys)):
+        return [await probe(engine, version, each) for each in claims]
+    keys, details = np.concatenate([c.keys for c in claims]), np.concatenate([c.details for c in claims])
+    matches = await probe(engine, version, Claims(keys, details, exact=False))
+    owners = (matches.queries // count).astype(np.uint16)
+    order = np.argsort(owners, kind="stable")
+    matches = matches._replace(queries=matches.queries % count).take(order)
+    bounds = [0, *np.cumsum(np.bincount(owners, minlength=len(claims))).tolist()]
+    return [matches.take(slice(start, stop)) for start, stop in pairwise(bounds)]
+
+
+def met(matches: Matches) -> I64:
+    """The segments that these matches lie in, in order."""
+    return matches.segments()
+
+
+async def _live(
+    version: Version, matches: Matches, kinds: Callable[[I64, I64], Awaitable[I64]]
+) -> tuple[Matches, I64]:
+    """The matches in segments that are live, and the states of those.
+
+    Twins that cannot count are left out. Given some with their states, `kinds` says which overlay each other, and
+    gives -1 for one that is of no interest.
+    """
+    if matches.twins.size:
+        families = matches.families()
+        states = await version.states(families[1])
+        at = np.flatnonzero(states & LIVE)
+        labels = await kinds(families[1, at], states[at])
+        at, labels = at[labels >= 0], labels[labels >= 0]
+        _, groups = np.unique(families[0, at] * (labels.max(initial=0) + 1) + labels, return_inverse=True)
+        highest_whole = np.zeros(len(at), np.int64)
+        np.maximum.at(highest_whole, groups, families[1, at] * (states[at] & MASKED == 0))
+        matches = matches.spread(families, at[families[1, at] >= highest_whole[groups]])
+    states = await version.states(matches.numbers())
+    is_live = states & LIVE != 0
+    return (matches, states) if is_live.all() else (matches.take(is_live), states[is_live])
+
+
+async def find(version: Version, matches: Matches, count: int) -> Found:
+    """What the version has for each of `count` probed ids."""
+
+    async def are_rows(_: I64, states: I64) -> I64:
+        return np.where(states & ROWS, 1, 0)
+
+    matches, states = await _live(version, matches, are_rows)
+    held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
+    found = Found(*np.zeros((2, count), np.int64))
+    found.rows[matches.queries[held & is_row]] = matches.addresses[held & is_row]
+    if not is_row.all():
+        np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
+    return found
+
+
+async def find_rows(version: Version, matches: Matches, count: int) -> I64:
+    """The address of each of `count` probed ids, or 0 for one that the version lacks."""
+    return (await find(version, matches, count)).rows
+
+
+async def ids_at(engine: Engine, rows: I64) -> pa.StringArray:
+    return values.canonical((await engine.segments.take(rows, {"id": pa.string()}))["id"])
+
+
+async def confirm(engine: Engine, rows: I64, claims: Claims) -> None:
+    """Refuse unless these rows have the ids that make these claims. The index keeps only a part of each hash."""
+    ids = await ids_at(engine, rows)
+    if len(mistaken := np.flatnonzero(claim_ids(engine.store.secret, ids).details != claims.details)):
+        raise InvalidInput(
+            f"the index takes one of these ids for {ids[int(mistaken[0])].as_py()!r}. Run `hedgerow check`."
+            " If that finds nothing wrong, their hashes collide, and that sample needs another id"
+        )
+
+
+async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Claims, list[Found]]:
+    """The claims of the ids of these stored rows, and what each version has for them."""
+    claims = claim_ids(engine.store.secret, await ids_at(engine, rows))
+    matches = await probe(engine, max(versions, key=lambda version: version.manifest.last), claims)
+    return claims, [await find(version, matches, len(rows)) for version in versions]
+
+
+async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:
+    addresses = await find_rows(version, await probe(engine, version, claims), len(ids))
+    require(ids, addresses)
+    return addresses
+
+
+def require(ids: pa.Array, addresses: I64) -> None:
+    if len(absent := np.flatnonzero(addresses == 0)):
+        others = f", nor {len(absent) - 1} more of the ids" if len(absent) > 1 else ""
+        raise NotFound(f"there is no sample {ids[int(absent[0])].as_py()!r}{others}")
+
+
+async def find_values(
+    engine: Engine,
+    version: Version,
+    producer: str,
+    keys: Sequence[str],
+    addresses: I64,
+    matches: Matches | None = None,
+    *,
+    with_removals: bool = False,
+) -> dict[str, I64]:
+    """For each key, where its value for each of these rows is stored, or 0. Keys that lie together share an array.
+
+    `matches` can be given only if the rows are ascending and distinct.
+    """
+    back = None
+    if not len(addresses):
+        return dict.fromkeys(keys, addresses)
+    if (addresses[1:] <= addresses[:-1]).any():
+        addresses, back = np.unique(addresses, return_inverse=True)
+    found: dict[str, I64] = {}
+    rows = RowSet.of(addresses)
+    for group, runs in await find_runs(
+        engine, version, producer, keys, rows, matches, with_removals=with_removals
+    ):
+        stored = runs.expanded(len(addresses))
+        found |= dict.fromkeys(group, stored if back is None else stored[back])
+    return {key: found[key] for key in keys}
+
+
+async def find_runs(
+    engine: Engine,
+    version: Version,
+    producer: str,
+    keys: Sequence[str],
+    rows: RowSet,
+    matches: Matches | None = None,
+    *,
+    with_removals: bool = False,
+) -> list[tuple[list[str], Runs]]:
+    """Where the values for these rows are stored, for each group of keys that are stored together.
+
+    `with_removals` adds the revisions which say that a key is absent.
+    """
+    if matches is None:
+        matches = await probe(engine, version, rows.claims(producer))
+    if not len(matches.queries):
+        return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
+
+    async def wanted_kinds(numbers: I64, _: I64) -> I64:
+        found = await engine.segments.kinds.get(numbers)
+        others = [
+            kind for kind in distinct(found).tolist() if engine.segments.kind(kind).keys.isdisjoint(keys)
+        ]
+        return np.where(np.isin(found, others), -1, found)
+
+    matches, states = await _live(version, matches, wanted_kinds)
+    kinds = await engine.segments.kinds.get(matches.numbers())
+    met = {kind: engine.segments.kind(kind) for kind in np.flatnonzero(np.bincount(kinds)).tolist()}
+    groups: dict[tuple[int, ...], list[str]] = {}
+    for key in keys:
+        holders = tuple(
+            number for number, kind in met.items() if key in kind.keys and kind.producer == producer
+        )
+        groups.setdefault(holders, []).append(key)
+    is_masked, found = (states & MASKED).any(), []
+    for holders, group in groups.items():
+        runs = _runs(rows, matches if len(holders) == len(met) else matches.take(np.isin(kinds, holders)))
+        if is_masked:
+            runs = await _held(version, runs)
+        if not with_removals and any(met[kind].is_removal for kind in holders):
+            stored = runs.expanded(len(rows))
+            runs = Runs.of(stored * await engine.segments.have_values(stored))
+        found.append((group, runs))
+    return found
+
+
+async def _held(version: Version, runs: Runs) -> Runs:
+    """The parts of these runs that no mask hides."""
+    is_masked = await version.states(runs.stored >> POSITION_BITS) & MASKED != 0
+    firsts, stored = (ranges(starts[is_masked], runs.lengths[is_masked]) for starts in runs[:2])
+    held = await version.holds(stored)
+    singles = firsts[held], stored[held], np.ones(np.count_nonzero(held), np.int64)
+    return Runs(
+        *(np.concatenate([whole[~is_masked], rest]) for whole, rest in zip(runs, singles, strict=True))
+    )
+
+
+def _runs(rows: RowSet, matches: Matches) -> Runs:
+    """Each round takes the lowest run of bits from every match that has any left."""
+    one, found = np.uint64(1), list[Runs]()
+    left = matches.details & rows.masks[matches.queries]
+    while not found or left.any():
+        if not left.all():
+            more = np.flatnonzero(left != 0)
+            matches, left = matches.take(more), left[more]
+        below = (left - one) & ~left
+        rest = left & (left + below + one)
+        firsts = rows.before[matches.queries] + np.bitwise_count(rows.masks[matches.queries] & below)
+        stored = matches.addresses + np.bitwise_count(matches.details & below)
+        found.append(Runs(firsts, stored, np.bitwise_count(left ^ rest).astype(np.int64)))
+        left = rest
+    return found[0] if len(found) == 1 else Runs(*map(np.concatenate, zip(*found, strict=True)))

@@ -1,0 +1,108 @@
+"""The stored revisions of rows that were ever removed or replaced. Any other row is a first revision.
+
+Keys belong to an id with a given payload, and are stored for one address of such a row: its *anchor*. A row that is
+held is its own anchor. A revision lists the anchors of all the payloads that its id has had, so that keys which
+arrive for a row that is gone have a place, and can return with it.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hedgerow import values
+from hedgerow.engine.cells import lookup
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import NAME_BYTES, Lineage, Ruling
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data import layouts
+from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.graph.version import Version
+from hedgerow.format.claims import I64
+
+Anchors: TypeAlias = dict[bytes, int]
+"""By the name of the payload."""
+_COLUMNS = dict.fromkeys(("names", "removals", "past", "anchors"), pa.binary())
+_ANCHOR_BYTES = NAME_BYTES + 8
+
+
+class RowRevisions(NamedTuple):
+    lineage: Lineage
+    payloads: list[bytes | None]
+    """The name of each row's payload."""
+    anchors: list[Anchors]
+
+
+async def read(segments: Segments, found: Found) -> RowRevisions:
+    content, payloads = await names_at(segments, found.rows)
+    stored = await segments.take(found.revisions, _COLUMNS)
+    lineage = Lineage(content, pc.coalesce(stored["names"], content), stored["removals"], stored["past"])
+    named = payloads.to_pylist()
+    anchors = [
+        _decode(encoded) if encoded else {payload: row} if row else {}
+        for encoded, payload, row in zip(
+            stored["anchors"].to_pylist(), named, found.rows.tolist(), strict=True
+        )
+    ]
+    return RowRevisions(lineage, named, anchors)
+
+
+def columns(ruling: Ruling, anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
+    encoded = [
+        b"".join(name + row.to_bytes(8, "little") for name, row in anchors[i].items()) for i in at.tolist()
+    ]
+    sets = [each.take(at) for each in (ruling.names, ruling.removals, ruling.past)]
+    return dict(zip(_COLUMNS, map(values.canonical, [*sets, pa.array(encoded, pa.binary())]), strict=True))
+
+
+async def names_at(segments: Segments, rows: I64) -> tuple[pa.Array, pa.Array]:
+    """`name_rows` for stored rows. Address 0 has no names."""
+    present = np.flatnonzero(rows)
+    parts = [
+        (present[group], name_rows(found)) async for group, found in layouts.read(segments, rows[present])
+    ]
+    content, payloads = (layouts.scattered([(at, n[side]) for at, n in parts], len(rows)) for side in (0, 1))
+    return content, payloads
+
+
+def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
+    """The names of each row's content and of its payload. A null and an absent column are alike."""
+    names = {name: values.value_names(column).cast(pa.binary()) for name, column in sorted(columns.items())}
+    labelled = [
+        pc.if_else(columns[name].is_valid(), pc.binary_join_element_wise(name.encode(), named, b"\0"), b"")
+        for name, named in names.items()
+    ]
+    content = values.value_names(pc.binary_join_element_wise(*labelled, b"")).cast(pa.binary())
+    if "payload" in names:
+        return content, names["payload"]
+    return content, values.value_names(pa.nulls(len(content))).cast(pa.binary())
+
+
+async def translate(engine: Engine, rows: I64, source: Version, target: Version) -> I64:
+    """The target's anchors for rows of the source. It is 0 for a row that is no anchor there, or has none here."""
+    anchors = rows.copy()
+    if not len(moved := np.flatnonzero(~(await source.holds(rows) & await target.holds(rows)))):
+        return anchors
+    _, (theirs, ours) = await lookup.find_again(engine, rows[moved], source, target)
+    anchors[moved] = ours.rows * (theirs.rows == rows[moved])
+    if len(revised := np.flatnonzero(theirs.revisions | ours.revisions)):
+        there, here = [await anchors_of(engine.segments, side.take(revised)) for side in (theirs, ours)]
+        for at, others, mine in zip(moved[revised].tolist(), there, here, strict=True):
+            anchors[at] = next(
+                (mine.get(payload, 0) for payload, row in others.items() if row == rows[at]), 0
+            )
+    return anchors
+
+
+async def anchors_of(segments: Segments, found: Found) -> list[Anchors]:
+    """A row that has its revision stored need not be read."""
+    return (await read(segments, Found(found.rows * (found.revisions == 0), found.revisions))).anchors
+
+
+def _decode(encoded: bytes) -> Anchors:
+    return {
+        encoded[at : at + NAME_BYTES]: int.from_bytes(encoded[at + NAME_BYTES : at + _ANCHOR_BYTES], "little")
+        for at in range(0, len(encoded), _ANCHOR_BYTES)
+    }

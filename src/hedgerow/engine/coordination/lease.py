@@ -1,0 +1,88 @@
+"""Leases ask the collector to keep an epoch open for slow work. One that lapses only makes the work restart."""
+
+import asyncio
+import os
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from hedgerow.errors import Unavailable
+from hedgerow.format import records
+from hedgerow.storage.refs import Entry, Refs
+from hedgerow.util.tasks import spawn
+
+SLOW_SECONDS = 2.0
+"""Work takes a lease once it has run this long, and renews it as often."""
+LAPSE_SECONDS = 10.0
+_WATCH_SECONDS = 0.1
+
+
+class Lease:
+    """A key that is rewritten until the `async with` block ends. Quick work never writes it."""
+
+    def __init__(
+        self,
+        refs: Refs,
+        key: str | None = None,
+        guards: Callable[[], Mapping[str, int]] = dict,
+        on_renewal: Callable[[], None] = lambda: None,
+    ) -> None:
+        """A `key` that passes from one holder to the next needs `guards` that fail once it has."""
+        self._refs = refs
+        self.key = key or records.LEASE + os.urandom(8).hex()
+        self._guards = guards
+        self._on_renewal = on_renewal
+        self._epoch: int | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._writing: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> "Lease":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.release()
+
+    async def release(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if self._writing:
+            await self._writing
+            await self._write(None)
+
+    def cover(self, epoch: int) -> None:
+        """Note the epoch of an attempt. A retry in a later one takes the lease at once, so it cannot starve."""
+        if self._epoch is None:
+            self._epoch = epoch
+            self._timer = asyncio.get_running_loop().call_later(SLOW_SECONDS, self._renew)
+        elif epoch > self._epoch and not self._writing:
+            self.hold(epoch)
+
+    def hold(self, epoch: int) -> None:
+        """Keep this epoch, and all later ones, open from now."""
+        if self._timer:
+            self._timer.cancel()
+        self._epoch = epoch
+        self._renew()
+
+    def _renew(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(SLOW_SECONDS, self._renew)
+        self._on_renewal()
+        if self._writing is None or self._writing.done():
+            self._writing = spawn(self._write(records.encode(self._epoch)))
+
+    async def _write(self, value: bytes | None) -> None:
+        with suppress(Unavailable):
+            await self._refs.commit(self._guards(), {self.key: value})
+
+
+async def watch(refs: Refs, key: str, seen: Entry, seconds: float, every_seconds: float) -> Entry | None:
+    """A lease once it is renewed or given up, or `seen` if it stands still for `seconds`. No clocks are compared."""
+    for _ in range(int(seconds / every_seconds)):
+        await asyncio.sleep(every_seconds)
+        (entry,) = await refs.get(key)
+        if entry != seen:
+            return entry
+    return seen
+
+
+async def has_lapsed(refs: Refs, key: str, seen: Entry) -> bool:
+    return await watch(refs, key, seen, LAPSE_SECONDS, _WATCH_SECONDS) == seen

@@ -1,0 +1,264 @@
+/* Finds, reads and checks the pages of a read in one call, mostly without the interpreter lock, so that reads can
+ * share a machine's cores. It takes only what the system's cache holds. engine/data/pages.py is the only caller.
+ */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <fcntl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "../../values/light.h"
+#include "xxh3.h"
+
+#define READ_BYTES (256 << 10)     /* A read of this size is checked while it is in the processor's cache. */
+#define UNLOCKED_BYTES (512 << 10) /* Handing over the interpreter lock costs more than reading less. */
+#define FILE_BYTES (16 << 10)      /* Opening a file takes as long as reading this much. */
+#define MOST_PICKS 32
+#define PICKED_BYTES (16 << 10)
+
+typedef struct { i64 start, stop, size; } Pick; /* A range of addresses, and the bytes of a page of just those. */
+typedef struct {
+    const char *path; /* NULL stands for nulls. */
+    i64 column, start, stop, offset, size;
+    uint64_t checksum;
+    i64 first_pick, picks; /* With no picks, the whole page is kept. */
+} Page;
+typedef struct {
+    Page *pages;
+    Pick *picks;
+    i64 count, room, pick_count, pick_room, size;
+} Plan;
+
+static PyObject *TYPE, *STARTS, *OFFSETS, *CHECKSUMS;
+
+/* These give -1 once an exception is set, and the callers look for one when they have done. */
+static i64 item(PyObject *numbers, i64 at) {
+    PyObject *found = PyErr_Occurred() ? NULL : PySequence_GetItem(numbers, at);
+    i64 value = found ? (i64)PyLong_AsUnsignedLongLongMask(found) : -1;
+    Py_XDECREF(found);
+    return value;
+}
+
+/* The first index from `low` at which the ascending numbers are above `value`. */
+static i64 above(PyObject *numbers, i64 value, i64 low) {
+    for (i64 high = PyErr_Occurred() ? 0 : PySequence_Size(numbers); low < high;) {
+        i64 middle = (low + high) / 2;
+        if (item(numbers, middle) > value) high = middle;
+        else low = middle + 1;
+    }
+    return low;
+}
+
+/* The first page from `page` on that holds a position of the ranges, or -1. `range` keeps the place among those. */
+static i64 next_page(PyObject *bounds, PyObject *starts, PyObject *stops, i64 page, i64 *range) {
+    i64 from = item(bounds, page);
+    *range = above(stops, from, *range);
+    if (PyErr_Occurred() || *range >= PySequence_Size(starts)) return -1;
+    i64 start = item(starts, *range);
+    if (start > from) page = above(bounds, start, page) - 1;
+    if (!PyErr_Occurred() && page + 1 >= PySequence_Size(bounds))
+        PyErr_SetString(PyExc_IndexError, "a position lies beyond its segment");
+    return PyErr_Occurred() ? -1 : page;
+}
+
+static PyObject *holding(PyObject *module, PyObject *args) {
+    PyObject *bounds, *starts, *stops, *found;
+    if (!PyArg_ParseTuple(args, "OOO", &bounds, &starts, &stops) || !(found = PyList_New(0))) return NULL;
+    for (i64 range = 0, page = 0; (page = next_page(bounds, starts, stops, page, &range)) >= 0; page++) {
+        PyObject *number = PyLong_FromLongLong(page);
+        if (number) PyList_Append(found, number);
+        Py_XDECREF(number);
+    }
+    if (PyErr_Occurred()) Py_CLEAR(found);
+    return found;
+}
+
+static int make_room(void *items, i64 *room, i64 needed, size_t size) {
+    void *grown = needed > *room ? PyMem_Realloc(*(void **)items, (*room = 2 * needed) * size) : *(void **)items;
+    if (grown) *(void **)items = grown;
+    return grown || PyErr_NoMemory();
+}
+
+static void add(Plan *plan, Page page) {
+    if (page.size < 0 && !PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, "a page ends before it starts");
+    if (PyErr_Occurred() || !make_room(&plan->pages, &plan->room, plan->count + 1, sizeof(Page))) return;
+    plan->pages[plan->count++] = page;
+    plan->size += page.size;
+}
+
+/* Notes the ranges, from `range` on, that lie in a page, if they are a few small parts of it. */
+static void add_picks(Plan *plan, Page *page, i64 base, PyObject *starts, PyObject *stops, i64 range) {
+    i64 count = above(starts, page->stop - base - 1, range) - range, taken = 0;
+    if (count > MOST_PICKS || page->size <= XXH3_LONGEST_SHORT ||
+        !make_room(&plan->picks, &plan->pick_room, plan->pick_count + MOST_PICKS, sizeof(Pick)))
+        return;
+    for (Pick *pick = plan->picks + plan->pick_count, *end = pick + count; pick < end; pick++, range++) {
+        i64 start = base + item(starts, range), stop = base + item(stops, range);
+        *pick = (Pick){Py_MAX(start, page->start), Py_MIN(stop, page->stop)};
+        taken += pick->stop - pick->start;
+    }
+    if (taken * 8 > page->stop - page->start) return;
+    page->first_pick = plan->pick_count;
+    plan->pick_count += page->picks = count;
+}
+
+/* Adds a column's pages, given where its segment's addresses and bytes start. Returns whether it has the type. */
+static int add_column(Plan *plan, Page origin, PyObject *column, PyObject *type, PyObject *starts, PyObject *stops) {
+    PyObject *stored = PyObject_GetAttr(column, TYPE), *bounds = stored ? PyObject_GetAttr(column, STARTS) : NULL;
+    PyObject *offsets = bounds ? PyObject_GetAttr(column, OFFSETS) : NULL;
+    PyObject *checksums = offsets ? PyObject_GetAttr(column, CHECKSUMS) : NULL;
+    int fits = checksums && PyObject_RichCompareBool(stored, type, Py_EQ) > 0;
+    for (i64 range = 0, page = 0; fits && (page = next_page(bounds, starts, stops, page, &range)) >= 0; page++) {
+        i64 offset = item(offsets, page);
+        Page found = {origin.path, origin.column, origin.start + item(bounds, page),
+                      origin.start + item(bounds, page + 1), origin.offset + offset,
+                      item(offsets, page + 1) - offset, item(checksums, page)};
+        add_picks(plan, &found, origin.start, starts, stops, range);
+        add(plan, found);
+    }
+    Py_XDECREF(stored);
+    Py_XDECREF(bounds);
+    Py_XDECREF(offsets);
+    Py_XDECREF(checksums);
+    return fits && !PyErr_Occurred();
+}
+
+static int add_visit(Plan *plan, PyObject *visit, PyObject *wanted) {
+    Page origin = {0};
+    PyObject *columns, *starts, *stops, *name, *type;
+    if (!PyArg_ParseTuple(visit, "(yL)LLO!OO", &origin.path, &origin.offset, &origin.start, &origin.stop,
+                          &PyDict_Type, &columns, &starts, &stops))
+        return 0;
+    for (Py_ssize_t at = 0; PyDict_Next(wanted, &at, &name, &type); origin.column++) {
+        PyObject *column = PyDict_GetItem(columns, name);
+        if (!column) add(plan, (Page){NULL, origin.column, origin.start, origin.stop});
+        if (column ? !add_column(plan, origin, column, type, starts, stops) : !!PyErr_Occurred()) return 0;
+    }
+    return 1;
+}
+
+static int read_without_waiting(int file, char *to, i64 size, i64 offset) {
+#ifdef RWF_NOWAIT
+    return preadv2(file, &(struct iovec){to, size}, 1, offset, RWF_NOWAIT) == size;
+#else
+    return 0;
+#endif
+}
+
+/* Puts a light page for each pick in the place of a light page. Returns whether it did. */
+static int cut_down(Page *page, Pick *picks, char *at) {
+    Light light;
+    u32 made[PICKED_BYTES / 4], *to = made;
+    if (u32_at((u8 *)at, 0) == UINT32_MAX || !light_parse(&light, (Bytes){(u8 *)at, page->size}, 1)) return 0;
+    int is_even = light.form == EVEN || light.form == HEX;
+    for (Pick *pick = picks; pick < picks + page->picks; pick++) {
+        i64 start = pick->start - page->start, count = pick->stop - pick->start, table = is_even ? 0 : count + 1;
+        i64 size = count > 0 && start + count <= light.count ? light_size(&light, start, count) : -1;
+        pick->size = HEAD_BYTES + 4 * table + size;
+        if (size < 0 || 4 * (to - made) + pick->size + 4 > Py_MIN(PICKED_BYTES, page->size)) return 0;
+        to[0] = is_even ? EVEN : UNEVEN, to[1] = count, to[2] = is_even ? light.width : 0, to[3] = 0;
+        if (!light_copy(&light, start, count, (u8 *)(to + 3 + table), is_even ? NULL : (int32_t *)to + 4, 0)) return 0;
+        to += (pick->size + 3) / 4;
+    }
+    memcpy(at, made, page->size = 4 * (to - made));
+    return 1;
+}
+
+/* Reads the pages one after another into `to`. Returns whether all were there and fitted, and the long ones intact. */
+static int read_all(Plan *plan, char *to, char *limit) {
+    const char *opened = NULL;
+    int file = -1, is_sound = 1;
+    for (Page *page = plan->pages, *end = page + plan->count; is_sound && page < end;) {
+        if (!page->path) {
+            page++;
+            continue;
+        }
+        if (!opened || strcmp(page->path, opened)) {
+            if (file >= 0) close(file);
+            file = open(opened = page->path, O_RDONLY | O_CLOEXEC);
+        }
+        Page *next = page + 1;
+        i64 size = page->size;
+        while (next < end && next->path == page->path && next->offset == page->offset + size && size < READ_BYTES &&
+               !next[-1].picks)
+            size += next++->size;
+        is_sound = file >= 0 && size <= limit - to && read_without_waiting(file, to, size, page->offset);
+        for (; is_sound && page < next; to += page++->size) {
+            is_sound = page->size <= XXH3_LONGEST_SHORT || xxh3_long(to, page->size) == page->checksum;
+            if (is_sound && page->picks && !cut_down(page, plan->picks + page->first_pick, to)) page->picks = 0;
+        }
+    }
+    if (file >= 0) close(file);
+    return is_sound;
+}
+
+/* Takes the reference to `data`. */
+static int list_one(PyObject *list, long long start, long long stop, PyObject *data) {
+    PyObject *listed = data ? Py_BuildValue("LLN", start, stop, data) : NULL;
+    int is_listed = listed && !PyList_Append(list, listed);
+    Py_XDECREF(listed);
+    return is_listed;
+}
+
+/* Lists the pages by column. Returns whether the short ones are intact. */
+static int list_all(const Plan *plan, PyObject *view, PyObject *checksum, PyObject *lists) {
+    i64 at = 0;
+    for (const Page *page = plan->pages; page < plan->pages + plan->count; at += page++->size) {
+        PyObject *list = PyList_GET_ITEM(lists, page->column);
+        for (i64 i = 0, from = at; i < page->picks; i++) {
+            Pick pick = plan->picks[page->first_pick + i];
+            if (!list_one(list, pick.start, pick.stop, PySequence_GetSlice(view, from, from + pick.size))) return 0;
+            from += (pick.size + 3) / 4 * 4;
+        }
+        if (page->picks) continue;
+        PyObject *data = page->path ? PySequence_GetSlice(view, at, at + page->size) : Py_NewRef(Py_None);
+        if (!list_one(list, page->start, page->stop, data)) return 0;
+        if (!page->path || page->size > XXH3_LONGEST_SHORT) continue;
+        PyObject *sum = PyObject_CallOneArg(checksum, data);
+        int is_intact = sum && PyLong_AsUnsignedLongLongMask(sum) == page->checksum;
+        Py_XDECREF(sum);
+        if (!is_intact) return 0;
+    }
+    return 1;
+}
+
+static PyObject *load(PyObject *module, PyObject *args) {
+    PyObject *visits, *wanted, *allocate, *checksum, *room = NULL, *view = NULL, *lists = NULL;
+    long long most;
+    if (!PyArg_ParseTuple(args, "O!O!OOL", &PyTuple_Type, &visits, &PyDict_Type, &wanted, &allocate, &checksum, &most))
+        return NULL;
+    Plan plan = {0};
+    int is_sound = 1;
+    for (i64 at = 0; is_sound && at < PyTuple_GET_SIZE(visits); at++)
+        is_sound = add_visit(&plan, PyTuple_GET_ITEM(visits, at), wanted);
+    is_sound = is_sound && (room = PyObject_CallFunction(allocate, "L", (most = Py_MIN(most, plan.size)) + 1)) &&
+               (view = PyMemoryView_FromObject(room)) && (lists = PyList_New(PyDict_GET_SIZE(wanted)));
+    for (i64 at = 0; is_sound && at < PyList_GET_SIZE(lists); at++) {
+        PyList_SET_ITEM(lists, at, PyList_New(0));
+        is_sound = !!PyList_GET_ITEM(lists, at);
+    }
+    if (is_sound) {
+        int is_long = plan.size + FILE_BYTES * PyTuple_GET_SIZE(visits) > UNLOCKED_BYTES;
+        PyThreadState *unlocked = is_long ? PyEval_SaveThread() : NULL;
+        char *to = PyMemoryView_GET_BUFFER(view)->buf;
+        is_sound = read_all(&plan, to, to + most);
+        if (unlocked) PyEval_RestoreThread(unlocked);
+    }
+    if (!is_sound || !list_all(&plan, view, checksum, lists)) Py_CLEAR(lists);
+    PyMem_Free(plan.pages);
+    PyMem_Free(plan.picks);
+    Py_XDECREF(view);
+    Py_XDECREF(room);
+    return lists || PyErr_Occurred() ? lists : Py_NewRef(Py_None);
+}
+
+static PyMethodDef methods[] = {
+    {"holding", holding, METH_VARARGS, NULL}, {"load", load, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__pages(void) {
+    int is_ready = (TYPE = PyUnicode_InternFromString("type")) && (STARTS = PyUnicode_InternFromString("starts")) &&
+                   (OFFSETS = PyUnicode_InternFromString("offsets")) &&
+                   (CHECKSUMS = PyUnicode_InternFromString("checksums"));
+    return is_ready ? PyModuleDef_Init(&definition) : NULL;
+}

@@ -1,0 +1,169 @@
+"""Reading scattered values out of bundles. Whatever they cannot give is read from the segments."""
+
+import logging
+import time
+from collections.abc import Callable
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.data.rowset import RowSet, Runs, ranges
+from hedgerow.engine.data.segments import Segments, Types
+from hedgerow.errors import Unavailable
+from hedgerow.format import records
+from hedgerow.format.bundle import (
+    PAGE,
+    Bundle,
+    BundleList,
+    Directory,
+    Entries,
+    Part,
+    decode_pages,
+    pages_span,
+)
+from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.storage.objects import Objects
+from hedgerow.storage.refs import Refs
+from hedgerow.util.tasks import Cache, map_eagerly
+
+_FEW_RUNS = 16
+"""Values that lie in no more runs than this are read straight from their segments."""
+_LONG_RUN = 512
+_LIST_SECONDS = 2
+
+logger = logging.getLogger(__name__)
+
+
+class Bundles:
+    def __init__(self, refs: Refs, objects: Objects, segments: Segments, cache_bytes: int) -> None:
+        self._refs = refs
+        self._objects = objects
+        self._segments = segments
+        self._lists: Cache[BundleList] = Cache(cache_bytes // 16)
+        self._directories: Cache[Directory] = Cache(cache_bytes // 8)
+        self._pages: Cache[Entries] = Cache(cache_bytes * 3 // 4)
+        self.on_miss: Callable[[], None] = lambda: None
+        """Called when a read had to visit many segments."""
+
+    async def gather(self, producer: str, within: RowSet, runs: Runs, types: Types) -> dict[str, pa.Array]:
+        """`Segments.gather`, for runs of the values of these rows."""
+        numbers = runs.stored >> POSITION_BITS
+        changes = np.count_nonzero(numbers[1:] != numbers[:-1])
+        if changes < max(_FEW_RUNS, int(runs.lengths.sum()) // _LONG_RUN):
+            return await self._segments.gather(runs, len(within), types)
+        present, stored = ranges(runs.firsts, runs.lengths), ranges(runs.stored, runs.lengths)
+        rows, numbers = within.addresses[present], stored >> POSITION_BITS
+        sources = np.full(len(present), -1)
+        found = await self._near(producer, rows, types)
+        count = sum(len(each.rows) for each in found)
+        if count:
+            held = np.concatenate([each.rows for each in found])
+            at = np.searchsorted(rows, held).clip(max=len(rows) - 1)
+            hits = (rows[at] == held) & (numbers[at] == np.concatenate([each.numbers for each in found]))
+            sources[at[hits]] = np.flatnonzero(hits)
+        left = np.flatnonzero(sources < 0)
+        if len(left) > _FEW_RUNS:
+            self.on_miss()
+        rest = await self._segments.take(stored[left], types)
+        sources[left] = np.arange(count, count + len(left))
+        picks = Runs(present, sources, np.ones(len(present), np.int64))
+        columns = {}
+        for key, type in types.items():
+            joined = pa.concat_arrays([*(_as(each.values[key], type) for each in found), rest[key]])
+            columns[key] = values.assemble(
+                type, [(0, len(joined), values.as_page(joined))], picks, len(within)
+            )
+        return columns
+
+    async def directory(self, part: Part) -> Directory:
+        async def fetch() -> tuple[Directory, int]:
+            data = await self._objects.get(part.object, part.directory_span())
+            return np.frombuffer(data, PAGE), len(data) + 500
+
+        return await self._directories.load(part.object, fetch)
+
+    async def pages(self, bundle: Bundle, part: Part, pages: Directory) -> list[Entries]:
+        """Read consecutive pages."""
+        data = await self._objects.get(part.object, pages_span(pages))
+        return decode_pages(_schema(bundle.schema), pages, data)
+
+    async def _near(self, producer: str, rows: I64, types: Types) -> list[Entries]:
+        """The entries for these rows that can be read, and some for their neighbours."""
+        low, high = int(rows[0]), int(rows[-1])
+
+        async def read(source: tuple[Bundle, Part]) -> list[Entries]:
+            try:
+                pages = await self._pages_near(*source, rows)
+            except Unavailable as error:
+                logger.info("a bundle of %r cannot be read: %s", producer, error)
+                self._lists.discard(_list_key(producer))
+                return []
+            return [page.slice(*page.rows.searchsorted((low, high + 1)).tolist()) for page in pages]
+
+        sources = [
+            (bundle, part)
+            for bundle in (await self._list(producer)).bundles
+            if _holds(bundle.schema, tuple(types.items()))
+            for part in bundle.parts
+            if part.low <= high and low <= part.high
+        ]
+        return [each for found in await map_eagerly(read, sources, 8) for each in found]
+
+    async def _pages_near(self, bundle: Bundle, part: Part, rows: I64) -> list[Entries]:
+        directory = await self.directory(part)
+        holding = rows.searchsorted(directory["low"]) < rows.searchsorted(directory["high"], "right")
+        pages = {page: self._pages.get((part.object, page)) for page in np.flatnonzero(holding).tolist()}
+        for run in _consecutive([page for page, entries in pages.items() if entries is None]):
+            pages.update(
+                zip(run, await self.pages(bundle, part, directory[run.start : run.stop]), strict=True)
+            )
+            # A scan has used up the pages between the ends.
+            for page in run[0], run[-1]:
+                if entries := pages[page]:
+                    owned = Entries.join([entries])
+                    self._pages.put((part.object, page), owned, 2 * owned.rows.nbytes + owned.values.nbytes)
+        return [entries for entries in pages.values() if entries]
+
+    async def _list(self, producer: str) -> BundleList:
+        async def fetch() -> tuple[BundleList, int]:
+            try:
+                (entry,) = await self._refs.get(records.BUNDLE + producer)
+            except Unavailable:
+                entry = None
+            listing = records.decode(entry.value, type=BundleList) if entry else BundleList()
+            return listing, 1000 + 400 * len(listing.objects)
+
+        return await self._lists.load(_list_key(producer), fetch)
+
+
+def _list_key(producer: str) -> tuple[str, float]:
+    return producer, time.monotonic() // _LIST_SECONDS
+
+
+@lru_cache(1024)
+def _schema(encoded: bytes) -> pa.Schema:
+    return pa.ipc.read_schema(pa.py_buffer(encoded))
+
+
+@lru_cache(1024)
+def _holds(encoded: bytes, types: tuple[tuple[str, pa.DataType], ...]) -> bool:
+    """Whether a bundle has these keys. Another branch may have given them types that do not fit."""
+    held = {field.name: field.type for field in _schema(encoded)}
+    return all(key in held and values.unify(type, held[key]) == type for key, type in types)
+
+
+def _as(array: pa.Array, type: pa.DataType) -> pa.Array:
+    return array if array.type == type else values.canonical(array, type)
+
+
+def _consecutive(numbers: list[int]) -> list[range]:
+    """Ascending numbers as the fewest ranges."""
+    runs: list[range] = []
+    for number in numbers:
+        if runs and runs[-1].stop == number:
+            runs[-1] = range(runs[-1].start, number + 1)
+        else:
+            runs.append(range(number, number + 1))
+    return runs

@@ -1,0 +1,52 @@
+"""Finding out what a stored segment claims. Format 2 stores only what they can be worked out from."""
+
+from itertools import pairwise
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.format import records
+from hedgerow.format.claims import SLOTS, Claims, claim_ids, decode_words, pack_claims
+from hedgerow.format.records import Store
+from hedgerow.format.segment import Header, Segment, claimed_column, pages_span, unpack_claims
+from hedgerow.storage.objects import Bytes, Damaged, Objects, matches
+from hedgerow.util.tasks import offload
+
+
+async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
+    """All of them, in the order of their positions."""
+    if segment.stores_claims:
+        return unpack_claims(segment, await read_packed(objects, store, segment, range(SLOTS)))
+    if not segment.claims_ids:
+        assert segment.producer
+        return decode_words(segment.producer, await objects.get(segment.object, segment.words_span()))
+    is_archive = segment.producer == records.ARCHIVE_PRODUCER
+    header = Header.decode(await objects.get(segment.object, segment.header_span()))
+    column = header.columns[claimed_column(header.columns) or ""]
+    span = pages_span(
+        [(*ends, sum) for ends, sum in zip(pairwise(column.offsets), column.checksums, strict=True)]
+    )
+    data = memoryview(await objects.get(segment.object, span))
+    pages = [
+        (*positions, data[start - span.offset : stop - span.offset])
+        for positions, (start, stop) in zip(pairwise(column.starts), pairwise(column.offsets), strict=True)
+    ]
+
+    def hash_ids() -> Claims:
+        first, length = np.array([[0], [segment.size]])
+        ids = values.assemble(pa.string(), pages, (first, first, length), segment.size)
+        return claim_ids(store.archive_secret if is_archive else store.secret, ids)
+
+    return await offload(column.data_bytes, hash_ids)
+
+
+async def read_packed(objects: Objects, store: Store, segment: Segment, slots: range) -> Bytes:
+    """Those in these slots, packed."""
+    span = segment.claims_span(slots)
+    if segment.stores_claims:
+        return await objects.get(segment.object, span._replace(offset=segment.claims_offset + span.offset))
+    packed = pack_claims(await read(objects, store, segment))[0][span.offset : span.offset + span.length]
+    if not matches(segment.object, span, packed):
+        raise Damaged(f"the object {segment.object} does not make the claims that the log has for it")
+    return packed

@@ -1,0 +1,78 @@
+"""Reading stored rows and values in the types that they were stored in, a bounded part at a time.
+
+The schema's types will not do. What was removed may have a type that its column has lost since, and a null of a
+fixed-size type takes as much memory as a value.
+"""
+
+from collections.abc import AsyncIterator, Collection, Sequence
+from itertools import pairwise
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.data.segments import Segments, Types
+from hedgerow.format.claims import I64, POSITION_BITS, grouped
+from hedgerow.format.segment import TARGET_BYTES, decode_type, part_bounds
+from hedgerow.util.tasks import map_eagerly
+
+_PART_BYTES = 2 * TARGET_BYTES
+"""However small a write, what it meets may be huge."""
+_MOST_NULL_BYTES = 8 << 20
+
+
+async def read(
+    segments: Segments, addresses: I64, names: Collection[str] | None = None
+) -> AsyncIterator[tuple[I64, dict[str, pa.Array]]]:
+    """Groups of ascending indexes into `addresses`, each with those of these columns that its segments have."""
+    for part in await parts(segments, [addresses]):
+        for group, types in await groups(segments, addresses[part], names):
+            yield part[group], await segments.take(addresses[part[group]], types)
+
+
+async def parts(segments: Segments, columns: Sequence[I64]) -> list[I64]:
+    """Divide positions into parts that can be held at once, given where each column is stored, or 0."""
+    sizes = np.zeros(len(columns[0]), np.int64)
+    # Keys that are stored together share one array, and their segments' widths cover them all.
+    for stored in {id(stored): stored for stored in columns}.values():
+        present = np.flatnonzero(stored)
+        sizes[present] += await segments.widths.get(stored[present] >> POSITION_BITS)
+    return [np.arange(*ends) for ends in pairwise(part_bounds(sizes, _PART_BYTES))] if len(sizes) else []
+
+
+async def groups(
+    segments: Segments, addresses: I64, names: Collection[str] | None
+) -> list[tuple[I64, Types]]:
+    """Divide addresses by the types of these columns, unless it is cheap to read all as one. Address 0 has none."""
+    numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
+    entries = await segments.entries(numbers[numbers > 0].tolist())
+    headers = dict(zip(entries, await map_eagerly(segments.header, list(entries.values()), 16), strict=True))
+    labels: dict[tuple[tuple[str, bytes], ...], int] = {}
+    found = []
+    for number in numbers.tolist():
+        columns = headers[number].columns if number else {}
+        layout = tuple((name, columns[name].type) for name in names or columns if name in columns)
+        found.append(labels.setdefault(layout, len(labels)))
+    layouts = [{name: decode_type(type) for name, type in layout} for layout in labels]
+    if len(layouts) > 1 and (common := _common(layouts, len(addresses))) is not None:
+        return [(np.arange(len(addresses)), common)]
+    return [(group, layouts[label]) for label, group in grouped(np.array(found, np.int64)[inverse])]
+
+
+def _common(layouts: list[dict[str, pa.DataType]], count: int) -> Types | None:
+    common: dict[str, pa.DataType] = {}
+    for layout in layouts:
+        for name, type in layout.items():
+            if (unified := values.unify(common.get(name, type), type)) is None:
+                return None
+            common[name] = unified
+    return common if count * sum(map(values.padding_bytes, common.values())) <= _MOST_NULL_BYTES else None
+
+
+def scattered(parts: Sequence[tuple[I64, pa.Array]], count: int) -> pa.Array:
+    """`count` binary values: each part's at its indexes, and null elsewhere."""
+    places = np.full(count, sum(len(at) for at, _ in parts))
+    if parts:
+        indexes = np.concatenate([at for at, _ in parts])
+        places[indexes] = np.arange(len(indexes))
+    return pa.concat_arrays([*(array for _, array in parts), pa.nulls(1, pa.binary())]).take(places)

@@ -1,0 +1,126 @@
+"""Fetching the pages of segments: in one native call if this machine has them at hand, and else one by one.
+
+Those fetched one by one are kept if they are worth their memory.
+"""
+
+import time
+from collections.abc import Callable, Sequence
+from typing import TypeAlias
+
+import msgspec
+import pyarrow as pa
+from xxhash import xxh3_64_intdigest
+
+from hedgerow.engine.data import _pages
+from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
+from hedgerow.storage.objects import Local, Objects
+from hedgerow.util.tasks import Cache, map_eagerly
+from hedgerow.values import Page
+
+_ENTRY_BYTES = 400
+_READS_AT_ONCE = 32
+_READ_BYTES = 1 << 20
+"""A read of this size is checked while it is in the processor's cache, and needs no thread if it is local."""
+_UNDIVIDED_BYTES = 64 << 20
+"""Past this much, reads are left large, so that they go to threads and the event loop is not held up."""
+_BYTES_KEPT_A_SECOND = 400 << 20
+_BYTES_KEPT_A_READ = 4 << 10
+"""Keeping a page takes fresh memory, which costs as much as several reads from the system's own cache. So reads earn
+room by the time that they take: a small or slow page is kept at once, and another if it is read often."""
+
+
+class Visit(msgspec.Struct, gc=False):
+    """The ascending, separate ranges of positions that a read takes from a segment."""
+
+    segment: Segment
+    base: int
+    """The segment's first address."""
+    starts: Sequence[int]
+    stops: Sequence[int]
+    taken: int
+    """How many positions that is."""
+
+
+_Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]
+"""Where a page's bytes start and stop, their checksum, where its addresses start and stop, and where it goes."""
+
+
+class Pages:
+    def __init__(self, objects: Objects, cache_bytes: int) -> None:
+        self._objects = objects
+        self.cache: Cache[bytes] = Cache(cache_bytes)
+        """By object and offset."""
+        self._earned_bytes = 0.0
+
+    def loader(
+        self, visits: list[Visit], headers: list[Header], types: dict[str, bytes], most_bytes: int
+    ) -> Callable[[], dict[str, list[Page]] | None] | None:
+        """If this machine has all the segments, a function that any thread may call for each column's pages.
+
+        It keeps only what is wanted of a light page, if that is little. It gives None unless the pages have these
+        types, are in the system's cache, are intact, and fit in `most_bytes`. `Fetch` copes with all that.
+        """
+        if not isinstance(self._objects, Local):
+            return None
+        placed = []
+        for visit, header in zip(visits, headers, strict=True):
+            if not (place := self._objects.place(visit.segment.object)):
+                return None
+            stop = visit.base + visit.segment.size
+            placed.append((place, visit.base, stop, header.columns, visit.starts, visit.stops))
+
+        def load() -> dict[str, list[Page]] | None:
+            found = _pages.load(tuple(placed), types, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+            return dict(zip(types, found, strict=True)) if found else None
+
+        return load
+
+    async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
+        """Read pages that lie side by side."""
+        visit, pages = wanted
+        segment, span, began = visit.segment, pages_span(pages), time.monotonic()
+        data = await self._objects.get(segment.object, span)
+        # Nobody will soon want the pages of a large segment again, if this read takes most of it.
+        if keep := visit.taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES:
+            self._earned_bytes += _BYTES_KEPT_A_READ + (time.monotonic() - began) * _BYTES_KEPT_A_SECOND
+            if keep := self._earned_bytes >= span.length and span.length <= _READ_BYTES:
+                self._earned_bytes = 0
+        for offset, end, _, start, stop, into in pages:
+            page = data if len(pages) == 1 else memoryview(data)[offset - span.offset : end - span.offset]
+            into.append((start, stop, page))
+            if keep:
+                self.cache.put((segment.object, offset), bytes(page), len(page) + _ENTRY_BYTES)
+
+
+class Fetch:
+    """The pages of one read. They are added to their lists in any order."""
+
+    def __init__(self, pages: Pages) -> None:
+        self._pages = pages
+        self._cached = pages.cache.get
+        self._lacking: list[tuple[Visit, list[_Lacking]]] = []
+
+    def want(self, visit: Visit, column: Column, into: list[Page]) -> None:
+        """Say all that is wanted of one segment before the next."""
+        bounds, offsets, base = column.starts, column.offsets, visit.base
+        for n in _pages.holding(bounds, visit.starts, visit.stops):
+            start, stop = base + bounds[n], base + bounds[n + 1]
+            if (data := self._cached((visit.segment.object, offsets[n]))) is not None:
+                into.append((start, stop, data))
+                continue
+            if not self._lacking or self._lacking[-1][0] is not visit:
+                self._lacking.append((visit, []))
+            self._lacking[-1][1].append((offsets[n], offsets[n + 1], column.checksums[n], start, stop, into))
+
+    async def finish(self) -> None:
+        reads: list[tuple[Visit, list[_Lacking]]] = []
+        size_bytes = 0
+        for visit, lacking in self._lacking:
+            start = end = 0
+            for page in sorted(lacking):
+                if page[0] != end or (page[1] - start > _READ_BYTES and size_bytes < _UNDIVIDED_BYTES):
+                    reads.append((visit, []))
+                    start = page[0]
+                reads[-1][1].append(page)
+                size_bytes, end = size_bytes + page[1] - page[0], page[1]
+        await map_eagerly(self._pages.read, reads, _READS_AT_ONCE)

@@ -1,0 +1,217 @@
+"""The log, which numbers the segments. Its order decides which of two rivals must notice the other."""
+
+from bisect import bisect
+from collections.abc import Awaitable, Callable, Iterable
+from itertools import accumulate, takewhile
+from typing import TypeAlias
+
+import msgspec
+
+from hedgerow.engine.data import claims
+from hedgerow.errors import Unavailable
+from hedgerow.format import records
+from hedgerow.format.claims import Claims
+from hedgerow.format.records import LogPart, Store, decode, encode, log_key
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.storage.refs import REIGN, Refs
+from hedgerow.util.tasks import Batcher, Cache, Waiting, map_limited
+
+BLOCK = 512
+"""Entries are read and cached in aligned blocks of this many."""
+_ENTRY_BYTES = 600
+_LEAST_CACHE_BYTES = 64 * BLOCK * _ENTRY_BYTES
+_BATCH_BYTES = 512 << 10
+_OWN_ENTRIES = 256
+_RECENT_ENTRIES = 4096
+
+
+class Fence(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """The epoch in which an operation began. Whatever it publishes is guarded by that epoch being open."""
+
+    epoch: int
+    revision: int
+
+    def guard(self) -> dict[str, int]:
+        return {records.open_key(self.epoch): self.revision}
+
+
+Upstream: TypeAlias = Callable[[int, int], Awaitable[list[Segment | None]]]
+"""Gives some entries from a number, of a log that is known to reach a second number, out of another process."""
+
+
+class Log:
+    def __init__(
+        self, refs: Refs, objects: Objects, cache_bytes: int, upstream: Upstream | None = None
+    ) -> None:
+        self._refs = refs
+        self._objects = objects
+        self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
+        self._upstream = upstream
+        self._extensions: Cache[bool] = Cache(0)
+        """It keeps nothing, and only makes one read serve all who wait for a block."""
+        self._own: Cache[Segment] = Cache(_OWN_ENTRIES)
+        self._store: Store | None = None
+
+    def remember(self, number: int, segment: Segment) -> None:
+        """Keep an entry that this process has appended, since the merge that follows will ask for it."""
+        self._own.put(number, segment, 1)
+
+    async def read(self, first: int, count: int = BLOCK) -> list[Segment | None]:
+        """The current entries from number `first`: about `count`, and at least one unless the log ends before it."""
+        entries: list[Segment | None] = []
+        # No part is longer than a block.
+        for _, stored in await self._refs.scan(log_key(first), log_key(first + count + BLOCK), count):
+            part = decode(stored.value, type=LogPart)
+            skip = first + len(entries) - part.first
+            if skip < 0:
+                raise Unavailable(f"the log has a gap before segment {part.first}")
+            if not isinstance(part.entries, str):
+                entries += part.entries[skip:]
+            elif len(entries) < count:
+                entries += decode(await self._objects.get(part.entries), type=list[Segment | None])[skip:]
+            else:
+                break
+        return entries
+
+    async def follow(self, first: int, upto: int = 0) -> list[Segment | None]:
+        """As `read`, but some may since have been collected, and beyond `upto` the newest may be missing."""
+        if self._upstream is None or upto - first > _RECENT_ENTRIES:
+            return await self.read(first)
+        if first > upto and (end := (await self._refs.get(records.LOG_END, REIGN))[0]):
+            upto = decode(end.value, type=int)
+        return await self._upstream(first, upto) if first <= upto else []
+
+    async def get(self, numbers: Iterable[int]) -> dict[int, Segment]:
+        """The entries of these segments. A collected one may be left out."""
+        wanted: dict[int, list[int]] = {}
+        found: dict[int, Segment] = {}
+        for number in numbers:
+            if own := self._own.get(number):
+                found[number] = own
+            else:
+                wanted.setdefault(number // BLOCK, []).append(number)
+
+        async def fill(index: int) -> None:
+            block = await self._block(index, max(wanted[index]))
+            found.update((number, entry) for number in wanted[index] if (entry := block[number % BLOCK]))
+
+        await map_limited(fill, wanted, 8)
+        return found
+
+    async def facts(self, numbers: Iterable[int], fact: Callable[[Segment], int]) -> dict[int, int]:
+        """A fact about each of these segments and its neighbours, which cost nothing more, unless it was collected."""
+        found: dict[int, int] = {}
+
+        async def fill(last: int) -> None:
+            entries = enumerate(await self._block(last // BLOCK, last), last - last % BLOCK)
+            found.update((number, fact(entry)) for number, entry in entries if entry)
+
+        await map_limited(fill, {number // BLOCK: number for number in sorted(numbers)}.values(), 8)
+        return found
+
+    async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
+        return await claims.read_packed(self._objects, await self._secrets(), segment, slots)
+
+    async def all_claims(self, segment: Segment) -> Claims:
+        """In the order of their positions."""
+        return await claims.read(self._objects, await self._secrets(), segment)
+
+    async def _secrets(self) -> Store:
+        if self._store is None:
+            (entry,) = await self._refs.get(records.STORE)
+            assert entry
+            self._store = decode(entry.value, type=Store)
+        return self._store
+
+    async def collected(self, first: int, last: int) -> bytes:
+        """A byte for each of the first of these segments, which is set if it has been collected.
+
+        It ends where the log has yet to move to objects: the ref store is busy, and little there is collected yet.
+        """
+        flags = bytearray()
+        for index in range(first // BLOCK, last // BLOCK + 1):
+            if not (block := await self._moved(index)):
+                break
+            flags += bytes(entry is None for entry in block[(first + len(flags)) % BLOCK :])
+        return bytes(flags[: last + 1 - first])
+
+    async def _moved(self, index: int) -> list[Segment | None]:
+        """A block that has moved to an object, or else nothing."""
+        (stored,) = await self._refs.get(log_key((index + 1) * BLOCK - 1))
+        if not stored or not isinstance((part := decode(stored.value, type=LogPart)).entries, str):
+            return []
+        entries = decode(await self._objects.get(part.entries), type=list[Segment | None])
+        return entries if index else [None, *entries]
+
+    async def _block(self, index: int, number: int) -> list[Segment | None]:
+        """A block, read at least as far as `number`."""
+        start: list[Segment | None] = [] if index else [None]
+
+        async def extend() -> tuple[bool, int]:
+            # Readers that start cold want the whole log, which would swamp the upstream.
+            block = self._blocks.get(index) or (await self._moved(index) if self._upstream else []) or start
+            if len(block) <= number % BLOCK:
+                first = index * BLOCK + len(block)
+                more = await (
+                    self._upstream(first, number) if self._upstream else self.read(first, BLOCK - len(block))
+                )
+                if not more:
+                    raise Unavailable(f"the log ends before segment {number}")
+                block = (block + more)[:BLOCK]
+            self._blocks.put(index, block, len(block) * _ENTRY_BYTES)
+            return True, 1
+
+        while len(block := self._blocks.get(index) or start) <= number % BLOCK:
+            await self._extensions.load(index, extend)
+        return block
+
+
+_Append: TypeAlias = Waiting[tuple[Segment, Fence], int | None]
+
+
+class Sequencer:
+    """Appends to the log in batches. Several may run at once; they only lose swaps to each other."""
+
+    def __init__(self, refs: Refs) -> None:
+        self._refs = refs
+        self._appends: Batcher[tuple[Segment, Fence], int | None] = Batcher(self._append_all)
+        self._end: tuple[int, int] | None = None
+        self._recent: Cache[Segment] = Cache(_RECENT_ENTRIES)
+
+    def recent(self, first: int) -> list[Segment | None]:
+        """The consecutive entries from `first` that were lately appended here, if any, up to a block of them."""
+        return list(takewhile(bool, map(self._recent.get, range(first, first + BLOCK))))
+
+    async def append(self, segment: Segment, fence: Fence) -> int | None:
+        """The segment's number, or None if its epoch has closed."""
+        return await self._appends.submit((segment, fence))
+
+    async def _append_all(self, waiting: list[_Append]) -> None:
+        while waiting:
+            sizes = accumulate(_ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in waiting[:BLOCK])
+            count = max(1, bisect(list(sizes), _BATCH_BYTES))
+            waiting = await self._swap(waiting[:count]) + waiting[count:]
+
+    async def _swap(self, batch: list[_Append]) -> list[_Append]:
+        """Try once, and return those that should try again."""
+        fence = min(waiting.item[1] for waiting in batch)
+        if self._end:
+            (last, revision), self._end = self._end, None
+            part = LogPart(last + 1, [waiting.item[0] for waiting in batch])
+            last += len(batch)
+            changes = {records.LOG_END: encode(last), log_key(last): encode(part)}
+            if landed := await self._refs.commit({records.LOG_END: revision, **fence.guard()}, changes):
+                self._end = last, landed
+                for number, waiting in enumerate(batch, part.first):
+                    self._recent.put(number, waiting.item[0], 1)
+                    waiting.answer.set_result(number)
+                return []
+        end, is_open = await self._refs.get(records.LOG_END, *fence.guard())
+        self._end = (decode(end.value, type=int), end.revision) if end else (0, 0)
+        if is_open:
+            return batch
+        for waiting in batch:
+            if waiting.item[1] == fence:
+                waiting.answer.set_result(None)
+        return [waiting for waiting in batch if waiting.item[1] != fence]

@@ -1,0 +1,305 @@
+"""Reading values out of segments, by address."""
+
+import asyncio
+import sys
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
+from itertools import chain, pairwise
+from typing import NamedTuple, TypeAlias, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.data.memo import Memo
+from hedgerow.engine.data.pages import Fetch, Pages, Visit
+from hedgerow.engine.data.rowset import Runs
+from hedgerow.engine.data.segment_log import Log
+from hedgerow.errors import Unavailable
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
+from hedgerow.format.segment import MAX_ROWS, PAGE_BYTES, Header, Segment, decode_type, encode_type
+from hedgerow.storage.objects import Objects
+from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
+
+T = TypeVar("T")
+Types: TypeAlias = Mapping[str, pa.DataType]
+_ColumnPages: TypeAlias = dict[str, list[values.Page]]
+
+_DECODED_BYTES_PER_BYTE = 8
+_SLAB_BYTES = 4 << 20
+"""A read of few values from many pages goes through them about this much at a time, so that it reuses its memory."""
+_SLAB_PAGES_A_COLUMN = 16
+_SLAB_SEGMENTS = 1024
+_PICKING_THREADS = 6
+_MANY_SEGMENTS = 16
+_MOST_KEPT_RUNS = 1 << 14
+_KEY_BYTES = 1000
+_MOST_SPARE_BYTES = 64 << 20
+_COPY_SPEEDUP = 16
+"""How much quicker a plain copy is than other work on the same bytes."""
+
+
+class Kind(NamedTuple):
+    producer: str | None
+    keys: frozenset[str]
+    is_removal: bool
+
+
+class Segments:
+    def __init__(self, log: Log, objects: Objects, cache_bytes: int) -> None:
+        self._log = log
+        self._objects = objects
+        self._headers: Cache[Header] = Cache(cache_bytes // 4)
+        self._pages = Pages(objects, cache_bytes * 5 // 8)
+        self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 8)
+        """What reads took from many small segments, by the addresses and the columns."""
+        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool], int] = {}
+        self._kinds: list[Kind] = []
+        self.kinds = Memo(partial(self._facts, self._kind), np.int32)
+        """A number for each `Kind`."""
+        self.widths = Memo(partial(self._facts, _width), np.uint32)
+        """The bytes that a segment has for each position, on average."""
+
+    def kind(self, number: int) -> Kind:
+        return self._kinds[number]
+
+    async def have_values(self, stored: I64) -> Mask:
+        """Whether there is a value at each address, as against a removal or address 0."""
+        found: Mask = stored != 0
+        kinds = await self.kinds.get(stored[found] >> POSITION_BITS)
+        met = np.flatnonzero(np.bincount(kinds)).tolist()
+        found[found] = ~np.isin(kinds, [kind for kind in met if self._kinds[kind].is_removal])
+        return found
+
+    async def entries(self, numbers: Sequence[int]) -> dict[int, Segment]:
+        """The log's entries for segments that a commit refers to."""
+        return _complete(await self._log.get(numbers), numbers)
+
+    async def header(self, segment: Segment) -> Header:
+        if (header := self._headers.get(segment.object)) is None:
+            header = Header.decode(await self._objects.get(segment.object, segment.header_span()))
+            self._headers.put(segment.object, header, segment.header_length * _DECODED_BYTES_PER_BYTE)
+        return header
+
+    async def types(self, segment: Segment) -> Types:
+        """Its columns' types as stored, which may be narrower than the schema's."""
+        return {
+            name: decode_type(column.type) for name, column in (await self.header(segment)).columns.items()
+        }
+
+    async def row_columns(self, segment: Segment) -> Collection[str]:
+        return segment.keys or (await self.header(segment)).columns.keys()
+
+    async def claims(self, segment: Segment) -> Claims:
+        return await self._log.all_claims(segment)
+
+    async def take(self, addresses: I64, types: Types) -> dict[str, pa.Array]:
+        """These columns at each address, as these types. Address 0, and a column that a segment lacks, give null."""
+        return await self.gather(Runs.of(addresses), len(addresses), types)
+
+    async def read(self, segment: Segment, types: Types) -> dict[str, pa.Array]:
+        """These columns of a whole segment."""
+        visit = Visit(segment, 0, [0], [segment.size], segment.size)
+        runs = Runs(*np.array([[0], [0], [segment.size]]))
+        return await self._assemble([visit], runs, segment.size, types)
+
+    async def gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+        """`count` canonical values of each column, from runs that are in order and do not overlap, or else null."""
+        if not types or not len(runs.firsts):
+            return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
+        packed = runs.packed()
+        key = None
+        if _MANY_SEGMENTS <= len(packed.stored) <= _MOST_KEPT_RUNS:
+            key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
+        if (pages := self._condensed.get(key)) is None:
+            visits = await self._visits(packed)
+            slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
+            if len(slabs) == 1 and not are_small:
+                return await self._assemble(visits, runs, count, types)
+            if not are_small and (arrays := await self._pick(visits, len(slabs), runs, count, types)):
+                return arrays
+            pages = await self._condense(slabs, packed, types)
+            if are_small:
+                self._condensed.put(key, pages, _page_bytes(pages) + 2 * packed.stored.nbytes + _KEY_BYTES)
+        holders = packed.stored.searchsorted(runs.stored, "right") - 1
+        moved = runs._replace(stored=runs.stored + (packed.firsts - packed.stored)[holders])
+        return await _arrays(_page_bytes(pages), pages, moved, count, types)
+
+    async def _condense(self, slabs: list[list[Visit]], packed: Runs, types: Types) -> _ColumnPages:
+        """A page for each slab and column, of only the values that are wanted. Its addresses are their `firsts`."""
+        bounds = np.cumsum([0, *(sum(len(visit.starts) for visit in slab) for slab in slabs)]).tolist()
+
+        async def condense(at: int) -> dict[str, values.Page]:
+            await asyncio.sleep(0)  # Pages in this machine's memory are read without a pause.
+            firsts, stored, lengths = (each[bounds[at] : bounds[at + 1]] for each in packed)
+            start, stop = int(firsts[0]), int(firsts[-1] + lengths[-1])
+            arrays = await self._assemble(
+                slabs[at], Runs(firsts - start, stored, lengths), stop - start, types
+            )
+            return {name: (start, stop, values.as_page(arrays[name])) for name in types}
+
+        found = await map_eagerly(condense, range(len(slabs)), 4)
+        return {name: [each[name] for each in found] for name in types}
+
+    async def _pick(
+        self, visits: list[Visit], slabs: int, runs: Runs, count: int, types: Types
+    ) -> dict[str, pa.Array] | None:
+        """Few values from many light pages, if this machine has them. Each thread starts as soon as it can."""
+        step = -(-len(visits) // min(slabs // 2, _PICKING_THREADS))
+        loop, loading = asyncio.get_running_loop(), []
+        try:
+            for start in range(0, len(visits), step):
+                part = visits[start : start + step]
+                headers = await map_eagerly(self.header, [visit.segment for visit in part], 16)
+                most_bytes = _SLAB_BYTES + 2 * sum(map(_used_bytes, part))
+                if not (load := self._pages.loader(part, headers, _encoded(types), most_bytes)):
+                    return None
+                loading.append(loop.run_in_executor(None, load))
+            loaded = [pages for pages in await asyncio.gather(*loading) if pages]
+        finally:
+            abandon(loading)
+        if len(loaded) < len(loading):
+            return None
+        pages = {name: list(chain.from_iterable(each[name] for each in loaded)) for name in types}
+        return await _arrays(sum(map(_used_bytes, visits)), pages, runs, count, types)
+
+    async def _visits(self, packed: Runs) -> list[Visit]:
+        if len(packed.stored) == 1:  # As for one id, whose time is mostly that of small NumPy calls.
+            (number, start), length = divmod(int(packed.stored[0]), MAX_ROWS), int(packed.lengths[0])
+            segment = (await self.entries([number]))[number]
+            return [Visit(segment, number << POSITION_BITS, [start], [start + length], length)]
+        firsts = run_starts(packed.stored >> POSITION_BITS)
+        numbers = (packed.stored[firsts] >> POSITION_BITS).tolist()
+        segments = await self.entries(numbers)
+        positions = packed.stored & POSITION_MASK
+        are_few = len(positions) < 8 * len(numbers)  # Lists are quicker to cut, and views to make.
+        starts, stops = (
+            each.tolist() if are_few else each.data for each in (positions, positions + packed.lengths)
+        )
+        bounds = pairwise([*firsts.tolist(), len(positions)])
+        return [
+            Visit(segments[number], number << POSITION_BITS, starts[a:b], stops[a:b], taken)
+            for number, (a, b), taken in zip(
+                numbers, bounds, np.add.reduceat(packed.lengths, firsts).tolist(), strict=True
+            )
+        ]
+
+    async def _assemble(
+        self, visits: list[Visit], runs: Runs, count: int, types: Types
+    ) -> dict[str, pa.Array]:
+        headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
+        used_bytes = sum(map(_used_bytes, visits))
+        if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):
+
+            def read() -> dict[str, pa.Array] | None:
+                return _assembled(pages, runs, count, types) if (pages := load()) else None
+
+            if arrays := await offload(used_bytes + sum(_spare_bytes(v, len(types)) for v in visits), read):
+                return arrays
+        columns = [(name, type, encode_type(type), list[values.Page]()) for name, type in types.items()]
+        fetch, narrower = Fetch(self._pages), []
+        for visit, header in zip(visits, headers, strict=True):
+            for name, type, encoded, pages in columns:
+                column = header.columns.get(name)
+                if column and (column.type == encoded or decode_type(column.type) == type):
+                    fetch.want(visit, column, pages)
+                elif column and decode_type(column.type) != pa.null():
+                    narrower.append((visit, name, decode_type(column.type), pages))
+                else:
+                    pages.append((visit.base, visit.base + visit.segment.size, None))
+        await fetch.finish()
+        for visit, name, stored_type, pages in narrower:
+            pages += await self._widened(visit, name, stored_type, types[name])
+        ordered = {name: sorted(pages) for name, *_, pages in columns}
+        return await _arrays(used_bytes, ordered, runs, count, types)
+
+    async def _widened(
+        self, visit: Visit, name: str, stored: pa.DataType, type: pa.DataType
+    ) -> list[values.Page]:
+        """A page of `type` for each range. Widening whole pages could take far more memory than the answer."""
+        lengths = np.subtract(visit.stops, visit.starts)
+        runs = Runs(np.cumsum(lengths) - lengths, np.add(visit.starts, visit.base), lengths)
+        array = values.canonical(
+            (await self._assemble([visit], runs, visit.taken, {name: stored}))[name], type
+        )
+        return [
+            (address, address + length, values.as_page(array.slice(first, length)))
+            for first, address, length in zip(*(each.tolist() for each in runs), strict=True)
+        ]
+
+    async def _facts(self, fact: Callable[[Segment], int], numbers: list[int]) -> dict[int, int]:
+        return _complete(await self._log.facts(numbers, fact), numbers)
+
+    def _kind(self, segment: Segment) -> int:
+        if (
+            kind := self._kind_numbers.get(key := (segment.producer, segment.keys, segment.is_removal))
+        ) is None:
+            kind = self._kind_numbers[key] = len(self._kinds)
+            self._kinds.append(Kind(segment.producer, frozenset(segment.keys), segment.is_removal))
+        return kind
+
+
+def _width(segment: Segment) -> int:
+    return segment.data_bytes // segment.size
+
+
+def _complete(found: dict[int, T], numbers: Sequence[int]) -> dict[int, T]:
+    if gone := next((number for number in numbers if number not in found), None):
+        raise Unavailable(f"segment {gone} was collected, because no branch or pin holds it")
+    return found
+
+
+def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
+    """The visits in groups whose pages can be held at once, judged by the bytes in them that are of no use."""
+    if len(visits) == 1:
+        return [visits]
+    most_bytes = min(max(_SLAB_BYTES, columns * _SLAB_PAGES_A_COLUMN * PAGE_BYTES), _MOST_SPARE_BYTES)
+    spares = [_spare_bytes(visit, columns) for visit in visits]
+    if sum(spares) <= min(4 * sum(map(_used_bytes, visits)), _MOST_SPARE_BYTES):
+        most_bytes = _MOST_SPARE_BYTES
+    slabs: list[list[Visit]] = [[]]
+    held = 0
+    for visit, spare in zip(visits, spares, strict=True):
+        if held > most_bytes or len(slabs[-1]) == _SLAB_SEGMENTS:
+            slabs.append([])
+            held = 0
+        slabs[-1].append(visit)
+        held += spare
+    return slabs
+
+
+def _used_bytes(visit: Visit) -> int:
+    return visit.segment.data_bytes * visit.taken // visit.segment.size
+
+
+def _spare_bytes(visit: Visit, columns: int) -> int:
+    return min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - _used_bytes(visit))
+
+
+def _are_small(visits: list[Visit]) -> bool:
+    """Whether a read takes most of many small segments, so that finding their pages is nearly all of its work."""
+    return (
+        len(visits) >= _MANY_SEGMENTS
+        and 2 * sum(visit.taken for visit in visits) > sum(visit.segment.size for visit in visits)
+        and sum(visit.segment.data_bytes for visit in visits) < len(visits) * PAGE_BYTES
+    )
+
+
+def _page_bytes(pages: _ColumnPages) -> int:
+    return sum(len(page[2]) for column in pages.values() for page in column)
+
+
+async def _arrays(
+    size_bytes: int, pages: _ColumnPages, runs: Runs, count: int, types: Types
+) -> dict[str, pa.Array]:
+    work_bytes = (size_bytes + 8 * count * len(types)) // _COPY_SPEEDUP
+    return await offload(work_bytes, _assembled, pages, runs, count, types)
+
+
+def _assembled(pages: _ColumnPages, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
+    return {name: values.assemble(type, pages[name], runs, count) for name, type in types.items()}
+
+
+def _encoded(types: Types) -> dict[str, bytes]:
+    """In the order in which columns are stored."""
+    return {name: encode_type(types[name]) for name in sorted(types)}

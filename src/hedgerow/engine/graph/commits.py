@@ -1,0 +1,112 @@
+"""Reading and writing the commit graph."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.graph.version import Version
+from hedgerow.errors import NotFound
+from hedgerow.format import masks, pack, tree
+from hedgerow.format.claims import I64
+from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, Pack, Pointer, StoredCommit
+from hedgerow.storage.objects import Objects, object_name
+from hedgerow.util.tasks import Cache
+
+_DECODED_BYTES_PER_BYTE = 8
+
+
+class NewPack(NamedTuple):
+    name: str
+    data: bytes
+    content: Pack
+
+    def describe(self) -> list[Commit]:
+        return [_describe(pack.pointer(self.name, at), c) for at, c in enumerate(self.content.commits)]
+
+
+def _describe(commit_id: Pointer, c: StoredCommit) -> Commit:
+    first = commit_id, c.parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message
+    return Commit(*first, c.removed, c.suppressed, c.source, c.token)
+
+
+class Commits:
+    def __init__(self, objects: Objects, cache_bytes: int) -> None:
+        self._objects = objects
+        self._packs: Cache[Pack] = Cache(cache_bytes // 2)
+        self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
+        self._masks: Cache[I64] = Cache(cache_bytes // 8)
+
+    async def pack(self, name: str) -> Pack:
+        async def fetch() -> tuple[Pack, int]:
+            data = await self._objects.get(name)
+            try:
+                content = pack.decode(name, data)
+            except msgspec.DecodeError:
+                raise NotFound(f"no commit starts with {name}") from None
+            return content, content.size_bytes * _DECODED_BYTES_PER_BYTE
+
+        return self._packs.get(name) or await self._packs.load(name, fetch)
+
+    def prepare(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> NewPack:
+        """Make a pack, on which this process can build before it is stored."""
+        data = pack.encode(commits, nodes)
+        name = object_name(epoch, data)
+        content = pack.decode(name, data)
+        self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
+        return NewPack(name, data, content)
+
+    async def store(self, new: NewPack) -> None:
+        await self._objects.put(new.name, new.data)
+
+    async def write(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> list[Pointer]:
+        """Store a pack durably, and return the ids of its commits."""
+        await self.store(new := self.prepare(epoch, commits, nodes))
+        return [commit.id for commit in new.describe()]
+
+    async def get(self, commit_id: Pointer) -> StoredCommit:
+        name, position = pack.split(commit_id)
+        commits = (await self.pack(name)).commits
+        if position >= len(commits):
+            raise NotFound(f"there is no commit {commit_id}")
+        return commits[position]
+
+    async def describe(self, commit_id: Pointer) -> Commit:
+        return _describe(commit_id, await self.get(commit_id))
+
+    async def version(self, commit_id: Pointer) -> Version:
+        manifest = (await self.get(commit_id)).manifest
+        base = await self._base(manifest.base)
+        return Version(self, manifest, base, await self._base(base.shared))
+
+    async def inner(self, pointer: Pointer | None) -> Inner:
+        node = await self._node(pointer) if pointer else Inner()
+        assert isinstance(node, Inner)
+        return node
+
+    async def leaf(self, pointer: Pointer | None) -> tree.OpenLeaf:
+        if pointer is None:
+            return tree.EMPTY_LEAF
+        if (leaf := self._leaves.get(pointer)) is None:
+            node = await self._node(pointer)
+            assert isinstance(node, Leaf)
+            leaf = tree.decode_leaf(node)
+            self._leaves.put(pointer, leaf, leaf.states.nbytes + leaf.cuts.nbytes + 200 * len(leaf.large))
+        return leaf
+
+    async def mask(self, pointer: Pointer) -> I64:
+        if (cuts := self._masks.get(pointer)) is None:
+            node = await self._node(pointer)
+            assert isinstance(node, LargeMask)
+            cuts = masks.decode(node.cuts)
+            self._masks.put(pointer, cuts, cuts.nbytes)
+        return cuts
+
+    async def _base(self, pointer: Pointer | None) -> Base:
+        node = await self._node(pointer) if pointer else Base()
+        assert isinstance(node, Base)
+        return node
+
+    async def _node(self, pointer: Pointer) -> Node:
+        name, position = pack.split(pointer)
+        return (await self.pack(name)).nodes[position]

@@ -1,0 +1,305 @@
+"""`Version`: the content of one commit. It says which positions of which segments are held, and the schema."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from hedgerow import values
+from hedgerow.api.column_names import is_key_column, keys_by_producer
+from hedgerow.format import masks, pack, tree
+from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
+from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
+from hedgerow.format.pack import Base, Manifest, Node
+from hedgerow.format.segment import MAX_ROWS, decode_type, encode_type
+from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN, SHADOWS, shadowed
+from hedgerow.util.tasks import map_eagerly
+
+_FEW = 8
+"""Up to this many states are quicker to look up one by one."""
+_decode_mask = lru_cache(256)(masks.decode)
+
+
+class Difference(NamedTuple):
+    """Segments in order, with their states in two versions."""
+
+    numbers: I64
+    ours: I64
+    theirs: I64
+
+    def live(self) -> I64:
+        found: I64 = self.numbers[self.ours & LIVE != 0]
+        return found
+
+
+@dataclass(frozen=True)
+class Version:
+    nodes: tree.Nodes
+    manifest: Manifest
+    base: Base
+    shared: Base
+
+    @cached_property
+    def types(self) -> dict[str, bytes]:
+        return {column: type for column, type in self._all_types().items() if type}
+
+    def keys_by_producer(self, more: Iterable[str] = ()) -> dict[str, list[str]]:
+        """Every key that any row has or had, those of removed rows included, and any among these columns."""
+        return keys_by_producer(sorted({*self._all_types(), *more}))
+
+    def type(self, column: str) -> pa.DataType | None:
+        return decode_type(encoded) if (encoded := self._type(column)) else None
+
+    def count(self, column: str) -> int:
+        if (count := self.manifest.counts.get(column)) is None:
+            count = self.base.counts.get(column)
+        return self.shared.counts.get(column, 0) if count is None else count
+
+    def revert_of(self, commit_id: str) -> str:
+        """The op id of the revert that undid the merge of this commit, or nothing."""
+        tiers = self.manifest, self.base, self.shared
+        return next((tier.reverts[commit_id] for tier in tiers if commit_id in tier.reverts), "")
+
+    def reverted_by(self, op_id: str) -> list[str]:
+        reverts = self.shared.reverts | self.base.reverts | self.manifest.reverts
+        return [commit_id for commit_id, revert in reverts.items() if revert == op_id]
+
+    def schema(self) -> pa.Schema:
+        """The columns in their fixed order: id, payload, other row columns, then keys."""
+        types = {"id": encode_type(pa.string())} | self.types
+        order = sorted(types, key=lambda name: (name != "id", name != "payload", is_key_column(name), name))
+        return pa.schema([(name, decode_type(types[name])) for name in order])
+
+    async def state(self, number: int) -> int:
+        if (state := self.manifest.states.get(number)) is not None:
+            return state
+        return int((await self._stored_leaf(number >> tree.LEAF_BITS)).states[number & tree.LEAF_MASK])
+
+    async def leaf(self, index: int) -> I64:
+        """The states of one leaf's segments."""
+        found = (await self._stored_leaf(index)).states
+        if tail := self._tail_by_leaf.get(index):
+            found = found.copy()
+            found[list(tail)] = list(tail.values())
+        return found
+
+    async def states(self, numbers: I64 | Iterable[int]) -> I64:
+        wanted = numbers if isinstance(numbers, np.ndarray) else np.fromiter(numbers, np.int64)
+        if len(wanted) <= _FEW:
+            return np.array([await self.state(number) for number in wanted.tolist()], np.int64)
+        found = np.empty(len(wanted), np.int64)
+
+        async def fill(group: tuple[int, I64]) -> None:
+            index, at = group
+            found[at] = (await self.leaf(index))[wanted[at] & tree.LEAF_MASK]
+
+        await map_eagerly(fill, grouped(wanted >> tree.LEAF_BITS), 8)
+        return found
+
+    async def are_live(self, numbers: I64 | Iterable[int]) -> Mask:
+        found: Mask = await self.states(numbers) & LIVE != 0
+        return found
+
+    async def holds(self, addresses: I64, states: I64 | None = None) -> Mask:
+        """Whether each address is part of the content. The caller may have its segments' `states` already."""
+        numbers = addresses >> POSITION_BITS
+        states = await self.states(numbers) if states is None else states
+        held: Mask = states & LIVE != 0
+        masked = np.flatnonzero(states & MASKED)
+        for index, group in grouped(numbers[masked] >> tree.LEAF_BITS):
+            at, leaf = masked[group], await self._stored_leaf(index)
+            positions = addresses[at] & POSITION_MASK
+            held[at] = masks.holds(leaf.cuts, (numbers[at] & tree.LEAF_MASK) << masks.CUT_BITS | positions)
+            if leaf.large or self.manifest.masks:
+                apart = np.flatnonzero(np.isin(numbers[at], [*leaf.large, *self.manifest.masks]))
+                for number, own in grouped(numbers[at[apart]]):
+                    held[at[apart[own]]] = masks.holds(await self.cuts(number), positions[apart[own]])
+        return held
+
+    async def cuts(self, number: int, size: int = MAX_ROWS) -> I64:
+        """The mask of a segment of this size, whether it is held in part, whole or not at all."""
+        state = await self.state(number)
+        if not state & MASKED:
+            return np.array([0, state & ROWS or size]) if state & LIVE else masks.NO_CUTS
+        if encoded := self.manifest.masks.get(number):
+            return _decode_mask(encoded)
+        leaf = await self._stored_leaf(number >> tree.LEAF_BITS)
+        if number in leaf.large:
+            return await self.nodes.mask(leaf.large[number])
+        first = (number & tree.LEAF_MASK) << masks.CUT_BITS
+        return leaf.cuts[slice(*leaf.cuts.searchsorted((first, first + masks.CUT_MASK)))] - first
+
+    async def held(self, number: int, size: int) -> Mask:
+        """Whether each position of a segment is held."""
+        return masks.holds(await self.cuts(number, size), np.arange(size))
+
+    async def beyond(self, other: "Version") -> Difference:
+        """The segments that are live here and not held just so by `other`, or that only this version has seen."""
+        leaves = set(await tree.differing_leaves(self.nodes, self.base.root, other.base.root))
+        leaves.update(self._tail_by_leaf, other._tail_by_leaf)
+        found = [np.zeros((3, 0), np.int64)]
+        for index in sorted(leaves):
+            ours, theirs = await asyncio.gather(self.leaf(index), other.leaf(index))
+            differs = (ours ^ theirs) & HELD != 0
+            if (both_masked := ours & theirs & MASKED != 0).any():
+                differs[await self._masked_otherwise(other, index, both_masked)] = True
+            at = np.flatnonzero((differs & (ours & LIVE != 0)) | (ours & ~theirs & SEEN != 0))
+            found.append(np.stack([at + (index << tree.LEAF_BITS), ours[at], theirs[at]]))
+        return Difference(*np.concatenate(found, axis=1))
+
+    async def leaf_rows(self) -> dict[int, int]:
+        """How many rows each leaf holds, in order, for those that hold any."""
+        rows = {index: count async for index, count in tree.leaf_rows(self.nodes, self.base.root)}
+        for index in self._tail_by_leaf:
+            rows[index] = int((await self.leaf(index) & ROWS).sum())
+        return {index: rows[index] for index in sorted(rows) if rows[index]}
+
+    async def live(self, flags: int = LIVE) -> AsyncIterator[tuple[I64, I64]]:
+        """The numbers and states of all the live segments, or of those with any of `flags`, a leaf at a time."""
+        leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self._tail_by_leaf}
+        for index in sorted(leaves):
+            found = await self.leaf(index)
+            at = np.flatnonzero(found & flags)
+            yield at + (index << tree.LEAF_BITS), found[at]
+
+    def widened(self, types: dict[str, bytes]) -> tuple[dict[str, bytes], list[str]]:
+        """The types that change on taking these in, and the columns whose types clash."""
+        changed, clashes = {}, []
+        for column, encoded in types.items():
+            ours = self._type(column)
+            if ours is None or (encoded and not ours):
+                changed[column] = encoded
+            elif encoded and ours != encoded:
+                unified = values.unify(decode_type(ours), decode_type(encoded))
+                if unified is None:
+                    clashes.append(column)
+                elif encode_type(unified) != ours:
+                    changed[column] = encode_type(unified)
+        return changed, clashes
+
+    async def meets(self, premises: Premises) -> bool:
+        return (
+            premises.removals == self.manifest.removals
+            and premises.attaches in (None, self.manifest.attaches)
+            and premises.rows in (None, self.manifest.rows)
+            and await self._states_of(premises.states) == list(premises.states.values())
+            and not any(state & LIVE for state in await self._states_of(premises.absent))
+        )
+
+    async def admits(self, plan: Plan) -> bool:
+        """Whether the plan is right on this version."""
+        retyped = plan.change.retyped
+        return await self.meets(plan.premises) and all(
+            retyped.get(column) == self.count(column) for column in self.widened(plan.change.types)[1]
+        )
+
+    async def apply(self, change: Change) -> "Version":
+        """The version after a change that it admits."""
+        old = self.manifest
+        touched = list({*change.states, *change.seen, *change.shadows})
+        states = dict(zip(touched, await self._states_of(touched), strict=True))
+        rows, last, tail_masks = old.rows, old.last, old.masks
+        for number, state in change.states.items():
+            before = states[number]
+            rows += (state & ROWS) - (before & ROWS)
+            last = max(last, number)
+            state |= before & (SEEN | CONTESTED | SHADOWS)
+            states[number] = shadowed(state) if before & LIVE else state
+        if change.masks or tail_masks:
+            tail_masks = {n: mask for n, mask in tail_masks.items() if n not in change.states} | change.masks
+        for number in change.seen:
+            states[number] |= SEEN
+        for number in change.shadows:
+            states[number] = shadowed(states[number])
+        counts = {column: self.count(column) + more for column, more in change.counts.items()}
+        freed = self._freed(change, counts)
+        manifest = Manifest(
+            old.base,
+            rows,
+            last,
+            old.states | states,
+            old.types | self.widened(change.types)[0] | freed,
+            old.counts | counts,
+            old.is_counted or change.recounts,
+            old.attaches + change.changes_values,
+            old.removals + bool(change.removes or change.reverts or freed),
+            tail_masks,
+            old.reverts | change.reverts,
+        )
+        return Version(self.nodes, manifest, self.base, self.shared)
+
+    def tail_size(self) -> int:
+        tail = self.manifest
+        mask_bytes = sum(map(len, tail.masks.values()))
+        columns = len(tail.counts) + 4 * (len(tail.types) + len(tail.reverts))
+        return len(tail.states) + columns + mask_bytes // MASK_BYTES_AN_ENTRY
+
+    async def flushed(self, out: list[Node]) -> Manifest:
+        """The same content with an empty tail. The new nodes go to `out`, for the pack that holds the commit."""
+        tail, old = self.manifest, self.base
+        root, _ = await tree.rewrite(self.nodes, old.root, tail.states, tail.masks, out)
+        types, counts, reverts = old.types | tail.types, old.counts | tail.counts, old.reverts | tail.reverts
+        base = Base(root, types, counts, reverts, old.shared, old.copied + _entries(old))
+        # The maps are stored whole once copying the overrides has cost as much.
+        if base.copied + _entries(base) > _entries(self.shared) + 4 * _FEW:
+            whole = self.shared
+            out.append(Base(None, whole.types | types, whole.counts | counts, whole.reverts | reverts))
+            base = Base(root, shared=pack.pointer("", len(out) - 1))
+        out.append(base)
+        pointer = pack.pointer("", len(out) - 1)
+        return replace(tail, base=pointer, states={}, types={}, counts={}, masks={}, reverts={})
+
+    def _freed(self, change: Change, counts: dict[str, int]) -> dict[str, bytes]:
+        """The new types of the columns that the change takes from their last rows."""
+        emptied = [c for c, count in counts.items() if not count and change.counts[c] < 0 and c != "id"]
+        return dict.fromkeys(emptied, b"") | {column: change.types[column] for column in change.retyped}
+
+    def _type(self, column: str) -> bytes | None:
+        if (encoded := self.manifest.types.get(column)) is None:
+            encoded = self.base.types.get(column)
+        return self.shared.types.get(column) if encoded is None else encoded
+
+    def _all_types(self) -> dict[str, bytes]:
+        return self.shared.types | self.base.types | self.manifest.types
+
+    async def _states_of(self, numbers: dict[int, int] | list[int]) -> list[int]:
+        if len(numbers) <= _FEW:
+            return [await self.state(number) for number in numbers]
+        found: list[int] = (await self.states(numbers)).tolist()
+        return found
+
+    async def _stored_leaf(self, index: int) -> tree.OpenLeaf:
+        return await tree.find_leaf(self.nodes, self.base.root, index)
+
+    @cached_property
+    def _tail_by_leaf(self) -> dict[int, dict[int, int]]:
+        found: dict[int, dict[int, int]] = {}
+        for number, state in self.manifest.states.items():
+            found.setdefault(number >> tree.LEAF_BITS, {})[number & tree.LEAF_MASK] = state
+        return found
+
+    async def _masked_otherwise(self, other: "Version", index: int, both_masked: Mask) -> I64:
+        """The places in a leaf of the segments that both versions mask, but not alike."""
+        ours, theirs = await self._stored_leaf(index), await other._stored_leaf(index)
+        first = index << tree.LEAF_BITS
+        doubtful = set(distinct(np.setxor1d(ours.cuts, theirs.cuts, True) >> masks.CUT_BITS).tolist())
+        for mine, others in (ours.large, theirs.large), (self.manifest.masks, other.manifest.masks):
+            doubtful.update(
+                n - first for n, _ in mine.items() ^ others.items() if n >> tree.LEAF_BITS == index
+            )
+        differing = [
+            at
+            for at in doubtful
+            if both_masked[at]
+            and not np.array_equal(await self.cuts(first + at), await other.cuts(first + at))
+        ]
+        return np.array(differing, np.int64)
+
+
+def _entries(base: Base) -> int:
+    return len(base.counts) + 4 * (len(base.types) + len(base.reverts))

@@ -1,0 +1,148 @@
+"""A batch of proposals, as one pack of commits and the transaction that publishes it."""
+
+import asyncio
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+
+import msgspec
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph.commits import Commits, NewPack
+from hedgerow.engine.landing import merge_records
+from hedgerow.format import pack, records
+from hedgerow.format.change import Counts, Plan
+from hedgerow.format.pack import Node, Pointer, StoredCommit
+from hedgerow.format.records import OpRecord, Ref, encode
+from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.refs import Refs, reign_guard
+
+MAX_FORKS = 8
+SHARED_TAIL = 32
+PRIVATE_TAIL = 96
+"""A longer tail goes into the tree. A private branch inherits a tail from its trunk, and seldom pays for it."""
+TICK = timedelta(microseconds=1)
+"""A commit is later than its parents whatever the clocks say, so that time orders a log."""
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True):
+    """A planned commit. It can land on any head that admits its plan."""
+
+    name: str
+    ref: Ref
+    revision: int
+    """The branch as the planner read it."""
+    fence: Fence
+    op_id: str
+    request: bytes
+    author: str
+    message: str
+    time: datetime
+    """The earliest that its commit may have. The process that lands it does not look at its own clock."""
+    plan: Plan
+    segments: dict[int, bytes]
+    """Those that it wrote, with their seals."""
+    replay: Counts | None = None
+    """The counts of a merge of this commit alone, if the plan is to be kept for that."""
+    token: str = ""
+    source_name: str = ""
+    source: Pointer | None = None
+    merged: dict[str, int] = {}
+    """The lines, and the depths in them, that this merge takes in."""
+    reserve_seconds: float = 0
+    """If it proves stale, how long to hold back proposals that would make it stale again."""
+    lease: str = ""
+    """The key that its operation renews for as long as it runs."""
+    reign: int = 0
+    """As in `Attempt`."""
+
+
+@dataclass(frozen=True)
+class Batch:
+    moved: Ref
+    """The branch after it."""
+    pack: NewPack
+    proposals: list[Proposal]
+    commits: dict[int, Commit]
+    """By the `id` of their proposals."""
+
+
+async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Proposal]) -> Batch | None:
+    """The batch of those proposals that are right on this head, if any are. Nothing is stored yet."""
+    accepted, chain, nodes = await _chain(commits, ref, proposals)
+    if not accepted:
+        return None
+    epoch = max(epoch_of(ref.head), *(proposal.fence.epoch for proposal in accepted))
+    new = commits.prepare(epoch, chain, nodes)
+    described = new.describe()
+    last = described[-1]
+    shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
+    moved = msgspec.structs.replace(
+        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
+    )
+    return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)))
+
+
+async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
+    """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
+    merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
+    recording = merge_records.stage(refs, batch.moved.line, merges)
+    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), recording)
+    for proposal in batch.proposals:
+        commit = batch.commits[id(proposal)]
+        guards[records.OP + proposal.op_id] = 0
+        changes[records.OP + proposal.op_id] = encode(
+            OpRecord(proposal.request, commit, list(proposal.segments))
+        )
+    guards |= min(proposal.fence for proposal in batch.proposals).guard()
+    guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
+    changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
+    return guards, changes
+
+
+async def _chain(
+    commits: Commits, ref: Ref, proposals: list[Proposal]
+) -> tuple[list[Proposal], list[StoredCommit], list[Node]]:
+    """Chain a commit for each proposal that is right on top of those before it."""
+    parent_id, parent = ref.head, await commits.get(ref.head)
+    version = await commits.version(ref.head)
+    forks = parent.forks
+    if parent.line != ref.line:
+        forks = dict([*forks.items(), (parent.line, parent.depth)][-MAX_FORKS:])
+    accepted: dict[str, Proposal] = {}
+    chain: list[StoredCommit] = []
+    for p in proposals:
+        if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
+            continue
+        if ref.protected and not p.ref.protected:
+            continue  # Its permit has yet to rule on that.
+        accepted[p.op_id] = p
+        version, counts = await version.apply(p.plan.change), p.plan.counts
+        parent = StoredCommit(
+            parents=(parent_id, p.source) if p.source else (parent_id,),
+            op_id=p.op_id,
+            author=p.author,
+            message=p.message,
+            time=max(p.time, parent.time + TICK),
+            added=counts.added,
+            unchanged=counts.unchanged,
+            line=ref.line,
+            depth=parent.depth + 1,
+            forks=forks,
+            segments=list(p.segments),
+            manifest=version.manifest,
+            seals=list(p.segments.values()),
+            plan=Plan(p.plan.change, p.plan.premises, p.replay)
+            if p.replay and parent.line != ref.line
+            else None,
+            removed=counts.removed,
+            suppressed=counts.suppressed,
+            source=p.source_name,
+            token=p.token,
+        )
+        parent_id = pack.pointer("", len(chain))
+        chain.append(parent)
+    nodes: list[Node] = []
+    if chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL):
+        chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
+    return list(accepted.values()), chain, nodes

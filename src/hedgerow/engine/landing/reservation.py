@@ -1,0 +1,117 @@
+"""A branch's reservations. A plan that proves stale twice gets one, which holds back what would make it stale again.
+
+Plans that would spoil each other get theirs in turn. So a crowd that overlaps makes one more plan each, where a race
+would have all of them plan again for each that lands. Nothing here affects what lands, only when.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain
+
+from hedgerow.engine.coordination.lease import LAPSE_SECONDS
+from hedgerow.engine.landing.batch import Proposal
+from hedgerow.errors import Unavailable
+from hedgerow.format import records
+from hedgerow.format.change import Change
+from hedgerow.storage.refs import Refs
+from hedgerow.util.tasks import spawn
+
+_WATCH_SECONDS = 0.25
+_LONGEST_WAIT_SECONDS = 3.0
+
+
+class _Reservation:
+    def __init__(self, stale: Proposal) -> None:
+        self.proposal = stale
+        self.granted = asyncio.Event()
+        self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
+
+    def is_spoiled_by(self, change: Change) -> bool:
+        return (
+            change.removes
+            or bool(change.reverts)
+            or (change.changes_values and self.proposal.plan.premises.attaches is not None)
+            or (bool(change.states) and self.proposal.plan.premises.rows is not None)
+            or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))
+        )
+
+    def opposes(self, other: "_Reservation") -> bool:
+        return self.is_spoiled_by(other.proposal.plan.change) or other.is_spoiled_by(
+            self.proposal.plan.change
+        )
+
+
+class Reservations:
+    def __init__(self, refs: Refs, changed: asyncio.Event) -> None:
+        """`changed` is set when one ends."""
+        self._refs = refs
+        self._changed = changed
+        self._granted: dict[str, _Reservation] = {}
+        self._waiting: dict[str, _Reservation] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._granted)
+
+    def request(self, stale: Proposal) -> None:
+        """Note that a proposal was stale. One that had its turn keeps it."""
+        if not stale.reserve_seconds:
+            return
+        reservation = _Reservation(stale)
+        if stale.op_id in self._granted:
+            self._grant(reservation)
+        elif stale.op_id in self._waiting or any(map(reservation.opposes, self._all())):
+            self._waiting[stale.op_id] = reservation
+        else:
+            self._grant(reservation)
+
+    async def turn(self, stale: Proposal) -> None:
+        """Return when it is worth planning this operation again. One that is tired of waiting keeps its place."""
+        if reservation := self._waiting.get(stale.op_id):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_LONGEST_WAIT_SECONDS):
+                    await reservation.granted.wait()
+
+    def release(self, op_id: str) -> None:
+        if self._granted.pop(op_id, None) or self._waiting.pop(op_id, None):
+            self._changed.set()
+            waiting, self._waiting = self._waiting, {}
+            for reservation in waiting.values():
+                if any(map(reservation.opposes, self._all())):
+                    self._waiting[reservation.proposal.op_id] = reservation
+                else:
+                    self._grant(reservation)
+
+    def holds_back(self, proposal: Proposal) -> bool:
+        change = proposal.plan.change
+        return proposal.op_id not in self._granted and any(
+            c.is_spoiled_by(change) for c in self._granted.values()
+        )
+
+    def _all(self) -> Iterator[_Reservation]:
+        return chain(self._granted.values(), self._waiting.values())
+
+    def _grant(self, reservation: _Reservation) -> None:
+        self._granted[reservation.proposal.op_id] = reservation
+        reservation.granted.set()
+        spawn(self._watch(reservation))
+
+    async def _watch(self, reservation: _Reservation) -> None:
+        """End it in time, or once its operation has an answer, or its lease is given up or lapses."""
+        owner, seen = reservation.proposal, None
+        heard = began = time.monotonic()
+        while (left := began + owner.reserve_seconds - time.monotonic()) > 0:
+            await asyncio.sleep(min(left, _WATCH_SECONDS))
+            if self._granted.get(owner.op_id) is not reservation:
+                return
+            with suppress(Unavailable):
+                answer, lease = await self._refs.get(records.OP + owner.op_id, owner.lease)
+                if answer or (seen and not lease):
+                    break
+                if lease != seen:
+                    seen, heard = lease, time.monotonic()
+            if time.monotonic() - heard > LAPSE_SECONDS:
+                break
+        if self._granted.get(owner.op_id) is reservation:
+            self.release(owner.op_id)

@@ -1,0 +1,182 @@
+"""Running an operation exactly once under its op id, however often it is submitted or restarted."""
+
+import time
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from hedgerow.api import limits
+from hedgerow.api.access import Permit
+from hedgerow.api.outcomes import Failure, Outcome
+from hedgerow.engine.coordination.joining import OpLease
+from hedgerow.engine.coordination.lease import Lease
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.operations import directory
+from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.errors import (
+    AlreadyExists,
+    Conflict,
+    InvalidInput,
+    NotFound,
+    NotMerged,
+    OpIdReused,
+    Unauthorized,
+    Unavailable,
+)
+from hedgerow.format import records
+from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.pack import Pointer
+from hedgerow.format.records import OpRecord, Ref, decode, encode, ref_in
+from hedgerow.storage.refs import REIGN, Entry, reign_guard
+
+_FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
+_MAX_ATTEMPTS = 50
+_LEAST_RESERVE_SECONDS = 0.1
+_MAX_MARGIN = 16
+
+
+class Stale(Exception):
+    """What an attempt had read has changed. It published nothing, and must start again."""
+
+
+@dataclass(frozen=True)
+class Intent:
+    """Who asks for an operation, under which op id, and a hash of what they ask."""
+
+    permit: Permit
+    op_id: str
+    request: bytes
+    author: str = ""
+    message: str = ""
+    former_request: bytes = b""
+    """The hash that format 1 recorded for the same request, where that differs."""
+    is_failover: bool = False
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One try at an operation, with the refs as they were when it found its op id unused."""
+
+    engine: Engine
+    intent: Intent
+    fence: Fence
+    entries: dict[str, Entry | None]
+    earlier: int
+    """How many tries came before it."""
+    lease: str = ""
+    """The key of the operation's lease."""
+    reign: int = 0
+    """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
+    started: float = field(default_factory=lambda: time.monotonic())
+
+    @property
+    def is_retry(self) -> bool:
+        return self.earlier > 0
+
+    @property
+    def reserve_seconds(self) -> float:
+        """Time for another try. That one also has all that overtook this one to compare, so the margin grows."""
+        margin = min(1 << self.earlier, _MAX_MARGIN)
+        return _LEAST_RESERVE_SECONDS + margin * (time.monotonic() - self.started) if self.is_retry else 0
+
+    def ref(self, name: str) -> tuple[Ref | None, int]:
+        """A ref, and the revision that guards it."""
+        entry = self.entries[name]
+        return ref_in(entry), entry.revision if entry else 0
+
+    def branch(self, name: str) -> tuple[Ref, int]:
+        ref, revision = self.ref(name)
+        return directory.require_branch(name, ref), revision
+
+    async def resolve(self, name: str) -> Pointer:
+        ref, _ = self.ref(name)
+        return ref.head if ref else await resolve_commit(self.engine, name)
+
+    async def settle(
+        self, outcome: Outcome, guards: Mapping[str, int] = {}, changes: Mapping[str, bytes | None] = {}
+    ) -> Outcome:
+        """Record the outcome under the op id, atomically with these changes."""
+        key = records.OP + self.intent.op_id
+        record = encode(OpRecord(self.intent.request, outcome))
+        guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), key: 0}
+        if not await self.engine.refs.commit(guards, {**changes, key: record}):
+            raise Stale
+        return outcome
+
+
+async def perform(
+    engine: Engine, intent: Intent, names: Sequence[str], work: Callable[[Attempt], Awaitable[Outcome]]
+) -> Outcome:
+    """Return the op id's recorded outcome, or else run `work`, which reads the refs `names` and records one."""
+    limits.check_name("the op id", intent.op_id)
+    for name in names:
+        limits.check_name("the name", name)
+    if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
+        raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
+    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover)
+    attempts = partial(_attempts, engine, intent, names, work, op_lease)
+    return await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
+
+
+async def _attempts(
+    engine: Engine,
+    intent: Intent,
+    names: Sequence[str],
+    work: Callable[[Attempt], Awaitable[Outcome]],
+    op_lease: OpLease,
+) -> Outcome:
+    async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
+        earlier = 0
+        while earlier < _MAX_ATTEMPTS:
+            others = [op_lease.key] if earlier else [op_lease.key, REIGN]
+            fence, found, (leased, *quick), (stored,) = await directory.read(
+                engine, names, others, [records.OP + intent.op_id]
+            )
+            if stored is not None:
+                record = decode(stored, type=OpRecord)
+                if record.request not in (intent.request, intent.former_request):
+                    raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
+                return record.outcome
+            reign = quick[0].revision if quick and quick[0] else 0
+            try:
+                target = ref_in(found.get(intent.permit.target or ""))
+                intent.permit.require(bool(target and target.protected))
+                if not await op_lease.before_attempt(fence.epoch, leased):
+                    continue
+                lease.cover(fence.epoch)
+                if (entries := await directory.unpark(engine, fence, found)) is not None:
+                    attempt = Attempt(engine, intent, fence, entries, earlier, lease.key, reign)
+                    try:
+                        return await work(attempt)
+                    except _FINAL_REFUSALS as refusal:
+                        return await attempt.settle(Failure.of(refusal))
+            except Stale:
+                pass
+            except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
+                if not reign or await engine.refs.commit(reign_guard(reign), {}):
+                    raise
+            earlier += 1
+    raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
+
+
+async def resolve(engine: Engine, name: str) -> Pointer:
+    """The commit at a branch, a pin or a commit id, as of now."""
+    ref = await directory.get(engine, name)
+    return ref.head if ref else await resolve_commit(engine, name)
+
+
+async def outcomes(engine: Engine, op_ids: Sequence[str]) -> list[Outcome | None]:
+    stored = await engine.read_settled([records.OP + op_id for op_id in op_ids])
+    return [None if record is None else decode(record, type=OpRecord).outcome for record in stored]
+
+
+async def writers(engine: Engine, addresses: I64) -> list[Outcome | None]:
+    """The commit that stored what lies at each address, or None for address 0."""
+    numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
+    segments = await engine.segments.entries(numbers[numbers > 0].tolist())
+    op_ids = [(await engine.segments.header(segment)).op_id for segment in segments.values()]
+    commits = dict(zip(segments, await outcomes(engine, op_ids), strict=True))
+    return [commits.get(number) for number in numbers[inverse].tolist()]

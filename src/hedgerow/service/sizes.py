@@ -1,0 +1,41 @@
+"""The size of a request's Arrow data once expanded, which is checked before anything expands it."""
+
+import asyncio
+
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.api import limits
+from hedgerow.errors import InvalidInput
+
+_FEW_CHUNKS = 256
+
+
+async def weigh(data: pa.Table) -> int:
+    """The bytes that the data stands for. It is refused if that is more than a write may have."""
+    if data.num_rows > limits.MAX_WRITE_ROWS:
+        raise InvalidInput(f"a write may have {limits.MAX_WRITE_ROWS:,} rows, not {data.num_rows:,}")
+    if data.num_columns > limits.MAX_COLUMNS:
+        raise InvalidInput(f"a write may have {limits.MAX_COLUMNS} columns, not {data.num_columns}")
+    try:
+        columns = list(zip(data.column_names, data.columns, strict=True))
+    except UnicodeDecodeError:
+        raise InvalidInput("the name of a column is not UTF-8") from None
+    is_quick = all(values.is_flat(each.type) and each.num_chunks <= _FEW_CHUNKS for _, each in columns)
+    return _weigh(columns) if is_quick else await asyncio.to_thread(_weigh, columns)
+
+
+def _weigh(columns: list[tuple[str, pa.ChunkedArray]]) -> int:
+    room = limits.MAX_WRITE_BYTES
+    for name, column in columns:
+        try:
+            column.validate()
+            values.logical_type(column.type)
+            for chunk in column.iterchunks():
+                if (room := room - values.expanded_bytes(chunk, room)) < 0:
+                    raise InvalidInput(
+                        f"it takes the data over the limit of {limits.MAX_WRITE_BYTES:,} bytes"
+                    )
+        except (InvalidInput, pa.ArrowException, IndexError, UnicodeDecodeError) as error:
+            raise InvalidInput(f"the column {name!r:.80}: {error}") from None
+    return limits.MAX_WRITE_BYTES - room

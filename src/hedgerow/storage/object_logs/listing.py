@@ -1,0 +1,203 @@
+"""What a log holds: its index, sorted by hash, and then the tail of records that were appended since.
+
+The index is a cache. It is never fsynced, and is made again from the log if it does not match.
+Only a process that holds the lock on the epoch's folder replaces it, or erases records.
+"""
+
+import errno
+import math
+import os
+import struct
+import time
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from hedgerow.storage.object_logs.records import DIGEST_BYTES, SEAL_BYTES, LogFile, Position, Record, locked
+
+LOG = "log"
+
+LONGEST_TAIL = 512
+LONGEST_QUIET_TAIL = 4
+QUIET_SECONDS = 1
+LOCK_SECONDS = 10
+
+_INDEX = "index"
+_DRAFT = "index.new"
+_FIELDS = struct.Struct("<Q8sQQ8s")
+"""The `Position` that the index reaches, and the count and checksum of its entries. Their own checksum follows."""
+_HEADER_BYTES = _FIELDS.size + 8
+_ENTRY = struct.Struct("<20sQI")
+_ENTRIES = np.dtype([("digest", f"V{DIGEST_BYTES}"), ("offset", "<u8"), ("length", "<u4")])
+
+
+class View(NamedTuple):
+    """What a process remembers of a log, so that it reads each record's header once."""
+
+    header: bytes
+    """Of the index file, whether or not that was of use."""
+    position: Position = Position()
+    indexed: int = 0
+    checksum: bytes = xxh3_64_digest(b"")
+    tail: bytes = b""
+    has_blind_spot: bool = False
+    """A part of the log could not be read. It may be readable again, so this view must not be saved."""
+
+
+class Listing:
+    """One log, for the length of one call. Raises `FileNotFoundError` if the epoch has none."""
+
+    def __init__(self, folder: str, epoch: int, known: View | None, waits: bool, flags: int) -> None:
+        self._folder = folder
+        self._index: int | None = None
+        self._unsettled = b""
+        descriptor = os.open(f"{folder}/{LOG}", flags)
+        try:
+            with suppress(FileNotFoundError):
+                self._index = os.open(f"{folder}/{_INDEX}", os.O_RDONLY)
+            self.log = LogFile(descriptor, epoch, waits)
+            self._catch_up(self._start(known))
+        except BaseException:
+            self._close(descriptor)
+            raise
+
+    def close(self) -> None:
+        self._close(self.log.descriptor)
+
+    def find(self, digest: bytes) -> list[Record]:
+        """The records of an object, from a glance at where its hash should be. Damage can mislead it."""
+        count = self.view.indexed
+        guess, reach = int.from_bytes(digest[:4]) * count >> 32, 2 * math.isqrt(count) + 16
+        nearby = self._read_entries(max(guess - reach, 0), min(guess + reach, count))
+        return [
+            record for part in (nearby, self.view.tail, self._unsettled) for record in self._in(part, digest)
+        ]
+
+    def search(self, digest: bytes) -> list[Record]:
+        """`find`, for certain, at the cost of reading the whole index."""
+        return list(self._in(self._entries() + self._unsettled, digest))
+
+    def digests(self) -> list[str]:
+        entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
+        return list(dict.fromkeys(entries["digest"].tobytes().hex(" ", DIGEST_BYTES).split()))
+
+    def save_if_due(self) -> None:
+        is_quiet = abs(time.time() - self.log.status.st_mtime) > QUIET_SECONDS
+        is_long = len(self.view.tail) > _ENTRY.size * (LONGEST_QUIET_TAIL if is_quiet else LONGEST_TAIL)
+        if is_long or (self.view.header and not self.view.indexed):
+            with suppress(OSError), changing(self._folder, 0):
+                if self._saved_header() == self.view.header:
+                    self._save(self._entries())
+
+    def erase(self, digests: Collection[bytes]) -> None:
+        """Call it while `changing`. If it is cut short, the index may still list what is gone."""
+        entries = np.frombuffer(self._entries(), _ENTRIES)
+        doomed = np.array([digest in digests for digest in entries["digest"].tolist()], np.bool_)
+        if doomed.all():
+            with self.log.at_rest() as at_rest:
+                if at_rest and not self._unsettled and not self.view.has_blind_spot:
+                    return self._unlink(_DRAFT, _INDEX, LOG)
+        if doomed.any():
+            for record in map(Record._make, entries[doomed].tolist()):
+                self.log.erase(record.offset, min(record.end, self.view.position.offset - SEAL_BYTES))
+            os.fdatasync(self.log.descriptor)
+            try:
+                self._save(entries[~doomed].tobytes())
+            except OSError:
+                self._unlink(_DRAFT, _INDEX)
+
+    def _start(self, known: View | None) -> View:
+        header = b""
+        if self._index is not None:
+            header = bytes(self.log.read_from(self._index, 0, _HEADER_BYTES))
+        if known and known.header == header and self.log.reaches(known.position):
+            return known
+        if xxh3_64_digest(header[: _FIELDS.size], self.log.epoch) == header[_FIELDS.size :]:
+            offset, seal, doubt, count, checksum = _FIELDS.unpack_from(header)
+            if self.log.reaches(position := Position(offset, seal, doubt)):
+                return View(header, position, count, checksum)
+        return View(header)
+
+    def _catch_up(self, view: View) -> None:
+        self.view, position = view, view.position
+        if position.offset == self.log.size:
+            return
+        settled: list[bytes] = []
+        unsettled: list[bytes] = []
+        for record, end in self.log.walk(position):
+            (settled if end else unsettled).append(_ENTRY.pack(*record))
+            position = end or position
+            if len(settled) > LONGEST_TAIL and not self.log.waits:
+                raise BlockingIOError
+        self.view = view._replace(
+            position=position,
+            tail=b"".join([view.tail, *settled]),
+            has_blind_spot=view.has_blind_spot or self.log.met_bad_sector,
+        )
+        self._unsettled = b"".join(unsettled)
+
+    def _entries(self) -> bytes:
+        """Those of the index, verified, and of the tail."""
+        indexed = self._read_entries(0, self.view.indexed)
+        if xxh3_64_digest(indexed) != self.view.checksum:
+            self._catch_up(View(self.view.header))
+            return self.view.tail
+        return indexed + self.view.tail
+
+    def _read_entries(self, first: int, stop: int) -> bytes:
+        if self._index is None:
+            return b""
+        start = _HEADER_BYTES + first * _ENTRY.size
+        return bytes(self.log.read_from(self._index, start, (stop - first) * _ENTRY.size))
+
+    def _in(self, entries: bytes, digest: bytes) -> Iterator[Record]:
+        found = -1
+        while (found := entries.find(digest, found + 1, len(entries) - _ENTRY.size + DIGEST_BYTES)) >= 0:
+            record = Record._make(_ENTRY.unpack_from(entries, found))
+            if found % _ENTRY.size == 0 and record.end <= self.log.size:
+                yield record
+
+    def _saved_header(self) -> bytes:
+        with suppress(FileNotFoundError), open(f"{self._folder}/{_INDEX}", "rb") as file:
+            return file.read(_HEADER_BYTES)
+        return b""
+
+    def _save(self, entries: bytes) -> None:
+        if self.view.has_blind_spot:
+            raise OSError(errno.EIO, "a part of the log cannot be read")
+        ordered = np.sort(np.frombuffer(entries, f"S{_ENTRY.size}"), kind="stable").tobytes()
+        fields = _FIELDS.pack(*self.view.position, len(ordered) // _ENTRY.size, xxh3_64_digest(ordered))
+        with open(f"{self._folder}/{_DRAFT}", "wb") as file:
+            file.writelines((fields, xxh3_64_digest(fields, self.log.epoch), ordered))
+        os.rename(file.name, f"{self._folder}/{_INDEX}")
+
+    def _unlink(self, *files: str) -> None:
+        for file in files:
+            with suppress(FileNotFoundError):
+                os.unlink(f"{self._folder}/{file}")
+
+    def _close(self, descriptor: int) -> None:
+        os.close(descriptor)
+        if self._index is not None:
+            os.close(self._index)
+
+
+@contextmanager
+def changing(folder: str, patience_seconds: float = LOCK_SECONDS) -> Iterator[None]:
+    """Hold the lock on an epoch's folder. Its holder may be paused, so the wait has an end."""
+    deadline = time.monotonic() + patience_seconds
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        while True:
+            with locked(descriptor) as alone:
+                if alone:
+                    yield
+                    return
+            if time.monotonic() >= deadline:
+                raise TimeoutError(0, "another process is changing the log")
+            time.sleep(0.005)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,241 @@
+"""A folder of objects in which small ones share a file, and those that arrive together one write."""
+
+import asyncio
+import fcntl
+import os
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import groupby
+from pathlib import Path
+from typing import TypeAlias, TypeVar
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.object_logs import records, writes
+from hedgerow.storage.object_logs.listing import LOG, Listing, View, changing
+from hedgerow.storage.object_logs.places import Places
+from hedgerow.storage.objects import (
+    Absent,
+    Bytes,
+    Damaged,
+    Place,
+    Span,
+    epoch_of,
+    epoch_prefix,
+    hash_of,
+    matches,
+    prefix_of,
+)
+from hedgerow.storage.syncing import sync_folder
+from hedgerow.util.tasks import spawn
+
+RECORDS_A_WRITE = 256
+VIEWS_KEPT = 64
+
+MARK_EPOCH = 0
+"""A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
+
+_APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
+
+T = TypeVar("T")
+_Put: TypeAlias = tuple[str, Bytes, asyncio.Future[None]]
+
+
+class LoggedObjects(FolderObjects):
+    """Put from one event loop. An object that has a file is read from there, and put there again."""
+
+    def __init__(self, path: str | Path) -> None:
+        super().__init__(path)
+        self._waiting: list[_Put] = []
+        self._is_appending = False
+        self._views: dict[int, View] = {}
+        self._places = Places(self.log_file)
+
+    async def put(self, name: str, data: Bytes) -> None:
+        await self.start_put(name, data)
+
+    def start_put(self, name: str, data: Bytes) -> asyncio.Future[None]:
+        """`put`, for a caller who would otherwise need a task."""
+        data = memoryview(data).cast("B")
+        if super().holds(name) or len(data) > records.LARGEST_BYTES:
+            return spawn(super().put(name, data))
+        loop = asyncio.get_running_loop()
+        self._waiting.append((name, data, stored := loop.create_future()))
+        if not self._is_appending:
+            self._is_appending = True
+            loop.call_soon(self._append_next)
+        return stored
+
+    def place(self, name: str) -> Place | None:
+        if record := self._places.known(name):
+            return os.fsencode(self.log_file(epoch_of(name))), record.start
+        return super().place(name) if super().holds(name) else None
+
+    async def get(self, name: str, span: Span | None = None) -> Bytes:
+        """A whole object is read with the record around it, since the scrub must notice damage to either."""
+        cached = self.get_cached(name, span) if span else super().get_cached(name)
+        return await self._in_thread("read", lambda: self._get(name, span)) if cached is None else cached
+
+    def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
+        if (data := self._places.read(name, span)) is not None and matches(name, span, data):
+            return data
+        return super().get_cached(name, span)
+
+    async def sync(self, epoch: int) -> None:
+        await super().sync(epoch)
+        await self._in_thread(
+            "write", partial(self._with_log, epoch, lambda listing: os.fdatasync(listing.log.descriptor))
+        )
+
+    def holds(self, name: str) -> bool:
+        return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
+
+    def log_file(self, epoch: int) -> str:
+        return f"{self.epoch_folder(epoch)}/{LOG}"
+
+    def list_epochs(self) -> list[int]:
+        return [epoch for epoch in super().list_epochs() if epoch != MARK_EPOCH]
+
+    def list_names(self, epoch: int) -> list[str]:
+        prefix, files = epoch_prefix(epoch), super().list_names(epoch)
+        logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
+        return list({*files, *logged}) if files else logged
+
+    def _append_next(self) -> None:
+        """Write the puts that wait, of the oldest one's epoch."""
+        if not self._waiting:
+            self._is_appending = False
+            return
+        prefix, waiting, batch, self._waiting = (
+            prefix_of(self._waiting[0][0]),
+            self._waiting,
+            list[_Put](),
+            [],
+        )
+        for put in waiting:
+            (batch if len(batch) < RECORDS_A_WRITE and put[0].startswith(prefix) else self._waiting).append(
+                put
+            )
+        epoch = epoch_of(prefix)
+        parts = [part for name, data, _ in batch for part in records.frame(epoch, hash_of(name), data)]
+        size = sum(map(len, parts))
+        done = partial(self._on_written, batch, size)
+
+        async def begin() -> None:
+            try:
+                descriptor = await self._in_thread("write", partial(self._begin, epoch, size))
+            except Exception as error:
+                return self._settle(batch, error)
+            writes.write_and_close(descriptor, parts, done)
+
+        if (descriptor := self._open_begun(epoch, size)) is None:
+            spawn(begin())
+        else:
+            writes.write_and_close(descriptor, parts, done)
+
+    def _on_written(self, batch: list[_Put], size: int, written: int) -> None:
+        if written == size:
+            return self._settle(batch, None)
+        cause = os.strerror(-written) if written < 0 else "the disk took only a part"
+        self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
+
+    def _settle(self, batch: list[_Put], error: Exception | None) -> None:
+        for _, _, stored in batch:
+            if stored.done():
+                continue
+            if error:
+                stored.set_exception(error)
+            else:
+                stored.set_result(None)
+        self._append_next()
+
+    def _open_begun(self, epoch: int, size: int) -> int | None:
+        """The log, locked for appending, if it has bytes: whoever wrote the first made its name durable."""
+        with suppress(OSError):
+            self._check_room(size)
+            descriptor = os.open(self.log_file(epoch), _APPEND)
+            with suppress(OSError):
+                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                status = os.fstat(descriptor)
+                if status.st_size and status.st_nlink:
+                    return descriptor
+            os.close(descriptor)
+        return None
+
+    def _begin(self, epoch: int, size: int) -> int:
+        while True:
+            self._prepare(epoch)
+            self._check_room(size)
+            if not os.path.exists(mark := self.epoch_folder(MARK_EPOCH)):
+                Path(mark).touch()
+                sync_folder(self.path)
+            with (
+                suppress(FileNotFoundError),  # Another process may empty the epoch, and remove its folder.
+                open(os.open(self.log_file(epoch), _APPEND | os.O_CREAT, 0o666), "wb") as file,
+            ):
+                fcntl.flock(file, fcntl.LOCK_SH)
+                if os.fstat(file.fileno()).st_nlink:
+                    sync_folder(self.epoch_folder(epoch))
+                    return os.dup(file.fileno())
+
+    def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
+        def read(listing: Listing) -> Bytes | None:
+            found = listing.find(hash_of(name))
+            if len(found) != 1:
+                return None
+            self._places.note(listing.log.epoch, found[0], listing.view.position.offset)
+            return listing.log.read_object(found[0], offset, length)
+
+        if super().holds(name):
+            return super()._read_now(name, offset, length)
+        with suppress(OSError):
+            return self._with_log(epoch_of(name), read, waits=False)
+        return None
+
+    def _read(self, name: str, offset: int, length: int | None) -> Bytes:
+        def read(listing: Listing) -> Bytes | None:
+            for look in listing.find, listing.search:
+                if found := look(hash_of(name)):
+                    # An object that was put again, to repair it or by a retry, has several records.
+                    record = next(filter(listing.log.is_intact, found[1:]), found[0])
+                    if (data := listing.log.read_object(record, offset, length)) is not None:
+                        return data
+            if found:
+                raise Damaged(f"the record of {name} in {self.log_file(epoch_of(name))} is damaged")
+            return None
+
+        try:
+            return super()._read(name, offset, length)
+        except Absent:
+            if (data := self._with_log(epoch_of(name), read)) is None:
+                raise
+            return data
+
+    def _remove(self, names: Sequence[str]) -> None:
+        for epoch, group in groupby(sorted(names), epoch_of):
+            erase = partial(Listing.erase, digests=set(map(hash_of, group)))
+            with suppress(FileNotFoundError), changing(self.epoch_folder(epoch)):
+                self._with_log(epoch, erase, flags=os.O_RDWR)
+            self._views.pop(epoch, None)
+        super()._remove(names)
+
+    def _with_log(
+        self, epoch: int, work: Callable[[Listing], T], waits: bool = True, flags: int = os.O_RDONLY
+    ) -> T | None:
+        """None if the epoch has no log."""
+        try:
+            listing = Listing(self.epoch_folder(epoch), epoch, self._views.get(epoch), waits, flags)
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        try:
+            result = work(listing)
+            if listing.view.tail:
+                if len(self._views) >= VIEWS_KEPT:
+                    self._views = {}
+                self._views[epoch] = listing.view
+                if waits:
+                    listing.save_if_due()
+            return result
+        finally:
+            listing.close()

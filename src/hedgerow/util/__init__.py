@@ -1,0 +1,1 @@
+"""Helpers for the event loop, for threads and for TLS. They know nothing of stores."""

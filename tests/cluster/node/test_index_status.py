@@ -1,0 +1,47 @@
+"""A node whose index is being rebuilt is not `up`, so a rolling restart waits for it."""
+
+import asyncio
+from itertools import chain, count, repeat
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import asdict
+
+from hedgerow.cli.status import _state
+from hedgerow.cluster.node import status
+from hedgerow.cluster.node.protocol import Usage
+from hedgerow.errors import Unavailable
+
+
+def surveyed(monkeypatch, positions):
+    """The status of three nodes that only hold an index, given the positions that the last one reports."""
+    answers = {"a": repeat(900), "b": repeat(900), "c": positions}
+    nodes = [SimpleNamespace(name=name, zone=name, index=True, storage=False, refs=False) for name in answers]
+
+    async def call(node, role, *_):
+        if role != "index" or (position := next(answers[node.name])) is None:
+            raise Unavailable("it does not answer")
+        return b"%d" % position
+
+    async def no_status(_):
+        return None
+
+    async def usage(_):
+        return SimpleNamespace(
+            cpu_by_role={}, **{f: 0 for f in Usage.__struct_fields__ if f != "cpu_by_role"}
+        )
+
+    monkeypatch.setattr(status, "Secrets", lambda _: SimpleNamespace(client_context=lambda: None))
+    monkeypatch.setattr(status, "Supervisors", lambda _: SimpleNamespace(status=no_status, usage=usage))
+    cluster = SimpleNamespace(nodes=nodes, secrets="", zones=lambda: answers)
+    found = asyncio.run(status.Survey(cluster, SimpleNamespace(call=call)).status())
+    return [_state(asdict(node)) for node in found["nodes"]], found["spare_failures"]
+
+
+@pytest.mark.parametrize("positions", [count(), repeat(None)], ids=["rebuilding", "starting"])
+def test_a_node_is_not_up_before_its_index_is(monkeypatch, positions):
+    assert surveyed(monkeypatch, positions) == (["up", "up", "indexing"], 0)
+
+
+def test_an_index_that_is_a_moment_behind_is_up(monkeypatch):
+    assert surveyed(monkeypatch, chain([880, 890], repeat(905))) == (["up"] * 3, 1)

@@ -1,0 +1,105 @@
+import asyncio
+
+import pytest
+from replica_rig import eventually, with_rig
+
+from hedgerow.cluster.replicas import open_objects, writing
+from hedgerow.errors import Unavailable
+from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.object_logs import records
+from hedgerow.storage.objects import Absent, Span, object_name
+
+NEVER_STORED = object_name(1, b"never stored")
+
+
+def stuck(_):
+    return asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("nodes", ["a", "a b c", "a b c d e", "a1 a2 b1 b2 c1 c2"])
+@with_rig
+async def test_put_get_list_and_delete(rig, nodes):
+    rig.describe(nodes)
+    await rig.start()
+    old, new = await rig.fill(20, epoch=1), await rig.fill(20, epoch=2)
+    await rig.settled(old | new)
+    for objects in rig.objects, rig.objects_on(nodes.split()[0]):
+        for name, data in (old | new).items():
+            assert await objects.get(name) == data
+            assert await objects.get(name, Span(10, 50, data[10:60].__eq__)) == data[10:60]
+        with pytest.raises(Absent):
+            await objects.get(NEVER_STORED)
+    assert await rig.objects.epochs() == [1, 2]
+    assert await rig.objects.names(2) == sorted(new)
+    await rig.objects.delete(list(old))
+    assert await rig.objects.epochs() == [2]
+    with pytest.raises(Absent):
+        await rig.objects.get(min(old))
+
+
+@with_rig
+async def test_a_put_needs_a_majority_of_zones(rig):
+    rig.describe("a b c")
+    await rig.start("a", keeper=False)
+    with pytest.raises(Unavailable, match="too few zones"):
+        await rig.objects_on("a").put(object_name(1, b"x"), b"x")
+    await rig.start("b", keeper=False)
+    stored = await rig.fill(5)
+    assert rig.held("a") >= rig.held("b") == set(stored)
+
+
+@with_rig
+async def test_bytes_that_do_not_match_their_name_are_refused(rig):
+    rig.describe("a b c")
+    await rig.start(keeper=False)
+    with pytest.raises(Unavailable):
+        await rig.objects.put(NEVER_STORED, b"something else")
+    assert await rig.objects.epochs() == []
+
+
+@with_rig
+async def test_a_stuck_node_holds_up_nothing_and_is_sent_a_bounded_backlog(rig, monkeypatch):
+    received = []
+    monkeypatch.setattr(writing, "BACKLOG_BYTES", 5 * writing.LEAST_COST_BYTES)
+    rig.describe("a b c")
+    await rig.start("a", keeper=False, get=stuck, put=lambda body: stuck(received.append(body)))
+    await rig.start("b c", keeper=False)
+    for _ in range(20):
+        [(name, data)] = (await rig.fill(1)).items()
+        assert await rig.objects.get(name) == data
+    assert len(received) == 5
+
+
+@with_rig
+async def test_other_machines_of_a_zone_stand_in_for_dead_owners(rig):
+    rig.describe("a1 a2 b1 b2 c1 c2")
+    await rig.start("a2 b2 c2")
+    stored = await rig.fill(40)
+    assert [await rig.objects.get(name) for name in stored] == list(stored.values())
+    await rig.start("a1 b1 c1")
+    await rig.settled(stored)
+
+
+@pytest.mark.usefixtures("either_layout")
+@with_rig
+async def test_damaged_copies_are_skipped_and_audited(rig):
+    rig.describe("a b c")
+    await rig.start(keeper=False)
+    [(name, data)] = (await rig.fill(1)).items()
+
+    async def everywhere():
+        return all(rig.held(node) for node in "abc")
+
+    await eventually(everywhere)
+    rig.harm("a", data, "flip" if records.LARGEST_BYTES else "cut")  # A record that is cut is missing.
+    rig.harm("b", data, "zero")
+    for objects in rig.objects, rig.objects_on("a"), rig.objects_on("b"):
+        assert await objects.get(name) == data
+        assert await objects.get(name, Span(400, 200, data[400:600].__eq__)) == data[400:600]
+    await rig.stop("c")
+    with pytest.raises(Unavailable, match="damaged"):
+        await rig.objects.get(name)
+    assert await audit(open_objects(rig.cluster, rig.cluster.nodes[0], rig.peers), [name, NEVER_STORED]) == {
+        name: Copies(damaged=["a", "b"], unreachable=["c"]),
+        NEVER_STORED: Copies(missing=["a", "b"], unreachable=["c"]),
+    }
