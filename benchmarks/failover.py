@@ -57,7 +57,7 @@ async def trial(rig: Rig, fault: int) -> tuple[float, float, float]:
     async def claim() -> float:
         while True:
             with suppress(Unavailable):
-                await arbiter.claim(0, "none")  # Any epoch that stands outranks it.
+                await arbiter.nominate(0, "none")  # Any epoch that stands outranks it.
                 return time.monotonic() - began
 
     async def write() -> float:

@@ -123,7 +123,7 @@ def bytes_in(folder: Path) -> int:
 
 async def load(folder: Path, segments: int) -> None:
     log, rng = Load(segments), np.random.default_rng(0)
-    shard = Shard(folder, log, anchored=False, is_lasting=True)
+    shard = Shard(folder, log, checkpointed=False, is_lasting=True)
     seconds, intake, longest, most_bytes = defaultdict(list), 0.0, 0.0, 0.0
     for stop in np.sort([segments, *rng.integers(segments // 2, segments, PAUSES)]).tolist():
         began, log.end = time.process_time(), stop
@@ -160,7 +160,7 @@ async def load(folder: Path, segments: int) -> None:
 
 async def restart(folder: Path, segments: int) -> None:
     log, rng, began = Load(segments), np.random.default_rng(1), time.perf_counter()
-    shard, log.end = Shard(folder, log, anchored=False, is_lasting=True), segments
+    shard, log.end = Shard(folder, log, checkpointed=False, is_lasting=True), segments
     saved = shard.position
     await shard.probe(hashes(np.arange(1)), segments)
     print(

@@ -14,7 +14,7 @@ from hedgerow.bench.data import KEY, Corpus, Producer, count_from, seed_of
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import run
 from hedgerow.index.shard import due_to_merge
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 
 BATCH = 10_000
 KINDS = ("import", "contiguous", "import", "scattered")
@@ -65,7 +65,7 @@ class Samples(defaultdict):
 
 
 def native_build(number: int, claims: bytes) -> run.Run:
-    table = Table(number)
+    table = Memtable(number)
     table.add(claims)
     return native_merge([table])
 

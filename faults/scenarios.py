@@ -107,7 +107,7 @@ def collect(actor: Actor) -> None:
         actor.rest(actor.rng.uniform(3, 12))
 
 
-def garden(actor: Actor) -> None:
+def enrich(actor: Actor) -> None:
     """Plants rows and enriches them, on a trunk where others do the same."""
     plan, send = actor.plan, actor.client.insist
     while plan.running:
@@ -119,7 +119,7 @@ def garden(actor: Actor) -> None:
         send(Request("read", trunk))
 
 
-def research(actor: Actor) -> None:
+def read_around(actor: Actor) -> None:
     """Looks at what the contenders are making, or made long ago, through one node at a time."""
     plan, rng = actor.plan, actor.rng
 

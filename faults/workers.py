@@ -33,8 +33,8 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
             jobs = [pool.submit(scenarios.cycle, next(actors), period) for _ in range(threads)]
         else:
             jobs = [pool.submit(Contender(next(actors)).run) for _ in range(CONTENDERS)]
-            jobs.append(pool.submit(scenarios.garden, next(actors)))
-            jobs.append(pool.submit(scenarios.research, next(actors)))
+            jobs.append(pool.submit(scenarios.enrich, next(actors)))
+            jobs.append(pool.submit(scenarios.read_around, next(actors)))
             jobs += [
                 pool.submit(scattered.keep_attaching, next(actors), 10 / plan.rate)
                 for _ in range(SCATTERED_WRITERS)

@@ -23,7 +23,7 @@ from hedgerow.cluster.settings import config, ports, setup
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.files import Files
-from hedgerow.metadata.key_map import Table
+from hedgerow.metadata.key_map import KeyMap
 from hedgerow.storage.refs import scan_prefix
 
 NODE = """
@@ -31,12 +31,12 @@ import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
 run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: [])
 """
-PATIENCE_S = 120
+TIMEOUT_S = 120
 OUTRUN_MIB = 96
 
 
 async def eventually(check):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (result := await check()):
         assert time.monotonic() < deadline, "it never happened"
         await asyncio.sleep(0.05)
@@ -241,7 +241,7 @@ class Rig(contextlib.AsyncExitStack):
             files = Files(Path(scratch, "journal"))
             saved = files.load()
             files.close()
-        table = Table(saved.rows)
+        table = KeyMap(saved.rows)
         for batch in saved.chain.between(saved.chain.base, saved.chain.tail):
             table.apply(batch)
         return None if files.damage else table.rows

@@ -244,7 +244,7 @@ def test_a_salvage_needs_no_other_step(lab, tmp_path):
                 shutil.copytree(tmp_path / "old" / part.name, part)
 
     described = local._Local(three.folder)
-    assert described.start(described.cluster.nodes, patience_s=1)
+    assert described.start(described.cluster.nodes, timeout_s=1)
     recover = ["cluster", "recover", three.folder / setup.CLUSTER_FILE, "--salvage", "--yes"]
     subprocess.run([sys.executable, "-m", "hedgerow", *recover], check=True)
     three.up()

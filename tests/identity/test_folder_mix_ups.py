@@ -311,11 +311,11 @@ def with_the_index_of_a_copy(tmp_path, theirs):
 
 
 @pytest.mark.parametrize("theirs", [4, 12], ids=["beside", "ahead"])
-@pytest.mark.parametrize("anchored", [True, False])
-def test_an_index_of_another_log_is_rebuilt(tmp_path, theirs, anchored):
+@pytest.mark.parametrize("checkpointed", [True, False])
+def test_an_index_of_another_log_is_rebuilt(tmp_path, theirs, checkpointed):
     path = with_the_index_of_a_copy(tmp_path, theirs)
-    for anchor in () if anchored else path.glob("index/*/*.anchor"):
-        anchor.unlink()
+    for checkpoint in () if checkpointed else path.glob("index/*/*.anchor"):
+        checkpoint.unlink()
     trunk = start(path).branch("main")
     assert [trunk.import_rows(rows(name, 1)).added for name in ("ours", "theirs")] == [0, 5]
     assert_reads(path, "ours", 6)
@@ -333,15 +333,15 @@ def test_an_index_of_this_log_is_not_rebuilt(tmp_path, monkeypatch):
 
 @pytest.fixture
 def believed(tmp_path):
-    """A wrong index under the right anchors."""
+    """A wrong index under the right checkpoints."""
     path = with_the_index_of_a_copy(tmp_path, 4)
-    for anchor in path.glob("index/*/*.anchor"):
-        anchor.unlink()
+    for checkpoint in path.glob("index/*/*.anchor"):
+        checkpoint.unlink()
 
-    async def anchor():
-        await (await folders.open_folder(path)).index._anchors.add(7)
+    async def checkpoint():
+        await (await folders.open_folder(path)).index._checkpoints.add(7)
 
-    asyncio.run(anchor())
+    asyncio.run(checkpoint())
     return path
 
 

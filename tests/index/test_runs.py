@@ -14,7 +14,7 @@ from hedgerow.index import chain as chains
 from hedgerow.index.chain import Link, Sources
 from hedgerow.index.run import Damaged, Run
 from hedgerow.index.slots import ALL
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 
 
 def words(rng, count):
@@ -44,7 +44,7 @@ SOME_SLOTS = ALL, 1, 1 << 31, 0x8421F00D
 
 def table_of(first, segments, slots=ALL):
     """Odd segments claim ids, and even ones values."""
-    table = Table(first, slots)
+    table = Memtable(first, slots)
     for number, claims in enumerate(segments, first):
         table.add(claims.tobytes(), number % 2 == 1)
     return table
@@ -169,7 +169,7 @@ def test_damage_is_noticed_or_changes_nothing(tmp_path, seed):
 
 
 def test_every_flipped_bit_of_a_header_or_roster_is_noticed(tmp_path):
-    table = Table(1)
+    table = Memtable(1)
     table.add(signature=b"s" * 16)
     table.add_twin(1)
     path = write(tmp_path, [table]).path
@@ -208,7 +208,7 @@ def test_a_table_refuses_more_than_it_has_room_for():
 
 @pytest.mark.parametrize("scattered", [False, True])
 def test_a_claim_takes_14_bytes(tmp_path, scattered):
-    rng, table = np.random.default_rng(0), Table(1)
+    rng, table = np.random.default_rng(0), Memtable(1)
     for number in range(100):
         claims = np.zeros(10_000, CLAIM)
         claims["key"], claims["detail"] = words(rng, (2, len(claims)))

@@ -18,7 +18,7 @@ from hedgerow.index import chain, cover, run, slots, table
 from hedgerow.index.feed import Feed
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.shard import Shard
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 
 SIPHASH_VECTORS = {
     0: "a3817f04ba25a8e66df67214c7550293",
@@ -93,7 +93,7 @@ class ModelLog(Feed):
         return self.segments[segment.number - 1][0].tobytes()
 
     def save(self, folder, first, last):
-        made = Table(first)
+        made = Memtable(first)
         for claims, exact in self.segments[first - 1 : last]:
             made.add(claims.tobytes(), exact)
         return chain.write([made], slots.ALL, folder / "scratch", durable=False)
@@ -178,7 +178,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
 
         def start():
             held = mine & (rng.getrandbits(SLOTS) | 1) if seed % 2 else mine
-            return Shard(tmp_path, log, held, anchored=seed % 4 < 2, is_lasting=seed % 3 == 1)
+            return Shard(tmp_path, log, held, checkpointed=seed % 4 < 2, is_lasting=seed % 3 == 1)
 
         shards = [start() for _ in range(3)]
         for _ in range(50):
@@ -292,7 +292,7 @@ def test_overlapping_files_give_each_claim_once(tmp_path):
             log.append(1000)
         for first, last in (1, 10), (1, 4), (6, 20), (15, 18), (20, 26), (29, 30):
             log.save(tmp_path, first, last)
-        index = Shard(tmp_path, log, anchored=False)
+        index = Shard(tmp_path, log, checkpointed=False)
         assert index.position == 26
         await log.check(index, 30)
         await settled()
@@ -340,7 +340,7 @@ def test_files_of_the_released_layouts_are_deleted_and_never_read(tmp_path, suff
     (tmp_path / f"1-1{suffix}").write_bytes(bytes(16) + bytes(range(32)))
 
     async def main():
-        index = Shard(tmp_path, log, anchored=False)
+        index = Shard(tmp_path, log, checkpointed=False)
         assert index.position == 0
         await log.check(index, 1)
 
@@ -358,7 +358,7 @@ def test_a_run_that_a_power_cut_left_as_zeros_is_read_again_alone(tmp_path, kept
     path.write_bytes(whole[:kept_bytes].ljust(len(whole) - 16, b"\0") + whole[-16:])
 
     async def main():
-        await log.check(Shard(tmp_path, log, anchored=False), 40)
+        await log.check(Shard(tmp_path, log, checkpointed=False), 40)
         await settled()
 
     asyncio.run(main())

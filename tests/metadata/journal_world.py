@@ -12,7 +12,7 @@ from itertools import count
 
 import msgspec
 
-from hedgerow.metadata.arbiter import Claim
+from hedgerow.metadata.arbiter import Nomination
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.member import FAILED, Member, Saved
 from hedgerow.metadata.messages import Ack, Fenced, Snapshot, Standing
@@ -67,7 +67,7 @@ class Node:
     member: Member | None = None
     writes: list = field(default_factory=list)
     is_bad: bool = False
-    is_claiming: bool = False
+    is_nominating: bool = False
     paused_until: int = 0
     slow_disk_until: int = 0
     checked: Position = BLANK
@@ -87,7 +87,7 @@ class World:
         self._numbers = count(1)
         self._cut = {}
         """For a pair of members, until when its messages are held, and whether they are then delivered."""
-        self._claim = Claim(0, "")
+        self._nomination = Nomination(0, "")
         self._late = self.random.choice([0, 0.02, 0.2])
         self._gap = self.random.choice([30, 150, 400, 800])
         self._faults = [kind for kind in FAULTS if self.random.random() < 0.6] or FAULTS
@@ -138,7 +138,7 @@ class World:
     def start(self, node):
         if not node.member:
             node.member = Member(node.name, list(self.nodes), next(self._numbers), node.disk.load())
-            node.is_claiming, node.checked = False, node.member.applied
+            node.is_nominating, node.checked = False, node.member.applied
             self.at(self.random.randrange(TICK), self._step, node, node.member, self._tick, node)
 
     def crash(self, node):
@@ -169,9 +169,9 @@ class World:
             node.writes.append(write)
             if len(node.writes) == 1:
                 self._begin_sync(node)
-        if member.replica.wants_claim is not None and not node.is_claiming:
-            node.is_claiming = True
-            self.at(self._delay(), self._arbitrate, node, member, member.replica.wants_claim)
+        if member.replica.wants_nomination is not None and not node.is_nominating:
+            node.is_nominating = True
+            self.at(self._delay(), self._arbitrate, node, member, member.replica.wants_nomination)
         if member.replica.is_voter:
             node.is_bad = False
             self._check_voter(node)
@@ -238,14 +238,16 @@ class World:
 
     def _arbitrate(self, node, member, after):
         if not self.is_calm and self.random.random() < 0.3:
-            self._claim = Claim(self.random.randrange(self._claim.epoch + 1), self.random.choice("ABC"))
-        if self._claim.epoch <= after:
-            self._claim = Claim(after + 1, node.name)
-        claim = self._claim if self.is_calm or self.random.random() < 0.9 else None
+            self._nomination = Nomination(
+                self.random.randrange(self._nomination.epoch + 1), self.random.choice("ABC")
+            )
+        if self._nomination.epoch <= after:
+            self._nomination = Nomination(after + 1, node.name)
+        nomination = self._nomination if self.is_calm or self.random.random() < 0.9 else None
 
         def answer():
-            node.is_claiming = False
-            member.replica.named(claim)
+            node.is_nominating = False
+            member.replica.named(nomination)
 
         self.at(self._delay(), self._step, node, member, answer)
 

@@ -249,7 +249,7 @@ class World:
             return _AnyHome(self, local)
 
         def index(_, log):
-            return Shard(self._folder, Feed(log), anchored=False)
+            return Shard(self._folder, Feed(log), checkpointed=False)
 
         while True:
             with suppress(Unavailable):

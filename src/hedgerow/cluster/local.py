@@ -52,7 +52,7 @@ def up(folder: Path | str, nodes: int | None = None, cores: int | None = None) -
             f"{folder} holds a cluster of {len(members)} nodes with {members[0].cores} cores each; "
             f"to change it, edit its {setup.CLUSTER_FILE}"
         )
-    if waiting_for := local.start(members, patience_s=20):
+    if waiting_for := local.start(members, timeout_s=20):
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
     return local.describe(local.pids())
 
@@ -65,7 +65,7 @@ def await_whole(folder: Path | str) -> list[str]:
 def start(folder: Path | str, name: str) -> str | None:
     """Start one node and wait until it serves. If it cannot yet, return what it is waiting for."""
     local = _Local(Path(folder).resolve())
-    return local.start([local.cluster.node(name)], patience_s=1.5)
+    return local.start([local.cluster.node(name)], timeout_s=1.5)
 
 
 def down(folder: Path | str) -> None:
@@ -127,9 +127,9 @@ class _Local:
         self._secrets = Secrets(self.cluster.secrets)
         self._spawned: dict[str, subprocess.Popen[bytes]] = {}
 
-    def start(self, nodes: list[Node], patience_s: float) -> str | None:
+    def start(self, nodes: list[Node], timeout_s: float) -> str | None:
         self._spawn(nodes)
-        return _run(self._await_serving(nodes, patience_s))
+        return _run(self._await_serving(nodes, timeout_s))
 
     def pids(self) -> dict[str, int]:
         if not self._description.exists():
@@ -185,7 +185,7 @@ class _Local:
                 pids[node.name] = process.pid
                 write_private(self._description, json.dumps(self.describe(pids), indent=2).encode())
 
-    async def _await_serving(self, nodes: list[Node], patience_s: float) -> str | None:
+    async def _await_serving(self, nodes: list[Node], timeout_s: float) -> str | None:
         context = self._secrets.client_context()
         began = progressing_at = time.monotonic()
         async with (
@@ -206,7 +206,7 @@ class _Local:
                 waits = [wait for it in statuses if it and (wait := it.wrong_release() or it.waiting_for)]
                 if not waits or None in statuses:
                     progressing_at = time.monotonic()
-                elif time.monotonic() - progressing_at > patience_s:
+                elif time.monotonic() - progressing_at > timeout_s:
                     return waits[0]
                 for node in late:
                     if node.name in self._spawned and self._spawned[node.name].returncode is not None:

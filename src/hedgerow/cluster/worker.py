@@ -26,7 +26,7 @@ from hedgerow.cluster.journal.homes import ClusterHomes, LeaderHomes, candidates
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.identity import Belonging, stamp_forever, when_available
+from hedgerow.cluster.node.identity import IdentityWatch, stamp_forever, when_available
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
@@ -50,12 +50,12 @@ logger = logging.getLogger(__name__)
 
 
 async def run_front(
-    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    front = Front(cluster, me, peers, refs.reach, belonging.kept)
+    front = Front(cluster, me, peers, refs.reach, watcher.kept)
     await front.listen()
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
-    await when_available(belonging.check_disk, front.refuse)
+    await when_available(watcher.check_disk, front.refuse)
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
     engine = await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse)
     engine.answers.board = ClusterBoard(cluster, peers)
@@ -63,24 +63,26 @@ async def run_front(
 
 
 async def run_blobs(
-    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    await serve(cluster, me, "blobs", belonging.guard(blob_handlers(cluster, me), but=("get", "status")))
-    await when_available(belonging.check_disk)
+    await serve(cluster, me, "blobs", watcher.guard(blob_handlers(cluster, me), but=("get", "status")))
+    await when_available(watcher.check_disk)
 
 
 async def run_index(
-    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
     objects = open_objects(cluster, me, peers)
-    await when_available(belonging.check_disk)
+    await when_available(watcher.check_disk)
     identity = await when_available(partial(open_store, refs, objects))
     server = ShardServer(cluster, me, peers, identity, Log(refs, objects, 0, partial(log_entries, refs)))
     await serve(cluster, me, "index", server.handlers(), server.hints())
     await server.follow()
 
 
-async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging) -> None:
+async def run_home(
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
+) -> None:
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     await serve(
@@ -90,24 +92,24 @@ async def run_home(cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, 
         {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()},
         prompts=Funnel(cluster, refs.call_directly).prompts(),
     )
-    await when_available(belonging.check_disk)
+    await when_available(watcher.check_disk)
     await runs.sweep()
 
 
 async def run_journal(
-    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
     runner = Runner(cluster, me, peers, connect_arbiter(cluster, me), Folder(cluster, me).mark_joined)
-    runner.is_fit = lambda: not belonging.is_foreign
+    runner.is_fit = lambda: not watcher.is_foreign
     homes = LeaderHomes(runner, open_objects(cluster, me, peers))
     service = Service(runner, homes.queues)
-    handlers = {**service.handlers(), **belonging.guard(homes.handlers())}
+    handlers = {**service.handlers(), **watcher.guard(homes.handlers())}
     await serve(cluster, me, "journal", handlers, service.hints(), service.prompts())
-    await asyncio.gather(runner.run(), when_available(belonging.check_disk))
+    await asyncio.gather(runner.run(), when_available(watcher.check_disk))
 
 
 async def run_keeper(
-    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, belonging: Belonging
+    cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
     # Each follows the whole log and moves much data. Machines that are there for the index's memory have idle cores.
     fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
@@ -129,7 +131,7 @@ async def run_keeper(
         """A producer's first node bundles its values, and the second steps in if they pile up."""
         return {0: 1, 1: 8}.get(Peers.ranked(producer, bundlers).index(me), 0)
 
-    await when_available(belonging.check_disk)
+    await when_available(watcher.check_disk)
     await asyncio.gather(keep(cluster, me, peers), collect())
 
 
@@ -168,15 +170,15 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     gc.set_threshold(20_000)
     peers = Peers(cluster, me)
     refs = JournalRefs(cluster, peers, me)
-    belonging = Belonging(me, refs)
+    watcher = IdentityWatch(me, refs)
     # What the journal's process remembers lasts for one reign, and no history changes within one.
-    watching = [] if role == "journal" else [_end_with_history(belonging)]
-    await asyncio.gather(_ROLES[role](cluster, me, peers, refs, belonging), *watching)
+    watching = [] if role == "journal" else [_end_with_history(watcher)]
+    await asyncio.gather(_ROLES[role](cluster, me, peers, refs, watcher), *watching)
 
 
-async def _end_with_history(belonging: Belonging) -> None:
+async def _end_with_history(watcher: IdentityWatch) -> None:
     """The supervisor starts another process, which remembers nothing."""
-    await belonging.watch()
+    await watcher.watch()
     logger.warning("the refs have gone back in time or been replaced, so this process starts again")
     os._exit(1)
 

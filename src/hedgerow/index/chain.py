@@ -12,10 +12,10 @@ from hedgerow.format.claims import I64, Claims
 from hedgerow.index import _native
 from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import Slots
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Roster
 
-Piece: TypeAlias = Run | Table
+Piece: TypeAlias = Run | Memtable
 T = TypeVar("T")
 
 NO_SEGMENTS = np.zeros(0, np.int64)
@@ -33,7 +33,7 @@ Chain: TypeAlias = Sequence[Link]
 def shortest(pieces: Iterable[Piece]) -> list[Link]:
     """A chain from the log's start, as far as these pieces reach."""
     chain, reach = list[Link](), 0
-    for piece in sorted(pieces, key=lambda each: (each.first, -each.last, isinstance(each, Table))):
+    for piece in sorted(pieces, key=lambda each: (each.first, -each.last, isinstance(each, Memtable))):
         if piece.first <= reach + 1 <= piece.last:
             chain.append(Link(piece, reach + 1))
             reach = piece.last
@@ -73,7 +73,7 @@ class Sources:
         for link, slots in links:
             used[link] = used.get(link, 0) | slots
         self._pieces = [link.piece for link in used]
-        self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Table)]
+        self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Memtable)]
         self._native = tuple((p.native, p.first, p.last, slots, floor) for (p, floor), slots in used.items())
 
     def for_rivals_of(self, name: str, upto: int) -> "Sources":

@@ -15,7 +15,7 @@ from hedgerow.index import chain, slots
 from hedgerow.index.chain import NO_SEGMENTS, Chain, Piece, Sources
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.slots import Slots
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 
 FAN_IN = 4
 MOST_SHARED_CLAIMS = 1 << 25
@@ -50,16 +50,20 @@ class Cover:
         self.limit = min((number for number in joins if number > self._reach), default=0)
         """Where those slots will meet the others, or a run that they have already, if they will."""
         last, *others = {links[-1].piece if links else None for links in self._behind}
-        is_open = isinstance(last, Table) and not others and last.slots == self.lagging and not last.is_full
-        self.open_table = last if is_open and isinstance(last, Table) else None
+        is_open = (
+            isinstance(last, Memtable) and not others and last.slots == self.lagging and not last.is_full
+        )
+        self.open_table = last if is_open and isinstance(last, Memtable) else None
         """The table that takes the next segment, if there is one."""
 
     @property
     def position(self) -> int:
         return self.open_table.last if self.open_table else self._reach
 
-    def closed_tables(self) -> list[Table]:
-        return [piece for piece in self.pieces if isinstance(piece, Table) and piece is not self.open_table]
+    def closed_tables(self) -> list[Memtable]:
+        return [
+            piece for piece in self.pieces if isinstance(piece, Memtable) and piece is not self.open_table
+        ]
 
     def size(self) -> int:
         """About how many claims it has."""

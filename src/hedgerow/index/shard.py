@@ -15,14 +15,14 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index import chain, cover, run, table
-from hedgerow.index.anchors import Anchors
 from hedgerow.index.chain import NO_SEGMENTS, Piece, Sources
+from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.cover import Cover, Merge
 from hedgerow.index.feed import Feed
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
-from hedgerow.index.table import Table
+from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Families, signature
 from hedgerow.util.tasks import Cache, spawn
 
@@ -42,19 +42,25 @@ class Shard(Index):
     """For each slot, a chain of runs in files and of tables in memory covers an unbroken start of the log.
 
     A file is a fact about the log, whoever wrote it and however old it is, so processes can share the folder.
-    Its anchors say which log.
+    Its checkpoints say which log.
     """
 
     def __init__(
-        self, folder: Path, feed: Feed, slots: Slots = ALL, *, anchored: bool = True, is_lasting: bool = False
+        self,
+        folder: Path,
+        feed: Feed,
+        slots: Slots = ALL,
+        *,
+        checkpointed: bool = True,
+        is_lasting: bool = False,
     ) -> None:
         """Each process that starts must fill a table again, so only a lasting one has large tables."""
         self._folder = folder
         self._feed = feed
         self._slots = slots
         self._is_lasting = is_lasting
-        self._anchors = Anchors(folder, feed.log.read) if anchored else None
-        self._is_tied = not anchored
+        self._checkpoints = Checkpoints(folder, feed.log.read) if checkpointed else None
+        self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
         self._wanted = self._blocks_read = 0
         self._threaded_until = 0.0
@@ -110,8 +116,8 @@ class Shard(Index):
 
     async def adopt(self, extent: Extent, copy: Path) -> None:
         """Take in a copy of a run that a shard of the same log has offered."""
-        if self._anchors:
-            await self._anchors.add(extent.last)
+        if self._checkpoints:
+            await self._checkpoints.add(extent.last)
         copy.rename(self._folder / extent.name())
         self._adopt_files()
 
@@ -166,9 +172,9 @@ class Shard(Index):
         return task
 
     async def _ingest(self) -> None:
-        if self._anchors and not self._is_tied:
-            files = self._files()  # First, since a file follows its anchor.
-            self._discard(files, await self._anchors.trusted())
+        if self._checkpoints and not self._is_tied:
+            files = self._files()  # First, since a file follows its checkpoint.
+            self._discard(files, await self._checkpoints.trusted())
             self._is_tied = True
             return
         if len(self._cover.closed_tables()) >= _WAITING_TABLES:
@@ -209,11 +215,11 @@ class Shard(Index):
                     break
         return lacking
 
-    def _new_table(self) -> Table:
+    def _new_table(self) -> Memtable:
         room = table.room_in(self._cover.size(), self.position) if self._is_lasting else None
-        return Table(self.position + 1, self._cover.lagging, room)
+        return Memtable(self.position + 1, self._cover.lagging, room)
 
-    def _due_to_save(self) -> Table | None:
+    def _due_to_save(self) -> Memtable | None:
         return min(self._cover.closed_tables(), key=lambda each: each.first, default=None)
 
     async def _save(self) -> None:
@@ -222,9 +228,9 @@ class Shard(Index):
             self._adopt_files()
             while scratch and (oldest := self._due_to_save()):
                 oldest.is_sealed = True
-                if self._anchors:
-                    with suppress(Unavailable):  # The next anchor covers this run too.
-                        await self._anchors.add(oldest.last)
+                if self._checkpoints:
+                    with suppress(Unavailable):  # The next checkpoint covers this run too.
+                        await self._checkpoints.add(oldest.last)
                 durable = oldest.size > _UNSYNCED_CLAIMS
                 self._adopt_files(
                     await asyncio.to_thread(chain.write, [oldest], oldest.slots, scratch, durable=durable)
@@ -278,8 +284,8 @@ class Shard(Index):
         for each in useless:
             self._unlink(each.path)  # That is quick while the file is open.
 
-    def _arrange(self, *new: Table) -> None:
-        tables = [piece for piece in self._cover.pieces if isinstance(piece, Table)]
+    def _arrange(self, *new: Memtable) -> None:
+        tables = [piece for piece in self._cover.pieces if isinstance(piece, Memtable)]
         pieces: dict[Piece, None] = dict.fromkeys([*self._runs.values(), *tables, *new])
         while orphan := (arranged := Cover(self._slots, pieces)).orphan():
             del pieces[orphan]
@@ -299,8 +305,8 @@ class Shard(Index):
         for path in files:
             if Extent.of(path.name).last > trusted:
                 self._unlink(path)
-        if self._anchors:
-            self._anchors.cut(trusted)
+        if self._checkpoints:
+            self._checkpoints.cut(trusted)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
         self._adopt_files()
 

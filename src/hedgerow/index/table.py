@@ -36,7 +36,7 @@ def room_in(claims: int, segments: int) -> Room:
     )
 
 
-class Table:
+class Memtable:
     """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
 
     def __init__(self, first: int, slots: Slots = ALL, room: Room | None = None) -> None:

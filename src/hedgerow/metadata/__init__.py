@@ -5,7 +5,7 @@ member refuses a leader who knows less than it does, so every later leader has t
 may have lost what it synced, so it counts in no majority until a newly elected leader has brought it up to date.
 Start at `replica`, which has the whole argument.
 
-    member      the map and its callers, on top of a replica: `table` decides each transaction
+    member      the map and its callers, on top of a replica: `key_map` decides each transaction
     replica     replication and recovery, with the argument for them: `election`, `leadership`, `chain`, `messages`
     files       what a member keeps on its disk
     arbiter     who names a new leader

@@ -6,14 +6,14 @@ It may forget, go back in time, or name two leaders at once. That costs time, ne
 from typing import NamedTuple, Protocol
 
 
-class Claim(NamedTuple):
+class Nomination(NamedTuple):
     epoch: int
     zone: str
 
 
 class Arbiter(Protocol):
-    async def claim(self, after: int, zone: str) -> Claim:
-        """The stored claim if its epoch exceeds `after`. Otherwise store `Claim(after + 1, zone)` and return it.
+    async def nominate(self, after: int, zone: str) -> Nomination:
+        """The stored one, if its epoch exceeds `after`. Or else store `Nomination(after + 1, zone)`, and give that.
 
         Raises `Unavailable` within a few seconds if it can do neither.
         """

@@ -19,7 +19,7 @@ _encode = msgspec.msgpack.encode
 _decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
 
 
-class Table:
+class KeyMap:
     """The committed map."""
 
     def __init__(self, rows: Rows) -> None:
@@ -52,10 +52,10 @@ class Table:
         return [(key, self.rows[key]) for key in islice(keys, max(limit, 0))]
 
 
-class Draft:
+class Uncommitted:
     """What a leader has decided and not yet seen committed. Later transactions are judged on top of it."""
 
-    def __init__(self, table: Table, revision: int, reign: int) -> None:
+    def __init__(self, table: KeyMap, revision: int, reign: int) -> None:
         self.revision = revision
         self.reign = reign
         self.unsealed: list[Changes] = []

@@ -12,7 +12,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from hedgerow.metadata.chain import Chain, Position
-from hedgerow.metadata.key_map import Changes, Draft, Row, Rows, Table
+from hedgerow.metadata.key_map import Changes, KeyMap, Row, Rows, Uncommitted
 from hedgerow.metadata.messages import Letter, Message, Snapshot, Standing, Write
 from hedgerow.metadata.replica import Replica
 from hedgerow.storage.refs import REIGN, Guard
@@ -51,15 +51,15 @@ class _Flight:
 class _Reads:
     round: int = 0
     since: int = 0
-    waiting: list[tuple[Answer, Callable[[Table], object]]] = field(default_factory=list)
+    waiting: list[tuple[Answer, Callable[[KeyMap], object]]] = field(default_factory=list)
 
 
 class Member:
     def __init__(self, me: str, members: Sequence[str], life: int, saved: Saved) -> None:
         self.replica = Replica(me, members, life, saved.standing, saved.chain)
-        self.table = Table(saved.rows)
+        self.table = KeyMap(saved.rows)
         self.applied = saved.chain.base
-        self._draft: Draft | None = None
+        self._uncommitted: Uncommitted | None = None
         self._verdicts: list[tuple[Answer, int | None]] = []
         self._flights: deque[_Flight] = deque()
         self._new_reads = _Reads()
@@ -71,24 +71,24 @@ class Member:
     @property
     def is_serving(self) -> bool:
         """Whether it leads, and takes calls."""
-        return self._draft is not None
+        return self._uncommitted is not None
 
     def commit(self, guards: Mapping[str, Guard], changes: Changes, answer: Answer) -> None:
         """Decide now, and answer with the revision or None once the decision cannot be undone."""
-        assert self._draft
-        self._verdicts.append((answer, self._draft.decide(guards, changes)))
+        assert self._uncommitted
+        self._verdicts.append((answer, self._uncommitted.decide(guards, changes)))
 
-    def read(self, look: Callable[[Table], object], answer: Answer) -> None:
+    def read(self, look: Callable[[KeyMap], object], answer: Answer) -> None:
         """Answer with what `look` finds, once the table is known to be current."""
-        assert self._draft
+        assert self._uncommitted
         self._new_reads.waiting.append((answer, look))
 
     def peek(self, keys: Sequence[str]) -> list[Row | None]:
         """Read at once, which is stale if another leads by now. `REIGN` gives the guard that would then fail."""
-        assert self._draft
+        assert self._uncommitted
         rows = self.table.get(keys)
         if REIGN in keys:
-            rows[keys.index(REIGN)] = b"", self._draft.reign
+            rows[keys.index(REIGN)] = b"", self._uncommitted.reign
         return rows
 
     def receive(self, sender: str, message: Message) -> None:
@@ -96,7 +96,7 @@ class Member:
         self.replica.receive(sender, message)
         if self.replica.chain is not chain:
             assert isinstance(message, Snapshot)
-            self.table, self.applied = Table(dict(message.state)), message.position
+            self.table, self.applied = KeyMap(dict(message.state)), message.position
             self._learn_store()
         self._check_reign()
 
@@ -117,11 +117,11 @@ class Member:
         self._check_reign()
         self._apply()
         leadership = self.replica.leadership
-        if leadership and leadership.is_established and not self._draft:
-            self._draft = Draft(self.table, self.applied.revision, self.replica.reign)
-        if self._draft:
+        if leadership and leadership.is_established and not self._uncommitted:
+            self._uncommitted = Uncommitted(self.table, self.applied.revision, self.replica.reign)
+        if self._uncommitted:
             self._answer()
-            self._launch(self._draft)
+            self._launch(self._uncommitted)
             self._answer()
         return self.replica.flush()
 
@@ -135,8 +135,8 @@ class Member:
             return
         own = {flight.position: flight.transactions for flight in self._flights if flight.transactions}
         for batch in chain.between(self.applied, chain.committed):
-            if self._draft and (transactions := own.get(batch.end)):
-                self._draft.settle(transactions, batch)
+            if self._uncommitted and (transactions := own.get(batch.end)):
+                self._uncommitted.settle(transactions, batch)
             else:
                 self.table.apply(batch)
         self.applied = chain.committed
@@ -146,7 +146,7 @@ class Member:
     def _learn_store(self) -> None:
         self.replica.learn_store(store_id(self.table.rows))
 
-    def _launch(self, draft: Draft) -> None:
+    def _launch(self, uncommitted: Uncommitted) -> None:
         replica, round_ = self.replica, 0
         if self._new_reads.waiting and len(self._reads) < MAX_BATCHES_IN_FLIGHT:
             reads, self._new_reads = self._new_reads, _Reads()
@@ -155,10 +155,10 @@ class Member:
             self._reads.append(reads)
         if self._verdicts and replica.leadership and len(self._flights) < MAX_BATCHES_IN_FLIGHT:
             verdicts, self._verdicts = self._verdicts, []
-            if draft.unsealed:
-                transactions, body = draft.seal()
+            if uncommitted.unsealed:
+                transactions, body = uncommitted.seal()
                 flight = _Flight(
-                    replica.propose(draft.revision, body), 0, self._ticks, transactions, verdicts
+                    replica.propose(uncommitted.revision, body), 0, self._ticks, transactions, verdicts
                 )
             else:  # A failed guard is a read, of what may not be committed yet.
                 flight = _Flight(
@@ -179,9 +179,9 @@ class Member:
                 answer(look(self.table))
 
     def _check_reign(self) -> None:
-        if self._draft and self._draft.reign != self.replica.reign:
+        if self._uncommitted and self._uncommitted.reign != self.replica.reign:
             self._fail_callers()
-            self._draft = None
+            self._uncommitted = None
             self._flights.clear()
             self._reads.clear()
 

@@ -35,7 +35,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from hedgerow.metadata.arbiter import Claim
+from hedgerow.metadata.arbiter import Nomination
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.election import Election, Order, are_foreign
 from hedgerow.metadata.leadership import Leadership
@@ -56,7 +56,7 @@ from hedgerow.metadata.messages import (
 )
 
 TICK_SECONDS = 0.1
-PATIENCE_TICKS = 6
+ELECTION_TIMEOUT_TICKS = 6
 """A member that has heard no leader for this long tries to lead."""
 _FREE_TICKS = 4
 _RESIGN_TICKS = 10
@@ -80,12 +80,12 @@ class Replica:
         """Nonzero while this member leads. It stays the same across its own elections, in which no batch is lost."""
         self.leadership: Leadership | None = None
         self.election: Election | None = None
-        self.wants_claim: int | None = None
-        """If set, ask the arbiter for a claim after this epoch, and pass its answer to `named`."""
+        self.wants_nomination: int | None = None
+        """If set, ask the arbiter for a nomination after this epoch, and pass its answer to `named`."""
         self._members = members
         self._life = life
-        self._silence = PATIENCE_TICKS
-        self._fence_ticks = PATIENCE_TICKS
+        self._silence = ELECTION_TIMEOUT_TICKS
+        self._fence_ticks = ELECTION_TIMEOUT_TICKS
         self._outbid = 0
         self._order, self._order_ticks = Order(), 0
         self._own_round = 0
@@ -130,24 +130,24 @@ class Replica:
                 self._stand_down()
         if self.election:
             self._tick_election(self.election)
-        elif not self.reign and self._silence >= PATIENCE_TICKS:
+        elif not self.reign and self._silence >= ELECTION_TIMEOUT_TICKS:
             self._stand()
 
     def lose_leader(self) -> None:
         """Do not wait out the silence of a leader whose process is known to have ended."""
-        self._silence = max(self._silence, PATIENCE_TICKS)
+        self._silence = max(self._silence, ELECTION_TIMEOUT_TICKS)
 
-    def named(self, claim: Claim | None) -> None:
+    def named(self, nomination: Nomination | None) -> None:
         """Take the arbiter's answer. None means that it gave none."""
-        self.wants_claim = None
+        self.wants_nomination = None
         election = self.election
-        if not claim or not election or election.epoch or self.reign:
+        if not nomination or not election or election.epoch or self.reign:
             return
-        if claim.zone != self.me:
-            self._outbid, self.election = claim.epoch, None
-            self._silence = PATIENCE_TICKS - _OUTBID_TICKS
+        if nomination.zone != self.me:
+            self._outbid, self.election = nomination.epoch, None
+            self._silence = ELECTION_TIMEOUT_TICKS - _OUTBID_TICKS
         elif election.could_win():
-            self._fence(election, claim.epoch)
+            self._fence(election, nomination.epoch)
 
     def allow(self, order: Order) -> None:
         """Apply an operator's order to the next cold start, if that comes soon."""
@@ -224,7 +224,7 @@ class Replica:
             self._promise(epoch)
         if self.leader != sender or self.election:
             self._stand_down()
-            self.leader, self._fence_ticks = sender, PATIENCE_TICKS
+            self.leader, self._fence_ticks = sender, ELECTION_TIMEOUT_TICKS
         self._silence = 0
         return True
 
@@ -294,7 +294,7 @@ class Replica:
             self._stand_down()
         elif election.epoch:
             self._send_fences(election)
-        elif election.newcomer and election.ticks >= PATIENCE_TICKS:
+        elif election.newcomer and election.ticks >= ELECTION_TIMEOUT_TICKS:
             self.election = None
         else:
             self._poll(election)
@@ -308,8 +308,8 @@ class Replica:
             return
         if self.reign or len(self._members) == 1:
             self._fence(election, 0)
-        elif self.wants_claim is None:
-            self.wants_claim = max(election.highest_promise(), self._outbid)
+        elif self.wants_nomination is None:
+            self.wants_nomination = max(election.highest_promise(), self._outbid)
 
     def _fence(self, election: Election, least_epoch: int) -> None:
         election.hear(self.me, self._report(self.me))
@@ -346,7 +346,7 @@ class Replica:
             roster = {name: report.life for name, report in election.reports.items()}
             self.leadership = Leadership(self.me, self._members, election.epoch, roster, self.chain)
             self.reign, self.election = self.reign or election.epoch, None
-            self._fence_ticks, self._order_ticks = PATIENCE_TICKS, 0
+            self._fence_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
             self._mark_sound()
             self.propose(self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage, b"")
 

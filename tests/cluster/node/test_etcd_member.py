@@ -28,16 +28,16 @@ def arbiter_at(rig, names, tls=None, key="test"):
 
 
 async def works(rig, names):
-    """Each of these members takes a claim, and then the next one knows of it."""
+    """Each of these members takes a nomination, and then the next one knows of it."""
     arbiters = [arbiter_at(rig, name, key="works") for name in names]
 
     async def agree():
         with suppress(Unavailable):
-            last = await arbiters[0].claim(0, "first")
+            last = await arbiters[0].nominate(0, "first")
             for arbiter in arbiters:
                 if await arbiter.current() != last:
                     return False
-                last = await arbiter.claim(last.epoch, "next")
+                last = await arbiter.nominate(last.epoch, "next")
             return True
 
     await eventually(agree)
@@ -52,27 +52,29 @@ async def settled(rig):
 
 
 @with_rig("abc")
-async def test_of_rival_claims_to_an_epoch_one_stands(rig):
+async def test_of_rival_nominations_to_an_epoch_one_stands(rig):
     await settled(rig)
     rivals = {name: arbiter_at(rig, name + rig.names) for name in rig.names}
     for after in 0, 1, 9, 10, 99_999:
-        claims = await asyncio.gather(*(arbiter.claim(after, name) for name, arbiter in rivals.items()))
-        assert claims == [(after + 1, claims[0].zone)] * 3
-    assert await rivals["a"].claim(5, "late") == claims[0]
+        nominations = await asyncio.gather(
+            *(arbiter.nominate(after, name) for name, arbiter in rivals.items())
+        )
+        assert nominations == [(after + 1, nominations[0].zone)] * 3
+    assert await rivals["a"].nominate(5, "late") == nominations[0]
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 @with_rig("abc")
-async def test_one_claim_outlasts_the_failure_of_a_node_that_leads_etcd_too(rig, fault):
+async def test_one_nomination_outlasts_the_failure_of_a_node_that_leads_etcd_too(rig, fault):
     generation = await settled(rig)
     victim = await rig.leader()
     others = rig.names.replace(victim, "")
     await rig.lead_etcd(victim)
     arbiter = arbiter_at(rig, victim + others)
-    assert await arbiter.claim(0, "x") == (1, "x")
+    assert await arbiter.nominate(0, "x") == (1, "x")
     rig.signal(victim, fault)
     with mock.patch("hedgerow.cluster.etcd.arbiter.DEADLINE_S", 30):
-        assert await arbiter.claim(1, "y") == (2, "y")
+        assert await arbiter.nominate(1, "y") == (2, "y")
     await rig.write(5)
     assert [rig.generation(name) for name in others] == [generation] * 2
 
@@ -129,7 +131,7 @@ async def test_a_hung_member_gives_way_once_another_has_failed(rig):
 
 
 @with_rig("abc")
-async def test_a_damaged_claim_is_never_returned_and_is_got_rid_of(rig):
+async def test_a_damaged_nomination_is_never_returned_and_is_got_rid_of(rig):
     generation = await settled(rig)
     key = f"hedgerow-leader/{rig.secrets.cluster_id}".encode()
     async with Client(rig.secrets.client_context(), 30) as client:
@@ -138,7 +140,7 @@ async def test_a_damaged_claim_is_never_returned_and_is_got_rid_of(rig):
             f"https://{rig.cluster.node('a').address('etcd')}", success=[{"request_put": put}]
         )
     with pytest.raises(Unavailable, match=r"damaged|no quorum"):
-        await rig.arbiter("a").claim(0, "zone1")
+        await rig.arbiter("a").nominate(0, "zone1")
     await eventually(lambda: asyncio.sleep(0, rig.generation("a") > generation))
     rig.kill(await rig.leader())
     await rig.write(5)
@@ -192,7 +194,7 @@ async def test_etcd_and_the_supervisor_need_the_node_certificate(rig):
     await settled(rig)
     anonymous = client_tls(rig.secrets.ca_path)
     with pytest.raises(Unavailable):
-        await arbiter_at(rig, "a", anonymous).claim(10**6, "x")
+        await arbiter_at(rig, "a", anonymous).nominate(10**6, "x")
     async with Supervisors(anonymous) as supervisors:
         assert await supervisors.status(rig.cluster.node("a")) is None
     assert await arbiter_at(rig, "a").current() is None
@@ -209,7 +211,7 @@ async def test_proxy_variables_are_ignored_and_a_key_may_share_its_certificates_
     both.write_bytes(both.read_bytes() + rig.secrets.certificate_path.read_bytes())
     with mock.patch.dict(os.environ, https_proxy=proxy, HTTPS_PROXY=proxy, no_proxy=""):
         await settled(rig)
-        assert await arbiter_at(rig, "a", client_tls(rig.secrets.ca_path, both)).claim(0, "x")
+        assert await arbiter_at(rig, "a", client_tls(rig.secrets.ca_path, both)).nominate(0, "x")
     assert not callers
 
 

@@ -75,11 +75,11 @@ class Peers:
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
-        def doubts(node: Node) -> tuple[bool, bool]:
+        def ailments(node: Node) -> tuple[bool, bool]:
             link = self._links.get((node.host, node.ports[role], False))
             return self.is_suspect(node, role), link is not None and link.is_recovering
 
-        return sorted(nodes, key=doubts)
+        return sorted(nodes, key=ailments)
 
     async def first(
         self,
@@ -114,14 +114,14 @@ class Hedging:
     def __init__(self) -> None:
         self._credit = _SLOW_BURST
 
-    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], patience: float) -> T:
+    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float) -> T:
         self._credit = min(self._credit + _SLOW_SHARE, _SLOW_BURST)
         clock = asyncio.get_running_loop().time
         began = clock()
         try:
-            return await first_answer(attempts, patience if self._credit >= 1 else None)
+            return await first_answer(attempts, hedge_after if self._credit >= 1 else None)
         finally:
-            if clock() - began > patience:
+            if clock() - began > hedge_after:
                 self._credit = max(self._credit - 1, 0)
 
 

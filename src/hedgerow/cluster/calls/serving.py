@@ -28,7 +28,7 @@ _HELLO_BYTES = 256
 _HELLO_SECONDS = 30
 _ALIVE_SECONDS = 0.2
 
-log = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class Listener:
@@ -117,7 +117,7 @@ class _Caller(Framed):
             kind = Kind.ABSENT if isinstance(error, Absent) else Kind.UNAVAILABLE
             self.send(kind, number, body=str(error).encode())
         except Exception as error:
-            log.exception("%s failed", method.decode())
+            logger.exception("%s failed", method.decode())
             self.send(Kind.UNAVAILABLE, number, body=f"{method.decode()} failed: {error!r}".encode())
         finally:
             listener.held_bytes -= len(body)

@@ -1,7 +1,7 @@
 """Names the zone that may lead each epoch of the journal, so that two do not keep deposing each other.
 
 There is no lease: etcd's shortest lasts a second, and starts afresh when etcd elects a leader of its own. A zone
-notices a silent leader by itself and claims the next epoch, so the two elections run side by side.
+notices a silent leader by itself and asks for the next epoch, so the two elections run side by side.
 """
 
 import asyncio
@@ -16,7 +16,7 @@ from hedgerow.cluster.etcd.client import Client, Pair
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.metadata.arbiter import Claim
+from hedgerow.metadata.arbiter import Nomination
 from hedgerow.util.tls import client_tls
 
 DEADLINE_S = 2.0
@@ -30,38 +30,45 @@ class Arbiter:
         self._client = Client(tls, DEADLINE_S)
         self._key = f"hedgerow-leader/{cluster_id}".encode()
 
-    async def claim(self, after: int, zone: str) -> Claim:
-        """The claim that stands, if its epoch is above `after`. Otherwise `zone` gets the epoch `after + 1`.
+    async def nominate(self, after: int, zone: str) -> Nomination:
+        """The nomination that stands, if its epoch is above `after`. Otherwise `zone` gets the epoch `after + 1`.
 
         It is safe to repeat, so the members are asked in turn, without waiting for those asked before.
         """
-        claim = Claim(after + 1, zone)
+        nomination = Nomination(after + 1, zone)
         try:
             async with asyncio.timeout(DEADLINE_S):
                 urls = itertools.islice(itertools.cycle(self._urls), int(DEADLINE_S / _RESEND_S))
-                return await first_answer((partial(self._claim_at, url, claim) for url in urls), _RESEND_S)
+                return await first_answer(
+                    (partial(self._nominate_at, url, nomination) for url in urls), _RESEND_S
+                )
         except TimeoutError:
             raise Unavailable(f"etcd at {', '.join(self._urls)} has no quorum") from None
 
-    async def current(self) -> Claim | None:
-        """The claim that stands, by a linearizable read through the first member alone."""
+    async def current(self) -> Nomination | None:
+        """The nomination that stands, by a linearizable read through the first member alone."""
         found = await self._client.range(self._urls[0], key=self._key)
         return _decode(found.kvs) if found.kvs else None
 
     async def close(self) -> None:
         await self._client.close()
 
-    async def _claim_at(self, url: str, claim: Claim) -> Claim:
+    async def _nominate_at(self, url: str, nomination: Nomination) -> Nomination:
         # A comparison with the value of an absent key is false.
-        is_taken = {"key": self._key, "target": "VALUE", "result": "GREATER", "value": b"%020d" % claim.epoch}
+        is_taken = {
+            "key": self._key,
+            "target": "VALUE",
+            "result": "GREATER",
+            "value": b"%020d" % nomination.epoch,
+        }
         try:
             outcome = await self._client.transact(
                 url,
                 compare=[is_taken],
                 success=[{"request_range": {"key": self._key}}],
-                failure=[{"request_put": {"key": self._key, "value": _encode(claim)}}],
+                failure=[{"request_put": {"key": self._key, "value": _encode(nomination)}}],
             )
-            return _decode(outcome.responses[0].response_range.kvs) if outcome.succeeded else claim
+            return _decode(outcome.responses[0].response_range.kvs) if outcome.succeeded else nomination
         except Unavailable:
             await asyncio.sleep(
                 _RESEND_S / 2
@@ -79,15 +86,15 @@ def connect_arbiter(cluster: Cluster, me: Node) -> Arbiter:
     return Arbiter(urls, secrets.client_context(), secrets.cluster_id)
 
 
-def _encode(claim: Claim) -> bytes:
+def _encode(nomination: Nomination) -> bytes:
     """Values sort by epoch. They end in a checksum, since etcd's database has none."""
-    text = b"%020d %s " % (claim.epoch, claim.zone.encode())
+    text = b"%020d %s " % (nomination.epoch, nomination.zone.encode())
     return text + b"%08x" % zlib.crc32(text)
 
 
-def _decode(pairs: list[Pair]) -> Claim:
+def _decode(pairs: list[Pair]) -> Nomination:
     value = pairs[0].value if pairs else b""
     if value[-8:] != b"%08x" % zlib.crc32(value[:-8]):
         raise Unavailable("a member of etcd has a damaged record of the leader")
     epoch, zone, _ = value.split(b" ")
-    return Claim(int(epoch), zone.decode())
+    return Nomination(int(epoch), zone.decode())

@@ -15,7 +15,7 @@ _ADVICE = (
     "Hedgerow needs etcd 3.4 (from 3.4.22), or 3.5.6 or a later 3.x. Run scripts/get-etcd in a hedgerow checkout, "
     "or put one of etcd's own releases on the PATH"
 )
-_PATIENCE_S = 30
+_TIMEOUT_S = 30
 
 
 class Program(NamedTuple):
@@ -30,7 +30,7 @@ def find_etcd() -> Program:
         raise InvalidInput(f"etcd is not on the PATH. {_ADVICE}")
     try:
         said = subprocess.check_output(
-            [program, "--version"], stderr=subprocess.STDOUT, text=True, errors="replace", timeout=_PATIENCE_S
+            [program, "--version"], stderr=subprocess.STDOUT, text=True, errors="replace", timeout=_TIMEOUT_S
         )
     except (OSError, subprocess.SubprocessError) as error:
         raise InvalidInput(f"{program} does not run: {error}. {_ADVICE}") from None

@@ -81,7 +81,7 @@ class Exchange(asyncio.BufferedProtocol):
         self._is_full = self._is_dropping = self._is_lost = False
         self._news: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
-        self._patience_seconds = self._deadline = self._timer_due = 0.0
+        self._timeout_seconds = self._deadline = self._timer_due = 0.0
 
     @property
     def is_open(self) -> bool:
@@ -155,7 +155,7 @@ class Exchange(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._unfilled:
-            self._unfilled, self._deadline = self._unfilled[nbytes:], monotonic() + self._patience_seconds
+            self._unfilled, self._deadline = self._unfilled[nbytes:], monotonic() + self._timeout_seconds
             if not self._unfilled:
                 self._wake()
         elif not self._is_dropping:
@@ -199,11 +199,11 @@ class Exchange(asyncio.BufferedProtocol):
     def _is_reusable(self) -> bool:
         return self.head.keeps_alive and not self._unread_bytes
 
-    async def _wait(self, patience_seconds: float) -> bool:
+    async def _wait(self, timeout_seconds: float) -> bool:
         """Whether anything happened in time. One timer serves many waits, since a timer costs as much as a read."""
         if not self.is_open:
             return False
-        self._patience_seconds, self._deadline = patience_seconds, monotonic() + patience_seconds
+        self._timeout_seconds, self._deadline = timeout_seconds, monotonic() + timeout_seconds
         if not self._timer or self._timer_due > self._deadline:
             self._set_timer()
         if not (self._is_reading or self._is_full):

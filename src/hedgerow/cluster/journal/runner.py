@@ -53,7 +53,7 @@ class Runner:
         """Whether the node can do a leader's other work. If not, it leads only to end a cold start."""
         self._disk = Disk(self._files, self.member, self._on_synced, joining)
         self._loop = asyncio.get_running_loop()
-        self._is_awake = self._is_claiming = False
+        self._is_awake = self._is_nominating = False
         self._arbiter_failure: str | None = None
         self._said: tuple[object, ...] = ()
         self._seconds_waited = 0
@@ -138,9 +138,9 @@ class Runner:
             self._send(zone, message)
         if write:
             self._disk.write(write)
-        if self.member.replica.wants_claim is not None and not self._is_claiming:
-            self._is_claiming = True
-            spawn(self._claim(self.member.replica.wants_claim))
+        if self.member.replica.wants_nomination is not None and not self._is_nominating:
+            self._is_nominating = True
+            spawn(self._ask_arbiter(self.member.replica.wants_nomination))
         if self.member.is_serving:
             self.serving.set()
         else:
@@ -153,18 +153,18 @@ class Runner:
         elif node not in self.transfers.receivers:
             self.transfers.send(node, self.member.fill(message))
 
-    async def _claim(self, after: int) -> None:
-        claim = None
+    async def _ask_arbiter(self, after: int) -> None:
+        nomination = None
         try:
             if self.member.replica.is_voter and not self.is_fit():
                 await asyncio.sleep(TICK_SECONDS * _SECOND_TICKS)  # Any other member comes first.
-            claim, self._arbiter_failure = await self._arbiter.claim(after, self._zone), None
+            nomination, self._arbiter_failure = await self._arbiter.nominate(after, self._zone), None
         except Unavailable as error:
             self._arbiter_failure = str(error)
             await asyncio.sleep(_ARBITER_RETRY_SECONDS)
         finally:
-            self._is_claiming = False
-            self.member.replica.named(claim)
+            self._is_nominating = False
+            self.member.replica.named(nomination)
             self.wake()
 
     async def _tick_forever(self) -> NoReturn:

@@ -13,7 +13,7 @@ from hedgerow.cluster.journal.protocol import HOLD_SECONDS, NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.election import Order
-from hedgerow.metadata.key_map import Table
+from hedgerow.metadata.key_map import KeyMap
 from hedgerow.metadata.member import FAILED
 from hedgerow.storage.refs import REIGN, Entry, Guard
 
@@ -60,7 +60,7 @@ class Service:
         bounds = _RANGE.decode(body)
         self._read(lambda table: table.scan(*bounds), reply)
 
-    def _read(self, look: Callable[[Table], object], reply: Reply) -> None:
+    def _read(self, look: Callable[[KeyMap], object], reply: Reply) -> None:
         if not self._member.is_serving:
             return reply(NOT_LEADING)
         self._member.read(look, partial(_answer, reply))
@@ -113,7 +113,7 @@ class FollowerRefs:
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         raise Unavailable("only the leader commits")
 
-    def _table(self) -> Table:
+    def _table(self) -> KeyMap:
         if not self._member.replica.is_voter:
             raise Unavailable("this journal has not caught up")
         return self._member.table

@@ -15,7 +15,7 @@ GRACE_S = 2.0
 _PR_SET_PDEATHSIG = 1
 _MAX_BACKOFF_S = 5.0
 
-log = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 def dying_with_parent(parent: int) -> Callable[[], None]:
@@ -65,10 +65,10 @@ async def keep_running(role: str, command: Sequence[str], restarts: Counter[str]
         try:
             process = await spawn(command, environment)
         except OSError as error:
-            log.error("cannot start the %s worker: %s", role, error)
+            logger.error("cannot start the %s worker: %s", role, error)
         else:
             try:
-                log.warning("the %s worker exited with status %d", role, await process.wait())
+                logger.warning("the %s worker exited with status %d", role, await process.wait())
             finally:
                 await end(process, GRACE_S)
         restarts[role] += 1

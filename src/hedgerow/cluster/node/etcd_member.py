@@ -129,11 +129,11 @@ class EtcdMember:
                 continue
             if len(states) + 1 < majority(self._members):
                 ailing_since = monotonic()
-            elif monotonic() - ailing_since >= self._patience_s(states) and not self._news.is_set():
+            elif monotonic() - ailing_since >= self._timeout_s(states) and not self._news.is_set():
                 return
             await asyncio.sleep(_POLL_S)
 
-    def _patience_s(self, others: list[EtcdState]) -> float:
+    def _timeout_s(self, others: list[EtcdState]) -> float:
         do_others_serve = any(state.is_serving for state in others)
         if self._process.is_running:
             return self._backoff_s + (_LEFT_OUT_S if do_others_serve else _STALLED_S)

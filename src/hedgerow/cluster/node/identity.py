@@ -51,7 +51,7 @@ async def when_available(
             await asyncio.sleep(WATCH_SECONDS)
 
 
-class Belonging:
+class IdentityWatch:
     """One process's check that the node's disk is not another store's, and that the refs stay the same refs."""
 
     def __init__(self, me: Node, refs: Refs) -> None:

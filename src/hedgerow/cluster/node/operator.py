@@ -12,7 +12,7 @@ from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_S = 0.2
-_PATIENCE_S = 10.0
+_TIMEOUT_S = 10.0
 
 
 async def recover(cluster: Cluster, without: Collection[str], salvage: bool = False) -> None:
@@ -48,7 +48,7 @@ async def _await_journals(
     supervisors: Supervisors, peers: Peers, members: list[Node], waiver: Waiver
 ) -> None:
     """See each member through its founding, as in an upgrade, and wait until its journal's process answers."""
-    deadline = monotonic() + _PATIENCE_S
+    deadline = monotonic() + _TIMEOUT_S
     while True:
         try:
             await asyncio.gather(*(journal.ask_status(peers, node) for node in members))
@@ -59,7 +59,7 @@ async def _await_journals(
         statuses = [status for status in await supervisors.statuses(members) if status]
         waits = [it.waiting_for for it in statuses if it.founding and not it.founding.is_done]
         if waits and not any(waits):
-            deadline = monotonic() + _PATIENCE_S
+            deadline = monotonic() + _TIMEOUT_S
         elif monotonic() > deadline:
             raise Unavailable(f"the refs are waiting for {next(filter(None, waits))}") if waits else failure
         await asyncio.sleep(_POLL_S)

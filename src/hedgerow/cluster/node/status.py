@@ -21,7 +21,7 @@ from hedgerow.errors import Unavailable
 
 T = TypeVar("T")
 
-_PATIENCE_SECONDS = 8
+_TIMEOUT_SECONDS = 8
 _INDEX_LAG_SECONDS = 2
 _INDEX_POLL_SECONDS = 0.1
 
@@ -138,7 +138,7 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
 
 async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:
     try:
-        async with asyncio.timeout(_PATIENCE_SECONDS):
+        async with asyncio.timeout(_TIMEOUT_SECONDS):
             with suppress(Disconnected):
                 return await question()
             return await question()

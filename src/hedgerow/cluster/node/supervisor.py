@@ -31,7 +31,7 @@ from hedgerow.errors import Unavailable
 
 _JOURNAL_S = 0.5
 
-log = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 def worker_roles(me: Node) -> list[str]:
@@ -58,7 +58,7 @@ def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str
             await _Supervisor(cluster, me, supervisors, worker).run(roles(me))
 
     asyncio.run(run())
-    log.info("stopped")
+    logger.info("stopped")
 
 
 class _Supervisor:
@@ -82,7 +82,7 @@ class _Supervisor:
             # Taking the port comes first: it fails if this node is already running, in whatever release.
             stack.push_async_callback((await self._listen()).cleanup)
             self._folder.take()
-            log.info("started in %s. %s", self._me.zone, self._cluster.survives())
+            logger.info("started in %s. %s", self._me.zone, self._cluster.survives())
             jobs = [self._log_waits(), self._run_member(), self._join(), *map(self._keep_running, roles)]
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(job) for job in jobs]
@@ -166,5 +166,5 @@ class _Supervisor:
             waiting_for = self._waiting_for()
             seconds = seconds + 1 if waiting_for == previous else 0
             if waiting_for and seconds % 60 == 1:
-                log.warning("waiting for %s", waiting_for)
+                logger.warning("waiting for %s", waiting_for)
             previous = waiting_for

@@ -30,7 +30,7 @@ POLL_SECONDS = 1.0
 POLLS_A_SECOND = 8
 """In a large cluster each source is asked less often, so that a node's polls stay within this."""
 
-log = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -86,7 +86,7 @@ class Follower:
                 await self._catch_up()
             self._poll_seconds = max(POLL_SECONDS, len(self.sources) / POLLS_A_SECOND)
             with self._disk.declared_whole(self._placement.layout):
-                log.info("%s has caught up, and is whole", self._me.name)
+                logger.info("%s has caught up, and is whole", self._me.name)
                 await asyncio.Event().wait()
 
     async def _catch_up(self) -> None:
@@ -113,7 +113,7 @@ class Follower:
                 while await self._take_page(source):
                     pass
             except Unavailable as error:
-                log.debug("cannot follow %s: %s", source.node.name, error)
+                logger.debug("cannot follow %s: %s", source.node.name, error)
                 await asyncio.sleep(POLL_SECONDS if source.lacking else 0)
             await asyncio.sleep(self._poll_seconds)
 

@@ -35,7 +35,7 @@ SCRUB_REST_SECONDS = 20
 
 HAND_OVER_BATCH = 128
 
-log = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -52,7 +52,7 @@ async def keep(cluster: Cluster, me: Node, peers: Peers) -> None:
                 catalog = await asyncio.wrap_future(thread.submit(Catalog, disk, placement.slots(me)))
                 await Keeper(placement, me, disk, peers, catalog, thread).run()
             except* Exception as errors:
-                log.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
+                logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
             await asyncio.sleep(1)
     finally:
         thread.shutdown(cancel_futures=True)
@@ -117,7 +117,7 @@ class Keeper:
                 ):
                     with suppress(Absent):
                         await self._disk.objects.put(name, await self._reader.get(name, None))
-                        log.warning("restored the copy of %s on %s", name, self._me.name)
+                        logger.warning("restored the copy of %s on %s", name, self._me.name)
                 self._disk.stop_wanting(name)
 
     async def _scrub(self) -> None:

@@ -81,9 +81,9 @@ class Reader:
                 failures[node.name] = error
                 raise
 
-        patience = HEDGE_SECONDS + (span.length if span else USUAL_OBJECT_BYTES) / HEDGE_BYTES_PER_SECOND
+        hedge_after = HEDGE_SECONDS + (span.length if span else USUAL_OBJECT_BYTES) / HEDGE_BYTES_PER_SECOND
         with suppress(Unavailable):
-            return await self._hedging.first_answer((partial(attempt, node) for node in owners), patience)
+            return await self._hedging.first_answer((partial(attempt, node) for node in owners), hedge_after)
 
         # Copies move only towards their owners, so asking those last cannot miss one that is on its way.
         if others := [node for node in nodes if node not in owners]:

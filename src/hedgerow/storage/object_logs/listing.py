@@ -186,9 +186,9 @@ class Listing:
 
 
 @contextmanager
-def changing(folder: str, patience_seconds: float = LOCK_SECONDS) -> Iterator[None]:
+def changing(folder: str, timeout_seconds: float = LOCK_SECONDS) -> Iterator[None]:
     """Hold the lock on an epoch's folder. Its holder may be paused, so the wait has an end."""
-    deadline = time.monotonic() + patience_seconds
+    deadline = time.monotonic() + timeout_seconds
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         while True:

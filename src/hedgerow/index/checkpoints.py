@@ -1,7 +1,7 @@
 """The tie between an index's files and the log from which they were made.
 
-An anchor is an empty file whose name says which object the log had at some number. A segment's object is unique, so a
-log that has it there has the same entries before it too.
+A checkpoint is an empty file whose name says which object the log had at some number. A segment's object is unique, so
+a log that has it there has the same entries before it too.
 """
 
 import logging
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from hedgerow.format.segment import Segment
 
-ANCHORS_KEPT = 8
+CHECKPOINTS_KEPT = 8
 """The newest say nothing once their segments have been collected."""
 
 _NAME = re.compile(r"([0-9]+)-([0-9a-f]+)\.anchor")
@@ -20,7 +20,7 @@ _NAME = re.compile(r"([0-9]+)-([0-9a-f]+)\.anchor")
 logger = logging.getLogger(__name__)
 
 
-class Anchors:
+class Checkpoints:
     def __init__(
         self, folder: Path, read_log: Callable[[int, int], Awaitable[Sequence[Segment | None]]]
     ) -> None:
@@ -32,7 +32,7 @@ class Anchors:
         """Call this before a file that reaches this far in the log gets its name."""
         if (entries := await self._read_log(number, 1)) and entries[0]:
             (self._folder / f"{number}-{entries[0].object}.anchor").touch()
-            for *_, path in self._list()[:-ANCHORS_KEPT]:
+            for *_, path in self._list()[:-CHECKPOINTS_KEPT]:
                 path.unlink(missing_ok=True)
 
     async def trusted(self) -> int:
@@ -49,8 +49,8 @@ class Anchors:
 
     def cut(self, number: int) -> None:
         """Call this once no file reaches beyond this number."""
-        for anchored, _, path in self._list():
-            if anchored > number:
+        for checkpointed, _, path in self._list():
+            if checkpointed > number:
                 with suppress(OSError):
                     path.unlink()
 
