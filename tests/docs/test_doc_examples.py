@@ -51,3 +51,12 @@ def test_links_lead_somewhere(page):
 def test_the_readme_lists_every_page():
     readme = PAGES[0].read_text()
     assert [page.name for page in PAGES[1:] if f"({page.relative_to(ROOT)})" not in readme] == []
+
+
+def test_the_contributors_page_names_files_that_exist():
+    text = (ROOT / "docs" / "internals" / "contributing.md").read_text()
+    paths = re.findall(r"`([\w/]+/(?:\w+\.py)?)`", text)
+    assert len(paths) > 30
+    assert [
+        p for p in paths if not (ROOT / p).exists() and not (ROOT / "src" / "hedgerow" / p).exists()
+    ] == []
