@@ -93,6 +93,20 @@ def test_a_revert_is_refused_where_things_changed_again_and_can_be_reverted(stor
     assert values(store, n.main) == {"a": "y", "b": "y"}
 
 
+@pytest.mark.parametrize("undone", ["detach", "attach"])
+def test_a_revert_from_another_branch_leaves_rows_with_other_payloads_alone(store, n, trunk, undone):
+    other = store.create_branch(n.other)
+    other.import_rows({"id": ["a", "b"], "payload": [b"other", b"B"], "lang": ["cy", "cy"]})
+    if undone == "detach":
+        commit, expected = trunk.detach("p"), {"a": None, "b": "x"}
+    else:
+        for branch in other, trunk:
+            commit = branch.attach("p", {"id": ["a", "b"], "k": ["y", "y"]}, replace=True)
+        expected = {"a": "y", "b": "x"}
+    assert counts(store.revert(commit.id, n.other)) == (1, 0, 0, 0)
+    assert values(store, n.other) == expected
+
+
 def test_a_freed_column_takes_another_type_and_no_older_branch_brings_it_back(store, n, trunk):
     bad = trunk.import_rows({"id": ["c"], "snr": ["loud"]})
     trunk.attach("q", {"id": ["c"], "snr": ["loud"]})

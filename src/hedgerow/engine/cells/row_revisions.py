@@ -20,7 +20,8 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.states import SEEN
 
 Anchors: TypeAlias = dict[bytes, int]
 """By the name of the payload."""
@@ -80,16 +81,25 @@ def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
     return content, values.value_names(pa.nulls(len(content))).cast(pa.binary())
 
 
-async def translate(engine: Engine, rows: I64, source: Version, target: Version) -> I64:
-    """The target's anchors for rows of the source. It is 0 for a row that is no anchor there, or has none here."""
+async def translate(
+    engine: Engine, rows: I64, source: Version, target: Version, *, are_joined: bool = False
+) -> I64:
+    """The target's anchors for rows of the source. It is 0 for a row that is no anchor there, or has none here.
+
+    Two rows with one id and no revision are known to have one payload only if they have met: the target has seen
+    the source's segment, or the caller says that they `are_joined`. The payloads of any others are compared.
+    """
     anchors = rows.copy()
     if not len(moved := np.flatnonzero(~(await source.holds(rows) & await target.holds(rows)))):
         return anchors
     _, (theirs, ours) = await lookup.find_again(engine, rows[moved], source, target)
     anchors[moved] = ours.rows * (theirs.rows == rows[moved])
-    if len(revised := np.flatnonzero(theirs.revisions | ours.revisions)):
-        there, here = [await anchors_of(engine.segments, side.take(revised)) for side in (theirs, ours)]
-        for at, others, mine in zip(moved[revised].tolist(), there, here, strict=True):
+    may_differ = (theirs.revisions | ours.revisions) != 0
+    if not are_joined:
+        may_differ |= (anchors[moved] != 0) & (await target.states(rows[moved] >> POSITION_BITS) & SEEN == 0)
+    if len(doubtful := np.flatnonzero(may_differ)):
+        there, here = [await anchors_of(engine.segments, side.take(doubtful)) for side in (theirs, ours)]
+        for at, others, mine in zip(moved[doubtful].tolist(), there, here, strict=True):
             anchors[at] = next(
                 (mine.get(payload, 0) for payload, row in others.items() if row == rows[at]), 0
             )

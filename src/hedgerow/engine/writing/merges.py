@@ -238,7 +238,7 @@ class _Planner:
         claims = await engine.segments.claims(segment)
         theirs = claimed_addresses(segment.producer, claims)
         part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
-        anchors = await row_revisions.translate(engine, theirs, source, after)
+        anchors = await row_revisions.translate(engine, theirs, source, after, are_joined=True)
         fates = moves.fates(self._draft, anchors, await after.holds(anchors), await source.holds(theirs))
         is_plain = (anchors == theirs) & (fates == keys.HELD)
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
