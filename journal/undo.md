@@ -48,8 +48,9 @@ Wrong guess: that masks in the tree would be the weak part. Tiny segments, short
 
 ## Enrichment
 
-A worker's result names the commit that it read. If the branch has undone nothing since, that costs one comparison. Otherwise rows are followed
-by id and payload, and values are dropped where a removal is newer than the reading.
+A worker's result names the commit that it read. If the branch has undone nothing since, that costs a look at that commit. Otherwise rows are followed
+by id and payload, and values are dropped where a removal is newer than the reading. A branch with no removals was first spared the look, and so
+one that was deleted and made again got the values of its predecessor's payloads.
 
 Computing a dropped batch again was rejected. People detach because `fn` was wrong, and the run that is under way still has that `fn`.
 

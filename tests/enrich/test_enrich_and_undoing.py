@@ -51,6 +51,15 @@ def test_rows_may_leave_or_change_and_never_get_a_value_of_their_old_payload(sto
     assert enrich(store, n) == {"b": b"new", "c": b"c", "e": b"new", "f": b"f"}
 
 
+def test_a_new_branch_of_the_same_name_gets_no_value_of_the_old_payloads(store, n, main):
+    def start_again():
+        store.delete_branch(n.main, force=True)
+        store.create_branch(n.main).import_rows({"id": ["a", "b"], "payload": [b"new", b"b"]})
+
+    assert enrich(store, n, start_again) == {"a": None, "b": b"b"}
+    assert enrich(store, n) == {"a": b"new", "b": b"b"}
+
+
 def test_a_batch_whose_rows_have_all_left_is_no_error(store, n, main):
     report = store.enrich(
         n.main, "p", ["k"], lambda rows: main.remove(rows["id"]) and {"id": rows["id"], "k": rows["id"]}

@@ -8,11 +8,15 @@ from hedgerow.format.claims import I64, Mask
 
 
 async def basis(draft: Draft, read_at: str) -> Version | None:
-    """The version that was read, if the branch has undone anything since."""
-    if not (read_at and draft.target.manifest.removals):
+    """The version that was read, if the branch has undone anything since, or may be another of the same name."""
+    ref, _ = draft.attempt.branch(draft.branch)
+    if read_at in ("", ref.head):
         return None
-    version = await draft.engine.commits.version(await resolve_commit(draft.engine, read_at))
-    return None if version.manifest.removals == draft.target.manifest.removals else version
+    commit_id = await resolve_commit(draft.engine, read_at)
+    commit = await draft.engine.commits.get(commit_id)
+    if commit.line == ref.line and commit.manifest.removals == draft.target.manifest.removals:
+        return None
+    return await draft.engine.commits.version(commit_id)
 
 
 async def rows_now(draft: Draft, basis: Version, rows: I64) -> tuple[I64, Mask]:
