@@ -120,6 +120,24 @@ def test_a_freed_column_takes_another_type_and_no_older_branch_brings_it_back(st
         store.revert(revert.id, n.main)
 
 
+@pytest.mark.parametrize("retyped", [False, True])
+def test_a_key_that_the_source_has_out_of_sight_arrives_with_its_own_type(store, n, trunk, retyped):
+    team = store.create_branch(n.team, n.main)
+    team.attach("p", {"id": ["a"], "j": [1]})
+    removal = trunk.remove(["a"])
+    store.merge(n.main, n.team)
+    if retyped:
+        team.import_rows({"id": ["c"]})
+        team.attach("p", {"id": ["c"], "j": ["text"]})
+    store.revert(removal.id, n.main)
+    if retyped:
+        with pytest.raises(Conflict, match="clash of types"):
+            store.merge(n.team, n.main)
+    else:
+        assert counts(store.merge(n.team, n.main)) == (1, 0, 0, 0)
+        assert values(store, n.main, "p/j") == {"a": 1, "b": None}
+
+
 def test_what_cannot_be_undone_is_named(store, n, trunk):
     for call in (
         lambda: trunk.detach("nobody"),

@@ -239,8 +239,9 @@ class _Planner:
         theirs = claimed_addresses(segment.producer, claims)
         part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
         anchors = await row_revisions.translate(engine, theirs, source, after, are_joined=True)
-        fates = moves.fates(self._draft, anchors, await after.holds(anchors), await source.holds(theirs))
-        is_plain = (anchors == theirs) & (fates == keys.HELD)
+        is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
+        fates = moves.fates(self._draft, anchors, await after.holds(anchors), is_shown)
+        is_plain = (anchors == theirs) & (fates == keys.HELD) & is_shown
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         matches, stored = await self._probe(claims), addresses_of(number, segment)
