@@ -43,6 +43,7 @@ greater content name win would not depend on order, but would look random to who
 | Simulator, 4 of 60 seeds | A revert of a commit that the branch never had found a cell absent, rested on nothing, and landed after a write of that cell. | Such a revert rests on all rows and values. |
 | Overtaken plans, 1 seed in 1,000 | A revert of another branch's commit put keys on a row with the same id and another payload. Rows without revisions were taken to be equal, which only a merge ensures. | Payloads are compared unless the branch has seen the row's segment. |
 | The same, with subsets | A merge took unread a value that its source had out of sight, for a row that the target had restored. The type came from the source's schema, which had freed the column, so no scan showed it. | Only values that the source shows are taken unread. |
+| The same, with differing rows | A revert that found its value in place gave it the name of a first value. A later merge then superseded it without a conflict. | It gains no name. |
 | Fault checker | A revert's conflicts came as text, since an absent side had a type of its own. | Absent sides take the others' type. |
 
 Wrong guess: that masks in the tree would be the weak part. Tiny segments, short tails and large masks found no fault in them.

@@ -107,6 +107,17 @@ def test_a_revert_from_another_branch_leaves_rows_with_other_payloads_alone(stor
     assert values(store, n.other) == expected
 
 
+def test_a_revert_that_finds_nothing_to_undo_hides_no_later_conflict(store, n, trunk):
+    other = store.create_branch(n.other)
+    other.import_rows({"id": ["a"], "payload": [b"A"]})
+    for value in "z", "x":
+        other.attach("p", {"id": ["a"], "k": [value]}, replace=True)
+    commit = trunk.attach("p", {"id": ["a"], "k": ["y"]}, replace=True)
+    assert counts(store.revert(commit.id, n.other)) == (0, 1, 0, 0)
+    with pytest.raises(Conflict):
+        store.merge(n.main, n.other)
+
+
 def test_a_freed_column_takes_another_type_and_no_older_branch_brings_it_back(store, n, trunk):
     bad = trunk.import_rows({"id": ["c"], "snr": ["loud"]})
     trunk.attach("q", {"id": ["c"], "snr": ["loud"]})

@@ -136,8 +136,10 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
         removals &= ~(of_theirs & takes_theirs[known.cells])
         removals |= known.among(_REMOVAL) & ~equal[known.cells]
 
+    # A revert offers no first revision, so content that it finds in place gains no name.
+    pools = keeps_ours & equal & (policy != "undo")
     # A superseded name stays dead. Revived, it would let the revision's own ancestors supersede it.
-    sides = keeps_ours * _OUR_NAMES | (takes_theirs | (keeps_ours & equal)) * _THEIR_NAMES
+    sides = keeps_ours * _OUR_NAMES | (takes_theirs | pools) * _THEIR_NAMES
     names = known.among((sides * ~mints)[known.cells]) & ~dead
     names |= known.among(_MINTED) & ((keeps_ours | takes_theirs) & ~known.any(names))[known.cells]
     # What a write offers is known only if it is taken as it is.
