@@ -127,6 +127,19 @@ async def test_a_damaged_feed_hides_no_copy(rig, harm):
     await rig.settled(stored)
 
 
+@pytest.mark.parametrize("harm", [lambda file: file.write_bytes(b"\xff"), lambda file: file.unlink()])
+@with_rig
+async def test_a_node_is_whole_again_after_damage_to_any_note(rig, harm):
+    rig.describe("a b c")
+    await rig.start()
+    stored = await rig.fill(10)
+    for note in "whole", "progress", "feed", "catalog/*":
+        await rig.settled(stored)
+        harm(next((rig.folder / "a" / "repair").glob(note)))
+        stored |= await rig.fill(1)
+    await rig.settled(stored)
+
+
 @with_rig
 async def test_an_object_with_only_a_damaged_copy_is_never_absent(rig):
     rig.describe("a b c")

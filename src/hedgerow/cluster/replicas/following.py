@@ -87,7 +87,9 @@ class Follower:
             self._poll_seconds = max(POLL_SECONDS, len(self.sources) / POLLS_A_SECOND)
             with self._disk.declared_whole(self._placement.layout):
                 logger.info("%s has caught up, and is whole", self._me.name)
-                await asyncio.Event().wait()
+                while self._disk.whole_layout() == self._placement.layout:
+                    await asyncio.sleep(POLL_SECONDS)
+            raise OSError(f"the note in {self._disk.notes} that it is whole was damaged")
 
     async def _catch_up(self) -> None:
         """Wait until we hold every object that this disk may have acknowledged and then lost.
