@@ -64,8 +64,8 @@ def lineage(revision):
 def superseded(held, new, op):
     lifted = {r for r in held.removals if r.value == new}
     past = lineage(held.now).union(*({r.name} | r.past for r in lifted))
-    is_first = not past and not any(new in r.past for r in held.removals)
-    return Cell(Revision(new, frozenset([new if is_first else op]), past), held.removals - lifted)
+    past = past.union(*(r.past for r in held.removals if new in r.past))
+    return Cell(Revision(new, frozenset([op if past else new]), past), held.removals - lifted)
 
 
 def removed(held, op):
