@@ -53,6 +53,9 @@ class Revision:
             return replace(absent, past=past).named(self.variant, names, op_id)
         winners = [s for s in sides if (past.isdisjoint(s.names) if len(sides) == 2 else s.names - past)]
         if len(sides) == 2 and len(winners) != 1:
+            if prefer == "stays":  # It keeps its names, so a replacement that was made earlier still wins.
+                kept = self.names - past or frozenset([op_id])
+                return Revision(self.variant, kept, absent.past - kept, absent.removals)
             return absent.replaced((self if prefer == "into" else theirs).variant, op_id) if prefer else None
         for winner in winners:
             return Revision(
@@ -194,7 +197,7 @@ def merge(into: State, source: State, request: Request) -> Outcome:
     for block, theirs in () if outcome.was_reverted else source.differences(into):
         old, new = into.sample(block), Sample(into.sample(block))
         for slot in theirs.slots():
-            ours, prefer = old[slot], request.prefer if new.shows(slot) else request.prefer or "into"
+            ours, prefer = old[slot], request.prefer if new.shows(slot) else request.prefer or "stays"
             if (block, ROW) in outcome.conflicts and not (old[ROW_SLOT].past or theirs[ROW_SLOT].past):
                 # Differing first rows that are refused leave their keys to be compared as they stand.
                 ours, prefer = old[old.row, slot[1]], None

@@ -32,6 +32,10 @@ There is a second exception. Two branches bring different values for a row that 
 the one that is there stays, and the order shows if the row returns. The model test met that on seed 504, and now leaves such orders out. Letting the
 greater content name win would not depend on order, but would look random to whoever restores the row. It was not built.
 
+That settling first gave the value that stayed a new name, as `prefer` does. A replacement of it that was already on its way then counted as one more
+rival, and was dropped. Both of our models had copied that choice from the engine. The audit's model, written from the manual alone, caught it once
+in 410,000 calls on separate machines. The value now keeps its names.
+
 ## What else the tests found
 
 | found by | fault | cure |

@@ -161,3 +161,15 @@ def test_what_cannot_be_undone_is_named(store, n, trunk):
         store.revert(list(store.log(n.main))[-1].id, n.main)
     assert counts(trunk.detach("p", ids=[])) == counts(trunk.detach("p", [])) == (0, 0, 0, 0)
     assert counts(trunk.remove(["a", "a"]))[2] == 2
+
+
+def test_a_replacement_wins_although_a_rival_came_while_its_row_was_removed(store, n):
+    main = store.create_branch(n.main)
+    main.import_rows({"id": ["a"]})
+    store.create_branch(n.rival, source=n.main).attach("p", {"id": ["a"], "k": [2]})
+    main.attach("p", {"id": ["a"], "k": [1]})
+    store.create_branch(n.fix, source=n.main).attach("p", {"id": ["a"], "k": [3]}, replace=True)
+    removal = main.remove(["a"])
+    assert [store.merge(name, n.main).suppressed for name in (n.rival, n.fix)] == [1, 1]
+    store.revert(removal.id, n.main)
+    assert store.snapshot(n.main).get(["a"])["p/k"].to_pylist() == [3]

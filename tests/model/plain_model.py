@@ -63,6 +63,9 @@ class Cell:
         # A rival need supersede only one of a value's names.
         standing = [c for c in sides if (not c.names & past if len(sides) == 2 else c.names - past)]
         if len(sides) == 2 and len(standing) != 1:
+            if prefer == "stays":  # It keeps its names, so a replacement that was made earlier still wins.
+                kept = self.names - past or frozenset([object()])
+                return Cell(self.value, kept, gone.past - kept, gone.removals)
             value = (self if prefer == "into" else other).value
             return prefer and Cell.superseding(value, self, other, removals=gone.removals)
         if standing:
@@ -170,7 +173,7 @@ class Content:
             if cell := ours.merged(theirs, prefer):
                 cells[place] = cell
             elif is_hidden:
-                cells[place], settled = ours.merged(theirs, "into"), settled | {object()}
+                cells[place], settled = ours.merged(theirs, "stays"), settled | {object()}
             else:
                 clashes.add(place)
         return self._result(cells, clashes, source.had, settled)
