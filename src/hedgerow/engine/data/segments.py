@@ -17,7 +17,7 @@ from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
-from hedgerow.format.segment import MAX_ROWS, PAGE_BYTES, Header, Segment, decode_type, encode_type
+from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.objects import Objects
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
 
@@ -165,7 +165,7 @@ class Segments:
 
     async def _visits(self, packed: Runs) -> list[Visit]:
         if len(packed.stored) == 1:  # As for one id, whose time is mostly that of small NumPy calls.
-            (number, start), length = divmod(int(packed.stored[0]), MAX_ROWS), int(packed.lengths[0])
+            (number, start), length = divmod(int(packed.stored[0]), 1 << POSITION_BITS), int(packed.lengths[0])
             segment = (await self.entries([number]))[number]
             return [Visit(segment, number << POSITION_BITS, [start], [start + length], length)]
         firsts = run_starts(packed.stored >> POSITION_BITS)

@@ -16,7 +16,7 @@ from hedgerow.format import masks, pack, tree
 from hedgerow.format.change import MASK_BYTES_AN_ENTRY, Change, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, distinct, grouped
 from hedgerow.format.pack import Base, Manifest, Node
-from hedgerow.format.segment import MAX_ROWS, decode_type, encode_type
+from hedgerow.format.segment import decode_type, encode_type
 from hedgerow.format.states import CONTESTED, HELD, LIVE, MASKED, ROWS, SEEN, SHADOWS, shadowed
 from hedgerow.util.tasks import map_eagerly
 
@@ -121,7 +121,7 @@ class Version:
                     held[at[apart[own]]] = masks.holds(await self.cuts(number), positions[apart[own]])
         return held
 
-    async def cuts(self, number: int, size: int = MAX_ROWS) -> I64:
+    async def cuts(self, number: int, size: int = 1 << POSITION_BITS) -> I64:
         """The mask of a segment of this size, whether it is held in part, whole or not at all."""
         state = await self.state(number)
         if not state & MASKED:
