@@ -127,9 +127,8 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
         refused = mints & (policy == "merge") & ~np.asarray(lenient)
         keeps_ours = np.where(mints, policy != "source", we_have & ~we_lose)
         takes_theirs = ~keeps_ours & they_have & (mints | ~they_lose)
-        if (
-            policy == "merge"
-        ):  # Nobody chose ours, so it keeps its names, and whatever replaced it still does.
+        # Nobody chose ours, so it keeps its names, and whatever replaced it still does.
+        if policy == "merge":
             mints = refused
     elif policy == "attach":
         refused = ~equal & (we_have | they_are_struck)
