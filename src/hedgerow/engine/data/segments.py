@@ -165,7 +165,10 @@ class Segments:
 
     async def _visits(self, packed: Runs) -> list[Visit]:
         if len(packed.stored) == 1:  # As for one id, whose time is mostly that of small NumPy calls.
-            (number, start), length = divmod(int(packed.stored[0]), 1 << POSITION_BITS), int(packed.lengths[0])
+            (number, start), length = (
+                divmod(int(packed.stored[0]), 1 << POSITION_BITS),
+                int(packed.lengths[0]),
+            )
             segment = (await self.entries([number]))[number]
             return [Visit(segment, number << POSITION_BITS, [start], [start + length], length)]
         firsts = run_starts(packed.stored >> POSITION_BITS)
