@@ -21,6 +21,7 @@ from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.landing.reservation import Reservations
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "1"))
+ABSENT = ("a row is absent", None, None)
 THREADS, STEPS = 6, 40
 STEPS_PER_NEW_ID = 2
 """The ids in use slide forward, so that there are always new ones to race for."""
@@ -109,7 +110,8 @@ class Worker:
         self.record(
             [branch],
             lambda: self.store.branch(branch).attach("p", data, replace),
-            lambda head: head.attached(values, replace),
+            # A head that lacks one of the rows explains neither a commit nor a conflict.
+            lambda head: head.attached(values, replace) if head.rows.keys() >= set(ids) else (head, {ABSENT}),
         )
 
     def merge(self, source, into):
