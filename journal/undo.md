@@ -65,3 +65,12 @@ Computing a dropped batch again was rejected. People detach because `fn` was wro
 A copy that builds on its twin sends removals and detaches too. But a twin can differ in what no scan shows: it has a column on every row
 where the source had it on a few, so the last of those frees it only in the source. The client cannot see that beforehand. The digests
 are compared in any case, so a copy that fails to match is sent whole.
+
+## A refused revert listed too few conflicts
+
+The racing test failed in 2 of 46 seeds at the end of the round: a revert was refused, rightly, over a row, but its `total` left out keys that had changed again.
+Once a row conflicts, a write stops planning its rows, since nothing will land. A revert shared that shortcut, so the rows that it would have brought back
+stayed out of sight, and their keys were never judged. It now plans on, as a merge does. After that, 50 seeds passed. Our first guess was the renaming fix of the same hour, which had no part in it.
+
+The same hunt found a fault in the test: it tried a refused attach against every head that the branch had meanwhile, and crashed on a head that lacked the row.
+Such a head now explains nothing, so another must.

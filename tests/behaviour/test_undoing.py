@@ -107,6 +107,21 @@ def test_a_revert_from_another_branch_leaves_rows_with_other_payloads_alone(stor
     assert values(store, n.other) == expected
 
 
+def test_a_revert_that_a_row_refuses_also_lists_the_keys_of_rows_that_would_return(store, n, trunk):
+    job = store.create_branch(n.job, n.main)
+    job.attach("p", {"id": ["a"], "k": ["y"]}, replace=True)
+    store.create_branch(n.other, n.job).attach("p", {"id": ["a"], "k": ["z"]}, replace=True)
+    job.remove(["a"])
+    job.import_rows({"id": ["b"], "payload": [b"second"]}, replace=True)
+    merge = store.merge(n.job, n.main)
+    store.merge(n.other, n.main)
+    trunk.import_rows({"id": ["b"], "payload": [b"third"]}, replace=True)
+    with pytest.raises(Conflict) as refused:
+        store.revert(merge.id, n.main)
+    listed = {(cell["id"], cell["key"]) for cell in refused.value.cells.to_pylist()}
+    assert (refused.value.total, listed) == (2, {("a", "k"), ("b", None)})
+
+
 def test_a_revert_that_finds_nothing_to_undo_hides_no_later_conflict(store, n, trunk):
     other = store.create_branch(n.other)
     other.import_rows({"id": ["a"], "payload": [b"A"]})

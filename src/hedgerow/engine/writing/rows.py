@@ -54,7 +54,8 @@ async def join(
     if len(ruled):
         decision = await _decide(draft, offer.take(ruled), ours.take(ruled), policy)
         taken = np.union1d(new, ruled[decision.ruling.takes_theirs])
-    if draft.conflicts.total and policy not in MERGES:
+    # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
+    if draft.conflicts.total and policy not in (*MERGES, "undo"):
         return
     addresses = await _hold(draft, offer, taken, matches)
     if decision:
