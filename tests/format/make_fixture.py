@@ -15,6 +15,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pyarrow as pa
+from fixture_sequel import sequel
 from fixture_story import Story, digests, log
 
 import hedgerow
@@ -65,7 +66,9 @@ def main() -> None:
     name = f"v{VERSION}-{version('hedgerow')}"
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
-        (FIXTURES / f"{name}.json").write_text(json.dumps(write_store(folder), indent=1) + "\n")
+        then = write_store(folder)
+        then["sequel"] = sequel(hedgerow.connect(folder))
+        (FIXTURES / f"{name}.json").write_text(json.dumps(then, indent=1) + "\n")
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))
         with tarfile.open(FIXTURES / f"{name}.tar.gz", "w:gz") as packed:

@@ -1,6 +1,7 @@
 """Every release opens the stores that earlier ones wrote, and gives the answers that they gave."""
 
 import pytest
+from fixture_sequel import SEQUEL_PINS
 from fixture_story import KINDS, PINS, Story, digests, log, plain
 
 import hedgerow
@@ -37,7 +38,8 @@ def test_a_pin_has_its_digest_and_contents(old, then, name):
 
 
 def test_the_refs_and_the_log_are_as_they_were(old, then):
-    assert (old.branches(), old.pins()) == (["main", "right"], ["first", "second", "third"])
+    branches, pins = (["edit"], SEQUEL_PINS) if "sequel" in then else ([], {})
+    assert (old.branches(), old.pins()) == ([*branches, "main", "right"], sorted(PINS | pins))
     assert log(old) == then["log"]
     first_parents = ["late", "settled", "main/review", "and-back", "there", "pitch", "kinds", "rows", "main"]
     assert [commit.op_id for commit in old.log("main")] == first_parents
