@@ -1,0 +1,58 @@
+"""Every release starts on the data folders of an earlier one's cluster, and gives the answers that it gave."""
+
+import json
+import tarfile
+
+import pytest
+from fixture_sequel import SEQUEL_PINS, check_contents, sequel
+from fixture_story import PINS, Story, digests, log
+from make_cluster_fixture import NODES
+from make_fixture import FIXTURES
+
+import hedgerow
+from hedgerow.cluster import local
+from hedgerow.cluster.settings import ports, setup
+from hedgerow.cluster.settings.secrets import Secrets
+
+
+@pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*-cluster.tar.gz")))
+def folder(request, tmp_path):
+    """A stored cluster, with new ports and secrets, and no permit to found an empty one."""
+    nodes = [
+        {"name": name, "host": "127.0.0.1", "port": port, "data": name}
+        for name, port in zip(NODES, ports.reserve(tmp_path, len(NODES)), strict=True)
+    ]
+    secrets = Secrets(setup.create(tmp_path, {"cores": 1}, nodes).secrets)
+    secrets.founding_permit_path.unlink()
+    with tarfile.open(FIXTURES / request.param) as packed:
+        packed.extraction_filter = getattr(tarfile, "data_filter", None)
+        packed.extractall(tmp_path)
+    for mark in list(tmp_path.glob("*/joined.*")):
+        *_, place = mark.name.split(".", 2)
+        mark.rename(mark.with_name(f"joined.{secrets.cluster_id}.{place}"))
+    yield tmp_path
+    local.down(tmp_path)
+
+
+def test_a_stored_cluster_answers_as_it_did_and_takes_new_work(folder):
+    then, cluster = json.loads((folder / "then.json").read_text()), local.up(folder)
+    old = hedgerow.connect(cluster["url"], cluster["token"])
+    before = old.refs()
+
+    assert local.await_whole(folder) == []
+    assert (old.branches(), old.pins()) == (["edit", "main", "right"], sorted(PINS | SEQUEL_PINS))
+    assert digests(old) == then["digests"] == json.loads((FIXTURES / "v1.json").read_text())["digests"]
+    assert log(old) == then["log"]
+    check_contents(old, PINS | SEQUEL_PINS)
+
+    assert Story(old).tell() == then["answers"]
+    assert sequel(old) == then["sequel"]
+    with pytest.raises(hedgerow.OpIdReused):
+        old.branch("main").import_rows({"id": ["other"]}, op_id="rows")
+    assert old.refs() == before
+
+    old.create_branch("work", "main").import_rows({"id": ["g", "k"], "payload": [b"g", b"k"]})
+    assert old.merge("work", "main").added == 1
+    old.gc()
+    assert digests(old) == then["digests"]
+    assert old.check().findings == []
