@@ -106,3 +106,4 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [feature-timings](feature-timings.md) | Timings of the other features, before 0.3.0. | Record |
 | [figures-up-to-0.3.0](figures-up-to-0.3.0.md) | The benchmarks and fault runs of 0.2.0 and 0.3.0. | Record |
 | [figures-by-feature](figures-by-feature.md) | Figures taken as each feature was built. | Record |
+| [round-figures](round-figures.md) | 0.4.0 against 0.3.0, with every run. | Record |
