@@ -126,12 +126,11 @@ def merge(into, source, prefer, op):
             now = Revision(x.value, (x.names - y.past) | (y.names - x.past) or x.names | y.names, past)
         elif bool(x.names & y.past) != bool(y.names & x.past):
             now = y if x.names & y.past else x
-        elif prefer:
+        elif prefer or (len(cell) > 1 and not in_sight(after, cell)):
             now = Revision((y if prefer == "source" else x).value, frozenset([op]), lineage(x) | lineage(y))
         else:
             now = x
-            if len(cell) == 1 or in_sight(after, cell):
-                clashes.append(cell)
+            clashes.append(cell)
         lifted = lineage(now).union(*(r.past for r in removals))
         after[cell] = Cell(now, frozenset(r for r in removals if r.name not in lifted))
     if clashes:
