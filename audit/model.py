@@ -126,7 +126,9 @@ def merge(into, source, prefer, op):
             now = Revision(x.value, (x.names - y.past) | (y.names - x.past) or x.names | y.names, past)
         elif bool(x.names & y.past) != bool(y.names & x.past):
             now = y if x.names & y.past else x
-        elif prefer or (len(cell) > 1 and not in_sight(after, cell)):
+        elif not prefer and len(cell) > 1 and not in_sight(after, cell):
+            now = Revision(x.value, x.names, (x.past | lineage(y)) - x.names)
+        elif prefer:
             now = Revision((y if prefer == "source" else x).value, frozenset([op]), lineage(x) | lineage(y))
         else:
             now = x

@@ -73,6 +73,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands |
 | [overload](overload.md) | Requests wait their turn unread. | Stands. Masks and premises changed its reservations. |
 | [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
+| [bound-by-packets](bound-by-packets.md) | On separate machines a cycle costs its packets, and the aim of 2,000 was missed. | Record, with the options that are left |
 | [messages-a-cycle](messages-a-cycle.md) | Fewer messages in a cycle. | In part: claims are still announced, and the relay is gone. |
 | [work-in-a-front](work-in-a-front.md) | Less work for each request, and batched commits in a folder. | Stands |
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands |
