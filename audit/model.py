@@ -127,7 +127,8 @@ def merge(into, source, prefer, op):
         elif bool(x.names & y.past) != bool(y.names & x.past):
             now = y if x.names & y.past else x
         elif not prefer and len(cell) > 1 and not in_sight(after, cell):
-            now = Revision(x.value, x.names, (x.past | lineage(y)) - x.names)
+            names = x.names - y.past or frozenset([op])
+            now = Revision(x.value, names, (lineage(x) | lineage(y)) - names)
         elif prefer:
             now = Revision((y if prefer == "source" else x).value, frozenset([op]), lineage(x) | lineage(y))
         else:

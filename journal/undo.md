@@ -74,3 +74,12 @@ stayed out of sight, and their keys were never judged. It now plans on, as a mer
 
 The same hunt found a fault in the test: it tried a refused attach against every head that the branch had meanwhile, and crashed on a head that lacked the row.
 Such a head now explains nothing, so another must.
+
+## Rival keys of a removed row
+
+Keys of a removed row must not refuse a merge, so when two branches hold different values for one, a merge has to choose. It keeps the target's.
+The manual said that "the first stays", and the independent audit took it at its word: in one of four last runs, a trunk merged into a branch and back ended with the branch's value.
+No promise of the design names the first, so we corrected the sentence, and the audit's model with it. In this corner the audit now follows the engine's rule, and is no longer independent.
+
+The review of that change found a real fault. The losing value was counted in `suppressed` only if its branch still held the row, so in three cases a value went with no count and no conflict.
+It is now counted by the merge that overrules it. Keeping both rivals until the row returns, and refusing then, would be better, and needs a cell with two values. It is not built.

@@ -188,3 +188,16 @@ def test_a_replacement_wins_although_a_rival_came_while_its_row_was_removed(stor
     assert [store.merge(name, n.main).suppressed for name in (n.rival, n.fix)] == [1, 1]
     store.revert(removal.id, n.main)
     assert store.snapshot(n.main).get(["a"])["p/k"].to_pylist() == [3]
+
+
+@pytest.mark.parametrize("removers", [["x"], ["y"], ["x", "y"]])
+def test_a_value_that_loses_to_a_rival_out_of_sight_is_counted(store, n, removers):
+    store.create_branch(n.main).import_rows({"id": ["a"]})
+    for name in "xy":
+        branch = store.create_branch(n[name], source=n.main)
+        branch.attach("p", {"id": ["a"], "k": [name]})
+        if name in removers:
+            branch.remove(["a"])
+    assert store.merge(n.y, n.x).suppressed == 1
+    store.branch(n.x).import_rows({"id": ["a"]}, replace=True)
+    assert values(store, n.x) == {"a": "x"}

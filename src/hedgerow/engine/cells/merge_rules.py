@@ -86,6 +86,8 @@ class Ruling(NamedTuple):
     """If neither, the cell is absent. Equal content counts as ours."""
     suppressed: Mask
     """Whether a removal kept their content out."""
+    overruled: Mask
+    """Whether their content lost to a rival of ours, because the ruling was lenient."""
     restores: Mask
     """Whether their content stands, though one of our removals had kept it out."""
     is_ours: Mask
@@ -111,7 +113,7 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
     of_theirs = removals & known.start_as(theirs.content)
     we_are_struck, they_are_struck = known.any(removals & known.start_as(ours.content)), known.any(of_theirs)
     was_kept_out = known.any(known.among(_OUR_REMOVALS) & known.start_as(theirs.content))
-    mints = refused = np.zeros(count, bool)
+    mints = refused = overruled = np.zeros(count, bool)
 
     if policy in MERGES:
         are_rivals = we_have & they_have & ~equal & ~(we_are_struck | they_are_struck)
@@ -129,7 +131,7 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
         takes_theirs = ~keeps_ours & they_have & (mints | ~they_lose)
         # Nobody chose ours, so it keeps its names, and whatever replaced it still does.
         if policy == "merge":
-            mints = refused
+            mints, overruled = refused, mints & ~refused
     elif policy == "attach":
         refused = ~equal & (we_have | they_are_struck)
         keeps_ours, takes_theirs = equal, ~equal
@@ -158,6 +160,7 @@ def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: M
         keeps_ours=keeps_ours,
         takes_theirs=takes_theirs,
         suppressed=they_are_struck | (they_have & ~keeps_ours & ~takes_theirs),
+        overruled=overruled,
         restores=takes_theirs & was_kept_out,
         is_ours=is_just(_OUR_NAMES, _OUR_REMOVALS, _OUR_PAST),
         is_theirs=is_just(_THEIR_NAMES, _THEIR_REMOVALS, _THEIR_PAST),

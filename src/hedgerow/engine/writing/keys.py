@@ -28,7 +28,7 @@ U = TypeVar("U")
 
 HELD, RETURNING, SUPPRESSED, DORMANT = range(4)
 """What becomes of a row. The keys of one that returns are counted once all are joined. One that is not held keeps its
-keys out of sight, and they count as suppressed if the source held it."""
+keys out of sight, and they count as suppressed if the source held it, or if a rival overrules them."""
 _MOST_PATCHES = 8
 """If a write's keys change for more different sets of rows than this, all are stored for all of those rows."""
 
@@ -163,9 +163,10 @@ class _Join:
         draft.counts.removed += _count(removed)
         draft.counts.unchanged += _count(is_held & offered & ~added)
         if self.policy in MERGES:
-            draft.counts.suppressed += _count(
-                brought & ((self.suppressed & is_held) | (self.fates == SUPPRESSED))
-            )
+            kept_out = (self.suppressed & is_held) | (self.fates == SUPPRESSED)
+            if self.ruled:
+                kept_out[self.ruled[0]] |= self.ruled[1].overruled
+            draft.counts.suppressed += _count(brought & kept_out)
         draft.renamed += _count(is_held & self.is_changed & self.equal)
         draft.supersedes |= bool(lost.any()) or bool(self.ruled and self.ruled[1].restores.any())
         if lost.any():
