@@ -101,6 +101,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | entry | decision | status |
 | --- | --- | --- |
 | [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands. Its runs were of 0.3.0 and earlier. |
+| [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |

@@ -110,3 +110,19 @@ Multiples of the cost without overlap, from `benchmarks/overlap.py`. Of these, o
 - `old-duplicates=10000` and `crowd=250` were cut off three times by limits of 60 and 50 s on their groups of rows.
 - The baseline, `2b7351b`, was not timed.
 - `python -m benchmarks.peers` was not run, so there is no figure here for the writes of RocksDB, DuckDB or MemWAL.
+
+## Made afterwards, at `e7e0302`
+
+Writes of 100 rows, alternating on a quiet machine (`--nodes 3 --batch-rows 100 --rows 1000000 --saturate 400 --processes 12 --seconds 8`):
+
+| | 0.3.0 | `e7e0302` |
+| --- | --- | --- |
+| cycles a second | 803, 924, 946 | 848, 1,022, 1,067 |
+| merge p99, ms | 214, 185, 183 | 354, 309, 300 |
+| cycle p99, ms | 704, 620, 631 | 705, 628, 593 |
+| server CPU a cycle, ms | 21.7, 19.6, 19.4 | 14.2, 13.0, 12.6 |
+| client CPU a cycle, ms | 3.2, 3.1, 3.2 | 4.1, 3.9, 3.9 |
+
+The rate is a tenth higher, but at saturation the merge's p99 is 1.65 times as long, and the client takes a quarter more CPU. We did not profile either.
+
+On a busy machine, three runs each: `old-duplicates=10000` gave 0.5, 0.8 and 0.4 times. `crowd=250` gave 0.8 to 1.0 for replaces, 1.4, 1.0 and 1.8 for a shared id, and 0.7 to 0.9 for the same rows.
