@@ -4,7 +4,7 @@ import os
 from collections import Counter
 
 import pytest
-from plain_model import Content, without_nulls
+from plain_model import Content
 from test_undoing_against_model import BRANCHES, SHAPES, STEPS, History, Point, shrink_limits
 
 import hedgerow
@@ -59,17 +59,9 @@ class WithSubsets(History):
         rows = {id: row | {"note": "1"} if row.get("note") == 1 else row for id, row in rows.items()}
         super().write_rows(name, rows, replace)
 
-    def check(self, point):
+    def check_columns(self, snapshot, table, content):
         """A subset keeps its source's columns, even those that none of its rows has."""
-        snapshot, content = self.store.snapshot(point.id), point.content
-        table = snapshot.scan().read_all()
-        scanned, order = without_nulls(table), table["id"].to_pylist()
-        assert sorted(scanned, key=lambda row: row["id"]) == content.samples()
-        assert snapshot.count() == len(order)
         assert +Counter(snapshot.keys()) == Counter(f"{p}/{key}" for _, p, key in content.values if p)
-        assert point.digest in ("", snapshot.digest())
-        point.digest = snapshot.digest()
-        return snapshot, scanned, order
 
 
 @pytest.mark.parametrize("shape", SHAPES)

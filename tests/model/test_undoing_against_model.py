@@ -304,16 +304,19 @@ class History:
         scanned, order = without_nulls(table), table["id"].to_pylist()
         assert sorted(scanned, key=lambda row: row["id"]) == content.samples()
         assert snapshot.count() == len(order)
+        self.check_columns(snapshot, table, content)
+        digest = snapshot.digest()
+        assert point.digest in ("", digest)
+        point.digest = digest
+        return snapshot, scanned, order
+
+    def check_columns(self, snapshot, table, content):
         assert snapshot.keys() == Counter(
             f"{producer}/{key}" for _, producer, key in content.values if producer
         )
         columns = {name for row in content.rows.values() for name in row}
         assert set(table.column_names) == {"id", *columns, *snapshot.keys()}
         assert snapshot.schema == table.schema
-        digest = snapshot.digest()
-        assert point.digest in ("", digest)
-        point.digest = digest
-        return snapshot, scanned, order
 
     def read(self, name):
         if not self.points:
