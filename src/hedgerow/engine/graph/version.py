@@ -60,14 +60,14 @@ class Version:
             count = self.base.counts.get(column)
         return self.shared.counts.get(column, 0) if count is None else count
 
-    def revert_of(self, commit_id: str) -> str:
-        """The op id of the revert that undid the merge of this commit, or nothing."""
-        tiers = self.manifest, self.base, self.shared
-        return next((tier.reverts[commit_id] for tier in tiers if commit_id in tier.reverts), "")
+    @cached_property
+    def reverts(self) -> dict[str, str]:
+        """As in `Base`."""
+        return self.shared.reverts | self.base.reverts | self.manifest.reverts
 
-    def reverted_by(self, op_id: str) -> list[str]:
-        reverts = self.shared.reverts | self.base.reverts | self.manifest.reverts
-        return [commit_id for commit_id, revert in reverts.items() if revert == op_id]
+    def reverts_beyond(self, other: "Version") -> dict[str, str]:
+        """The entries of `reverts` that the other version lacks, or has otherwise."""
+        return dict(sorted(self.reverts.items() - other.reverts.items()))
 
     def schema(self) -> pa.Schema:
         """The columns in their fixed order: id, payload, other row columns, then keys."""

@@ -104,10 +104,15 @@ def type_conflict(
     )
 
 
-def revert_conflict(action: str, revert: str, source: str) -> Conflict:
-    """A refusal whose one cell has only the two commits."""
+def revert_conflict(action: str, revert: str, source: str, merged: str) -> Conflict:
+    """A refusal whose one cell has only the two commits. `merged` is the source as it was merged before."""
+    what = (
+        "was undone before"
+        if source == merged
+        else f"would leave out the work up to {merged}, which was undone"
+    )
     return Conflict(
-        f"{action} was undone before, by the revert {revert}; revert that commit to bring it back",
+        f"{action} {what}, by the revert {revert}; revert that commit to bring it back",
         1,
         _cells(*[[None]] * 5, [revert], [source]),
     )

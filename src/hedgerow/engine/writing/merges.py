@@ -28,9 +28,8 @@ from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.merge_rules import Policy
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.operations.operation import Attempt, outcomes
-from hedgerow.engine.writing import keys, moves, rows
-from hedgerow.engine.writing.conflicts import revert_conflict
+from hedgerow.engine.operations.operation import Attempt
+from hedgerow.engine.writing import keys, moves, reverted, rows
 from hedgerow.engine.writing.draft import Draft, Source, propose
 from hedgerow.engine.writing.merged import lines_taken
 from hedgerow.format.change import Counts
@@ -102,10 +101,8 @@ class Merge:
         draft, source = await asyncio.gather(
             Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
         )
-        if op_id := draft.target.revert_of(source_id):
-            (revert,) = await outcomes(engine, [op_id])
-            assert isinstance(revert, Commit)
-            raise revert_conflict(self._action, revert.id, source_id)
+        await reverted.refuse_repeat(draft, self._action, source_id, source)
+        await reverted.note_merge(draft, source)
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
         await _Planner(draft, source, self._policy, self._parts).plan()

@@ -15,7 +15,7 @@ from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.writing import keys, moves, rows
+from hedgerow.engine.writing import keys, moves, reverted, rows
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
@@ -94,8 +94,8 @@ async def _rows_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
 
 async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     commits, commit_id = attempt.engine.commits, await attempt.resolve(commit)
-    reverted = await commits.get(commit_id)
-    if not reverted.parents:
+    undone = await commits.get(commit_id)
+    if not undone.parents:
         raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
     if (await commits.describe(commit_id)).is_subset:
         raise InvalidInput(
@@ -103,10 +103,9 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
         )
     intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
     draft = await Draft.begin(replace(attempt, intent=intent), branch)
-    await _Revert(draft, await commits.version(reverted.parents[0]), await commits.version(commit_id)).plan()
-    draft.reverts = dict.fromkeys(draft.target.reverted_by(reverted.op_id), "")
-    if len(reverted.parents) > 1:
-        draft.reverts[reverted.parents[1]] = attempt.intent.op_id
+    before, after = await commits.version(undone.parents[0]), await commits.version(commit_id)
+    await _Revert(draft, before, after).plan()
+    reverted.note_revert(draft, commit_id, undone, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 

@@ -1,0 +1,141 @@
+"""Reverted merges: which ones stand on a branch, and which later merges they refuse.
+
+A branch has seen all that a reverted merge brought, so merging its source again would bring only the further commits,
+and leave the rest out uncounted. That is refused, unless the source has the revert too, or got the work from the
+branch. A change to what stands counts among the manifest's removals, so it makes every plan that missed it stale.
+"""
+
+from dataclasses import dataclass
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.operation import outcomes
+from hedgerow.engine.writing.conflicts import revert_conflict
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.format.states import LIVE, SEEN
+from hedgerow.storage.objects import Absent
+
+
+def note_revert(
+    draft: Draft, commit_id: Pointer, commit: StoredCommit, before: Version, after: Version
+) -> None:
+    """A revert of a merge stands from now on. Reverts that the commit brought or undid go back to how they were."""
+    op_id, standing = draft.attempt.intent.op_id, draft.target.reverts
+    for entry, revert in after.reverts_beyond(before).items():
+        if not revert and before.reverts.get(entry):
+            draft.reverts[entry] = op_id
+        elif revert and standing.get(entry) == revert:
+            draft.reverts[entry] = ""
+    if len(commit.parents) > 1:
+        entry = f"{commit.parents[1]} {commit_id}"
+        if draft.written or not standing.get(entry):  # A repeat that undoes nothing is not the one to revert.
+            draft.reverts[entry] = op_id
+
+
+async def note_merge(draft: Draft, source: Version) -> None:
+    """Take over the reverts of this branch's own merges that were made, or undone, on the source."""
+    engine, target, (ref, _) = draft.engine, draft.target, draft.attempt.branch(draft.branch)
+    for entry, op_id in source.reverts_beyond(target).items():
+        if op_id:
+            merge = await _if_kept(engine, _split(entry)[1])
+            is_own = merge and _follows(await engine.commits.get(ref.head), merge)
+            if is_own and not await _has(engine, target, await _revert(engine, op_id)):
+                draft.reverts[entry] = op_id
+        elif (ours := target.reverts.get(entry)) and await _has(engine, source, await _revert(engine, ours)):
+            draft.reverts[entry] = ""
+
+
+async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
+    """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
+    engine, commits = draft.engine, draft.engine.commits
+    for entry, op_id in draft.target.reverts_beyond(source).items():
+        merged_id, merge_id = _split(entry)
+        merged = await _if_kept(engine, merged_id) if op_id else None
+        if not merged or not await _may_follow(source, merged):
+            continue
+        revert_id = await _revert(engine, op_id)
+        if source_id != merged_id:
+            if await _has(engine, source, revert_id):
+                continue
+            merge, revert = await _if_kept(engine, merge_id), await commits.get(revert_id)
+            if not await _Route(engine, merged_id, merged, merge, revert).is_direct(source_id):
+                continue
+        raise revert_conflict(action, revert_id, source_id, merged_id)
+
+
+@dataclass
+class _Route:
+    """How a commit came by the source of a reverted merge."""
+
+    engine: Engine
+    merged_id: Pointer
+    merged: StoredCommit
+    merge: StoredCommit | None
+    revert: StoredCommit
+
+    async def is_direct(self, start: Pointer) -> bool:
+        """First parents are searched first, so the route that is found is the one by which the work first came."""
+        commits, waiting, visited = self.engine.commits, [start], set()
+        while waiting:
+            if (commit_id := waiting.pop()) in visited:
+                continue
+            visited.add(commit_id)
+            commit, version = await commits.get(commit_id), await commits.version(commit_id)
+            if commit.time < self.merged.time or not await _may_follow(version, self.merged):
+                continue
+            if _follows(self.revert, commit):
+                if await self._has_work(version):
+                    return False
+            elif self.merge and _follows(commit, self.merge):
+                return False
+            elif _follows(commit, self.merged):
+                return True
+            else:
+                waiting += reversed(commit.parents)
+        return False
+
+    async def _has_work(self, version: Version) -> bool:
+        try:
+            beyond = await (await self.engine.commits.version(self.merged_id)).beyond(version)
+        except Absent:  # As in `_if_kept`.
+            return False
+        return not (beyond.ours & ~beyond.theirs & SEEN).any()
+
+
+def _split(entry: str) -> tuple[Pointer, Pointer]:
+    """The commit that was merged, and the merge. Format 2 did not record that."""
+    merged_id, _, merge_id = entry.partition(" ")
+    return merged_id, merge_id
+
+
+async def _if_kept(engine: Engine, commit_id: Pointer) -> StoredCommit | None:
+    """A branch can revert a merge that is not in its history, and so does not keep it from being collected."""
+    try:
+        return await engine.commits.get(commit_id) if commit_id else None
+    except Absent:
+        return None
+
+
+def _follows(commit: StoredCommit, earlier: StoredCommit) -> bool:
+    """Whether a commit is `earlier`, or has it among the first parents on its nearest lines."""
+    return {**commit.forks, commit.line: commit.depth}.get(earlier.line, -1) >= earlier.depth
+
+
+async def _may_follow(version: Version, earlier: StoredCommit) -> bool:
+    """A quick test that every descendant of `earlier` passes."""
+    last = earlier.manifest.last
+    return not last or bool(await version.state(last) & (SEEN | LIVE))
+
+
+async def _has(engine: Engine, version: Version, revert_id: Pointer) -> bool:
+    """Whether a version has all that a revert did."""
+    written = (await engine.commits.get(revert_id)).segments
+    return bool((await version.states(written) & SEEN).all())
+
+
+async def _revert(engine: Engine, op_id: str) -> Pointer:
+    (revert,) = await outcomes(engine, [op_id])
+    assert isinstance(revert, Commit)
+    return revert.id

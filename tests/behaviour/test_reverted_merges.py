@@ -1,0 +1,151 @@
+"""Which merges a reverted merge refuses afterwards, and which it does not."""
+
+import asyncio
+
+import pytest
+
+from hedgerow import Conflict
+from hedgerow.engine.writing import reverted
+
+
+@pytest.fixture
+def job(fork, n):
+    branch = fork(n.job)
+    branch.import_rows({"id": ["good", "bad"], "text": ["fine", "???"]})
+    return branch
+
+
+@pytest.fixture
+def merge(store, n, job):
+    return store.merge(n.job, n.main)
+
+
+def ids(store, ref):
+    return set(store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist()) - set("abc")
+
+
+def assert_refused(store, source, into, revert):
+    head = store.snapshot(into).id
+    for prefer in None, "into", "source":
+        with pytest.raises(Conflict, match=revert.id) as refusal:
+            store.merge(source, into, prefer)
+        assert refusal.value.cells["into_commit"].to_pylist() == [revert.id]
+    assert store.snapshot(into).id == head
+
+
+def test_a_repaired_source_is_refused_for_as_long_as_the_revert_stands(store, n, job, merge):
+    revert = store.revert(merge.id, n.main)
+    store.revert(merge.id, n.main)  # It undoes nothing, so reverting it would bring nothing back.
+    job.import_rows({"id": ["bad"], "text": ["fixed"]}, replace=True)
+    assert_refused(store, n.job, n.main, revert)
+    back = store.revert(revert.id, n.main)
+    again = store.revert(back.id, n.main)
+    assert_refused(store, n.job, n.main, again)
+    store.revert(again.id, n.main)
+    store.merge(
+        n.job, n.main, prefer="source"
+    )  # The restored row is a new revision, and so a rival of the fix.
+    assert store.snapshot(n.main).get(["good", "bad"])["text"].to_pylist() == ["fine", "fixed"]
+
+
+def test_so_is_whatever_got_the_work_from_that_source(store, n, fork, job):
+    fork(n.sibling)
+    store.merge(n.job, n.sibling)
+    merge = store.merge(n.job, n.main)
+    store.merge(n.main, n.sibling)
+    fork(n.child, n.job).import_rows({"id": ["more"]})
+    store.create_branch(n.stranger)
+    store.merge(n.child, n.stranger)
+    store.merge(n.main, n.job)
+    revert = store.revert(merge.id, n.main)
+    fork(n.later)
+    for source in n.sibling, n.child, n.stranger, n.job:
+        assert_refused(store, source, n.main, revert)
+        assert_refused(store, source, n.later, revert)
+
+
+def test_a_reverted_attach_is_not_left_out_either(store, n, fork):
+    job = fork(n.job)
+    job.attach("p", {"id": ["a", "b"], "k": ["fine", "???"]})
+    revert = store.revert(store.merge(n.job, n.main).id, n.main)
+    job.attach("p", {"id": ["b"], "k": ["fixed"]}, replace=True)
+    assert_refused(store, n.job, n.main, revert)
+
+
+def test_branches_that_got_the_work_through_the_merge_or_not_at_all_are_merged(store, n, fork, job):
+    names = [n.before, n.updated, n.indirect, n.since, n.again, n.after]
+    for name in names[:3]:
+        fork(name)
+    merge = store.merge(n.job, n.main)
+    fork(n.since), fork(n.again)
+    store.merge(n.main, n.updated)
+    store.merge(n.updated, n.indirect)
+    store.merge(n.job, n.again)
+    store.revert(merge.id, n.main)
+    fork(n.after)
+    for name in names:
+        store.branch(name).import_rows({"id": [name]})
+        store.merge(name, n.main)
+    assert ids(store, n.main) == set(names)
+
+
+def test_a_trunk_merges_up_again_once_it_has_the_revert(store, n, fork, job, merge):
+    store.revert(merge.id, n.main)
+    fork(n.task, n.job).import_rows({"id": ["task"]})
+    assert store.merge(n.main, n.job).removed == 2
+    store.merge(n.task, n.job)
+    for _ in range(2):
+        store.merge(n.job, n.main)
+        store.merge(n.main, n.job)
+    assert ids(store, n.main) == ids(store, n.job) == {"task"}
+
+
+def test_a_trunk_that_reverts_a_merge_made_upstream_still_merges_down(store, n, main, fork, job):
+    fork(n.team)
+    merge = store.merge(n.job, n.main)
+    store.merge(n.main, n.team)
+    revert = store.revert(merge.id, n.team)
+    main.import_rows({"id": ["news"]}), job.import_rows({"id": ["more"]})
+    store.merge(n.main, n.team)
+    assert ids(store, n.team) == {"news"}
+    assert_refused(store, n.job, n.team, revert)
+
+
+def test_a_merge_down_that_was_reverted_refuses_nothing_upstream(store, n, main, fork):
+    fork(n.team)
+    main.import_rows({"id": ["news"]})
+    store.revert(store.merge(n.main, n.team).id, n.team)
+    fork(n.job).import_rows({"id": ["more"]})
+    store.merge(n.team, n.main)
+    store.merge(n.job, n.main)
+    assert ids(store, n.main) == {"more"}
+
+
+def test_a_revert_counts_when_it_is_made_or_undone_on_a_fork(store, n, fork, job, merge):
+    job.import_rows({"id": ["more"]})
+    fork(n.undo)
+    revert = store.revert(merge.id, n.undo)
+    store.merge(n.undo, n.main)
+    assert_refused(store, n.job, n.main, revert)
+    fork(n.redo)
+    store.revert(revert.id, n.redo)
+    store.merge(n.redo, n.main)
+    store.merge(n.undo, n.main)
+    store.merge(n.job, n.main)
+    assert ids(store, n.main) == {"good", "bad", "more"}
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+def test_a_revert_that_lands_while_the_merge_is_planned_refuses_it(store, n, job, merge, monkeypatch):
+    job.import_rows({"id": ["more"]})
+    check, reverts = reverted.refuse_repeat, []
+
+    async def overtaken(*args):
+        await check(*args)
+        if not reverts:
+            reverts.append(await asyncio.to_thread(store.revert, merge.id, n.main))
+
+    monkeypatch.setattr(reverted, "refuse_repeat", overtaken)
+    with pytest.raises(Conflict) as refusal:
+        store.merge(n.job, n.main)
+    assert reverts[0].id in str(refusal.value)
