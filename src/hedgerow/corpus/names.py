@@ -9,6 +9,7 @@ from hedgerow.ordering import DURATION_KEY as DURATION_KEY
 
 # In order of preference.
 ID_COLUMNS = ("id", "utt_id", "utterance_id", "sample_id", "clip_id", "uttid", "utt", "key")
+CLIP_ID_COLUMNS = ("segment_id", "seg_id", "sid")  # also a count within a recording, or a speaker
 AUDIO_COLUMNS = (
     *(
         "payload",
@@ -34,6 +35,10 @@ AUDIO_SUFFIXES = (
     *(".aif", ".aiff", ".au", ".caf", ".amr"),
 )
 
+_ABOUT_TEXT = {
+    *("id", "path", "file", "filepath", "url", "source", "domain", "type", "lang", "language"),
+    *("is", "has", "num", "len", "length", "count", "score", "translation", "translated"),
+}
 _TEXT_WORDS = re.compile(
     r"(^|[_ .-])(ids?|key|name|path|text|transcript|transcription|sentence|speaker|spk|utt|lang|language"
     r"|locale|gender|accents?|variant|domain|segment)$"
@@ -49,6 +54,13 @@ def is_text_column(name: str) -> bool:
 def words_of(name: str) -> list[str]:
     """`startTime` and `Start time (s)` both begin with "start" and "time"."""
     return re.findall(r"[^\W_]+", re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower())
+
+
+def is_named_text(name: str) -> bool:
+    """Whether a column's name says that it is a transcript, as `text_tn` does, and `text_id` does not."""
+    words = words_of(name)
+    is_about = _ABOUT_TEXT.intersection(words)
+    return name.lower() in TEXT_COLUMNS or bool(set(TRANSCRIPT_COLUMNS).intersection(words) and not is_about)
 
 
 def is_audio_file(name: str) -> bool:
