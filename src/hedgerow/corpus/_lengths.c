@@ -7,8 +7,12 @@
 #include <string.h>
 
 typedef const uint8_t *Bytes;
-typedef struct { int64_t frames, rate; } Length;
+typedef struct { double held, claimed; } Length; /* seconds: of the audio that is there, and by the headers alone */
 static const Length UNKNOWN = {0, 0};
+
+static Length in_seconds(int64_t held, int64_t claimed, int64_t rate) {
+    return rate ? (Length){(double)held / (double)rate, (double)claimed / (double)rate} : UNKNOWN;
+}
 
 static uint64_t little(Bytes at, int count) {
     uint64_t value = 0;
@@ -34,28 +38,141 @@ static Length wav(Bytes data, int64_t size) {
             rate = (int64_t)little(body + 4, 4);
             frame_bytes = (int64_t)(little(body + 2, 2) * ((little(body + 14, 2) + 7) / 8));
         } else if (!memcmp(data + at, "data", 4) && frame_bytes) {
-            return (Length){(stated < left ? stated : left) / frame_bytes, rate};
+            int unfinished = !stated && (int64_t)little(data + 4, 4) + 8 != size; /* no size was filled in */
+            if (stated > left) stated = left;
+            return in_seconds((unfinished ? left : stated) / frame_bytes, stated / frame_bytes, rate);
         }
         at += 8 + stated + stated % 2;
     }
     return UNKNOWN;
 }
 
-static Length flac(Bytes data) {
-    uint64_t packed = big(data + 18, 8);
-    return (Length){(int64_t)(packed & 0xFFFFFFFFF), (int64_t)(packed >> 44)};
+/* The samples of the FLAC frame whose header starts here, or 0 if none does (RFC 9639, section 9.1). */
+static int64_t flac_frame(Bytes at, Bytes end, int64_t *number) {
+    uint8_t head[16] = {0}, crc = 0;
+    if (end - at < 8 || at[0] != 0xFF || (at[1] & 0xFE) != 0xF8) return 0;
+    memcpy(head, at, end - at < 16 ? (size_t)(end - at) : 16);
+    int code = head[2] >> 4, rate = head[2] & 15, ones = 0, size = 5;
+    while (ones < 7 && head[4] << ones & 0x80) ones++;
+    for (*number = head[4] & 0x7F >> ones; size < 4 + ones; size++) *number = *number << 6 | (head[size] & 63);
+    int extra = code == 6 || code == 7 ? code - 5 : 0;
+    int64_t samples = extra ? (int64_t)big(head + size, extra) + 1 : code == 1 ? 192 : code < 6 ? 144 << code : 1 << code;
+    size += extra + (rate == 12 ? 1 : rate > 12 ? 2 : 0);
+    for (int byte = 0; byte <= size; byte++) {
+        crc ^= head[byte];
+        for (int bit = 0; bit < 8; bit++) crc = (uint8_t)(crc << 1 ^ (crc & 0x80 ? 7 : 0));
+    }
+    return code && !crc ? samples : 0;
 }
 
-static Length ogg(Bytes data, int64_t size) {
-    int opus = !memcmp(data + 28, "OpusHead", 8);
-    if (!opus && memcmp(data + 28, "\x01vorbis", 7)) return UNKNOWN;
-    for (Bytes page = data + size - 27; page > data; page--) {
-        if (*page != 'O' || memcmp(page, "OggS", 5)) continue;
-        int64_t last = (int64_t)little(page + 6, 8);
-        if (last < 0 || memcmp(page + 14, data + 14, 4)) break; /* cut short, or several streams */
-        return opus ? (Length){last - (int64_t)little(data + 38, 2), 48000} : (Length){last, (int64_t)little(data + 40, 4)};
+/* Counts the frames. The stated total is 0 from a pipe, and is the source's in a part that was copied out. */
+static Length flac(Bytes data, int64_t size) {
+    int64_t start = 4, held = 0, next = 0, number;
+    for (int last = 0; !last && start + 4 <= size; start += 4 + (int64_t)big(data + start + 1, 3)) last = data[start] >> 7;
+    if (start >= size) return UNKNOWN;
+    for (Bytes at = data + start, first = NULL, end = data + size; (at = memchr(at, 0xFF, (size_t)(end - at))); at++) {
+        int64_t samples = flac_frame(at, end, &number);
+        /* Audio can look like a header, so it must also have the next number and the first one's rate and depth. */
+        if (!samples || (first && (number != next || (big(at, 4) ^ big(first, 4)) & 0x10F0F))) continue;
+        if (!first) first = at;
+        held += samples;
+        next = number + (at[1] & 1 ? samples : 1);
     }
-    return UNKNOWN;
+    uint64_t packed = big(data + 18, 8);
+    return in_seconds(held, (int64_t)(packed & 0xFFFFFFFFF), (int64_t)(packed >> 44));
+}
+
+/* One Opus or Vorbis stream of an Ogg file. */
+typedef struct {
+    Bytes first_page, head;
+    int opus, modes;
+    uint64_t long_modes;
+    uint8_t setup[512]; /* the last bytes of the headers, as a ring */
+    int64_t setup_bytes, packets, block, pending, decoded, start, end;
+    int inside_packet, started;
+} Stream;
+
+static uint64_t setup_bits(const Stream *stream, int64_t at, int count) {
+    uint64_t value = 0;
+    while (count--) value = value << 1 | (stream->setup[(at + count) >> 3 & 511] >> ((at + count) & 7) & 1);
+    return value;
+}
+
+/* Vorbis's headers end with a count of modes, 41 bits for each, and a set bit (Vorbis I, section 4.2.4).
+ * Reading them backwards saves parsing the codebooks. */
+static void find_modes(Stream *stream) {
+    int64_t at = 8 * stream->setup_bytes - 1;
+    while (at > 0 && !setup_bits(stream, at, 1)) at--;
+    uint64_t flags = 0;
+    for (int count = 1; count <= 64 && (at -= 41) >= 6 && !setup_bits(stream, at + 1, 32); count++) {
+        flags = flags << 1 | setup_bits(stream, at, 1);
+        if ((int)setup_bits(stream, at - 6, 6) + 1 == count) stream->modes = count, stream->long_modes = flags;
+    }
+}
+
+/* What a packet decodes to (RFC 6716, section 3.1; Vorbis I, section 4.3.8). */
+static int64_t packet_samples(Stream *stream, Bytes packet, int size) {
+    if (stream->opus) {
+        int config = packet[0] >> 3, step = config & 3, code = packet[0] & 3;
+        int frame = config >= 16 ? 120 << step : config >= 12 ? 480 << (step & 1) : step == 3 ? 2880 : 480 << step;
+        return frame * (code == 0 ? 1 : code < 3 ? 2 : size > 1 ? packet[1] & 63 : 0);
+    }
+    int mask = 0;
+    while (mask < stream->modes - 1) mask = 2 * mask + 1;
+    int64_t before = stream->block, is_long = stream->long_modes >> (packet[0] >> 1 & mask) & 1;
+    stream->block = 1 << (stream->head[28] >> 4 * is_long & 15);
+    return before ? (before + stream->block) / 4 : 0;
+}
+
+static void read_page(Stream *stream, Bytes page) {
+    int headers = stream->opus ? 2 : 3;
+    Bytes body = page + 27 + page[26];
+    for (Bytes size = page + 27; size < page + 27 + page[26]; body += *size++) {
+        if (stream->packets < headers) {
+            for (int at = 0; at < *size; at++) stream->setup[stream->setup_bytes++ & 511] = body[at];
+        } else if (!stream->inside_packet) {
+            stream->pending = *size ? packet_samples(stream, body, *size) : 0;
+        }
+        if ((stream->inside_packet = *size == 255)) continue;
+        stream->decoded += stream->pending;
+        if (++stream->packets == 3 && !stream->opus) find_modes(stream);
+    }
+    int64_t position = (int64_t)little(page + 6, 8);
+    if (position < 0 || stream->packets <= headers) return;
+    if (!stream->started && position > stream->decoded) stream->start = position - stream->decoded;
+    stream->started = 1, stream->end = position;
+}
+
+/* Positions may start anywhere, and trim both ends (RFC 7845, section 4; Vorbis I, appendix A.2). */
+static Length stream_length(const Stream *stream) {
+    if (!stream->head) return UNKNOWN;
+    int64_t skip = stream->opus ? (int64_t)little(stream->head + 10, 2) : 0, span = stream->end - stream->start;
+    int64_t held = span < stream->decoded ? span : stream->decoded;
+    int64_t rate = stream->opus ? 48000 : (int64_t)little(stream->head + 12, 4);
+    return in_seconds(held > skip ? held - skip : 0, stream->end - skip, rate);
+}
+
+/* Streams that follow each other add up. Of those that run together, the first counts (RFC 3533, section 4). */
+static Length ogg(Bytes data, int64_t size) {
+    Stream stream = {0};
+    double earlier = 0;
+    for (Bytes page = data, next, end = data + size; end - page >= 27; page = next) {
+        next = page + 1;
+        if (memcmp(page, "OggS", 5) || end - page < 27 + page[26]) continue;
+        Bytes body = page + 27 + page[26];
+        int64_t bytes = 0;
+        for (Bytes each = page + 27; each < body; each++) bytes += *each;
+        if (bytes > end - body) break;
+        next = body + bytes;
+        int opus = bytes >= 19 && !memcmp(body, "OpusHead", 8), vorbis = bytes >= 30 && !memcmp(body, "\x01vorbis", 7);
+        if (page[5] & 2 && (opus || vorbis) && stream.packets != 1) {
+            earlier += stream_length(&stream).held;
+            stream = (Stream){.first_page = page, .head = body, .opus = opus};
+        }
+        if (stream.head && !memcmp(page + 14, stream.first_page + 14, 4)) read_page(&stream, page);
+    }
+    Length last = stream_length(&stream);
+    return (Length){earlier + last.held, last.claimed};
 }
 
 /* The bytes of the Layer III frame that starts here, or 0 if no whole one does. */
@@ -98,7 +215,8 @@ static Length mp3(Bytes data, int64_t size) {
     }
     const int64_t DECODER_DELAY = 529;
     if (stated >= 0 && (count != stated || padding < DECODER_DELAY)) padding = DECODER_DELAY;
-    return (Length){count * (first ? 1152 : 576) - delay - padding, rate};
+    int64_t held = count * (first ? 1152 : 576) - delay - padding;
+    return in_seconds(held, held, rate);
 }
 
 static Length length_of(Bytes data, int64_t size) {
@@ -110,7 +228,7 @@ static Length length_of(Bytes data, int64_t size) {
     }
     if (size < 44) return UNKNOWN;
     if (!memcmp(data, "RIFF", 4) && !memcmp(data + 8, "WAVE", 4)) return wav(data, size);
-    if (!memcmp(data, "fLaC", 4)) return flac(data);
+    if (!memcmp(data, "fLaC", 4)) return flac(data, size);
     return memcmp(data, "OggS", 4) ? mp3(data, size) : ogg(data, size);
 }
 
@@ -123,7 +241,7 @@ static PyObject *measure(PyObject *module, PyObject *args) {
         memcpy(span, (char *)offsets.buf + 8 * file, sizeof span);
         int inside = 0 <= span[0] && span[0] <= span[1] && span[1] <= data.len;
         Length length = inside ? length_of((Bytes)data.buf + span[0], span[1] - span[0]) : UNKNOWN;
-        memcpy((Length *)out.buf + file, length.frames > 0 && length.rate ? &length : &UNKNOWN, sizeof length);
+        memcpy((Length *)out.buf + file, length.held > 0 ? &length : &UNKNOWN, sizeof length);
     }
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&data);

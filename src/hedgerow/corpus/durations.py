@@ -2,46 +2,48 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import Branch
+from hedgerow import Branch, Store
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.corpus import sound
 from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.payloads import shape_of
-from hedgerow.errors import Conflict
+from hedgerow.errors import Conflict, NotFound
 
 ROWS_AT_ONCE = 1 << 18
 _PRODUCER, _KEY = producer_and_key(DURATION_KEY)
 
 
 def unstated(rows: pa.Table, refused: list[int]) -> pa.Table:
-    """The ids and the seconds of the clips whose `duration` is missing, or is not their length in seconds."""
-    seconds = np.concatenate([_measure(payloads) for payloads in rows["payload"].chunks])
+    """The ids and the seconds of the clips whose `duration` is missing or wrong, or whose headers mislead."""
+    seconds, misleads = map(np.concatenate, zip(*map(_measure, rows["payload"].chunks), strict=True))
     seconds[refused] = np.nan
     wanted = ~np.isnan(seconds)
     if "payload_start" in rows.column_names:  # the payload is more than the clip
         wanted &= rows["payload_start"].is_null().to_numpy()
     stated = rows["duration"] if "duration" in rows.column_names else pa.nulls(0)
     if pa.types.is_floating(stated.type) or pa.types.is_integer(stated.type):
-        wanted &= ~(abs(stated.to_numpy() - seconds) <= sound.ROUNDING_S)
-    return pa.table({"id": rows["id"], _KEY: seconds}).filter(wanted)
+        wanted &= misleads | ~(abs(stated.to_numpy() - seconds) <= sound.ROUNDING_S)
+    return pa.table({"id": rows["id"], _KEY: seconds, "misleads": misleads}).filter(wanted)
 
 
-def _measure(payloads: pa.Array) -> np.ndarray:
-    seconds = sound.lengths(payloads)
+def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    seconds, misleads = sound.lengths_and_doubts(payloads)
     for row in sound.unmeasured(payloads, seconds):
         if shape := shape_of(payloads[row].as_py()):
             seconds[row] = shape.seconds
-    return seconds
+    return seconds, misleads
 
 
 class Durations:
     """Gathers those of rows that have landed, and attaches many at once."""
 
-    def __init__(self, branch: Branch, message: str) -> None:
-        self._branch, self._message = branch, message
+    def __init__(self, store: Store, branch: Branch, message: str) -> None:
+        self._store, self._branch, self._message = store, branch, message
         self._tables: list[pa.Table] = []
         self.notes: dict[str, None] = {}
 
@@ -51,11 +53,22 @@ class Durations:
             self.flush()
 
     def flush(self) -> None:
-        tables, self._tables = self._tables, []
+        """A value that is there stays, unless it may have been taken from a header that misleads."""
+        if not self._tables:
+            return
+        table, self._tables = pa.concat_tables(self._tables), []
+        misleads, table = table["misleads"].to_numpy(), table.drop_columns("misleads")
+        self._attach(table.filter(misleads), replace=True)
         try:
-            if tables:
-                self._branch.attach(_PRODUCER, pa.concat_tables(tables), message=self._message)
+            self._attach(table := table.filter(~misleads))
         except Conflict:
             self.notes[
                 f"some durations were not recorded, since {DURATION_KEY} was changed on the branch"
             ] = None
+            with suppress(Conflict, NotFound):
+                there = self._store.snapshot(self._branch.name).get(table["id"], [DURATION_KEY])[DURATION_KEY]
+                self._attach(table.filter(there.is_null()))
+
+    def _attach(self, table: pa.Table, replace: bool = False) -> None:
+        if table:
+            self._branch.attach(_PRODUCER, table, replace=replace, message=self._message)

@@ -21,6 +21,9 @@ ROUNDING_S = 0.1  # how far a stated duration may be from a measured one: decode
 OVERSHOOT_S = 0.5  # how far a segment may run past its recording, as in Kaldi
 # An MP3 frame keeps up to 511 bytes in the frames before it, so decoding must start this much earlier.
 MP3_LEAD_FRAMES = 90 * 576
+# An encoder on a pipe cannot go back to state the length, and leaves 0 or a huge number.
+MAX_FRAMES_A_BYTE = 4096
+HEADER_BYTES = 1024
 
 _MAGIC = {
     "wav": rb"(RIFF|RF64)....WAVE",
@@ -55,13 +58,17 @@ def suffix_of(data: bytes | memoryview) -> str | None:
 
 def lengths(payloads: pa.Array) -> np.ndarray:
     """The seconds of each payload, quickly, or NaN for the rarer kinds of audio and for what is none."""
+    return lengths_and_doubts(payloads)[0]
+
+
+def lengths_and_doubts(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
+    """With whether each payload's headers claim another length."""
     _, offsets, data = payloads.buffers()
     ends = np.frombuffer(offsets, np.int32, len(payloads) + 1, 4 * payloads.offset)
-    found = np.zeros((len(payloads), 2), np.int64)
+    found = np.zeros((len(payloads), 2))
     measure(data or b"", ends.astype(np.int64), found)
-    seconds = np.full(len(found), np.nan)
-    np.divide(found[:, 0], found[:, 1], out=seconds, where=found[:, 1] > 0)
-    return seconds
+    held, claimed = found.T
+    return np.where(held > 0, held, np.nan), held != claimed
 
 
 def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
@@ -73,15 +80,15 @@ def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
     return list(map(int, rows[known.to_numpy(zero_copy_only=False)]))
 
 
-def _counted_frames(data: Any) -> int:
-    found = np.zeros(2, np.int64)
+def _counted(data: Any) -> float:
+    found = np.zeros(2)
     measure(data, np.array([0, len(data)], np.int64), found)
-    return int(found[0])
+    return float(found[0])
 
 
 @lru_cache(256)
-def _counted_frames_of_file(path: str, *_version: int) -> int:
-    return _counted_frames(np.memmap(path, mode="r"))
+def _counted_in_file(path: str, *_version: int) -> float:
+    return _counted(np.memmap(path, mode="r"))
 
 
 class _Overstated:
@@ -110,17 +117,26 @@ def _open(source: str | bytes) -> tuple[Any, Shape]:
 
     try:
         file = soundfile.SoundFile(io.BytesIO(source) if isinstance(source, bytes) else os.fsencode(source))
-        frames = file.frames
-        if file.subtype == "MPEG_LAYER_III":
-            if isinstance(source, bytes):
-                frames = _counted_frames(source) or frames
-            else:
-                info = os.stat(source)
-                frames = _counted_frames_of_file(source, info.st_size, info.st_mtime_ns) or frames
+        if isinstance(source, bytes):
+            size, seconds = len(source), _counted(source)
+        else:
+            info = os.stat(source)
+            size, seconds = info.st_size, _counted_in_file(source, info.st_size, info.st_mtime_ns)
+        frames = round(seconds * file.samplerate)
+        if frames and file.subtype == "MPEG_LAYER_III":
             if frames > file.frames:
                 file.close()
                 data = source if isinstance(source, bytes) else np.memmap(source, mode="r")
                 file = soundfile.SoundFile(_Overstated(data))
+        elif not frames and (
+            file.frames > MAX_FRAMES_A_BYTE * size or (not file.frames and size > HEADER_BYTES)
+        ):
+            file.close()
+            raise BadRow("its audio does not say how long it is")
+        elif not frames or abs(frames - file.frames) <= WHOLE_WITHIN_S * file.samplerate:
+            frames = file.frames
+        elif file.format == "FLAC":  # a seek would go by the wrong total, and by the numbers of its frames
+            file.seekable = lambda: False
     except (soundfile.SoundFileError, TypeError, OSError) as error:
         raise BadRow(f"its audio cannot be decoded ({getattr(error, 'error_string', error)})") from None
     return file, Shape(file.samplerate, frames, file.channels)
@@ -166,13 +182,21 @@ def cut(source: str | bytes, segment: Segment) -> bytes | None:
         frames = min(round((end - start) * shape.rate), shape.frames - first)
         lead = min(first, MP3_LEAD_FRAMES) if file.format == "MP3" else 0
         try:
-            file.seek(first - lead)
+            _skip(file, first - lead)
             samples = _read_samples(file, lead + frames)[lead:]  # in one read: soundfile seeks after each
         except RuntimeError as error:
             raise BadRow(f"its recording is damaged ({error})") from None
         if len(samples) == 0 or len(samples) < frames - ROUNDING_S * shape.rate:
             raise BadRow("its recording holds no audio at that time")
         return _wav(samples[:, channels], shape.rate)
+
+
+def _skip(file: Any, frames: int) -> None:
+    if file.seekable():
+        file.seek(frames)
+        return
+    for done in range(0, frames, 1 << 20):
+        file.read(min(1 << 20, frames - done), "int16")
 
 
 def _read_samples(file: Any, frames: int) -> Any:

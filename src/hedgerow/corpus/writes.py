@@ -59,7 +59,7 @@ def import_corpus(
     tally.advance(0)
     has_audio = settings.audio and corpus.has_audio
     items = with_payloads(corpus, jobs, corpus.bounds) if has_audio else corpus
-    durations = Durations(branch, message)
+    durations = Durations(store, branch, message)
 
     def write(table: pa.Table) -> _Written:
         commits, refused = _write_rows(branch, table, replace, message)
