@@ -54,7 +54,7 @@ def test_a_file_is_known_however_its_path_is_written(lab):
 @pytest.mark.parametrize(
     "files",
     [
-        {"txt/s1/c1.txt": "Please call Stella."},
+        {"txt/s1/c1_said.txt": "Please call Stella."},
         {"wav/s1/c1.TextGrid": 'text = "hello"'},
         {"prompts.data": '( c1 "Hello there" )\n( c2 "Goodbye" )\n'},
         {"transcript/all.txt": "c1 你好\nc2 再见\n"},

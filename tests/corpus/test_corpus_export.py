@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from corpora import decode, encode, jsonl, ramp, wav
 
-from hedgerow import AlreadyExists
+from hedgerow import AlreadyExists, InvalidInput
 from hedgerow.corpus import export_snapshot, import_corpus
 
 IDS = ["../../escape", "/abs/x.1", "x.1", "X.1", "x%2E1", "__meta__", "é \n\x1b", "." * 1000]
@@ -113,3 +113,32 @@ def test_shar_written_by_lhotse_is_imported_and_exported(lab, export, tmp_path):
     [back] = lhotse.CutSet.from_file(export("lhotse", "shar") / "cuts.jsonl.gz")
     lhotse.validate(back, read_data=True)
     assert (back.supervisions[0].start, back.supervisions[0].alignment["word"][0].symbol) == (0.1, "hi")
+
+
+def transcripts(folder):
+    return [json.loads(line).get("text") for line in (folder / "manifest.jsonl").read_text().splitlines()]
+
+
+@pytest.mark.parametrize("column", ["text_tn", "Transcript (clean)", "normalizedText"])
+def test_a_transcript_is_known_by_its_name_beside_another_corpus(lab, export, column):
+    rows = {"id": ["z"], "payload": [wav()], column: ["Good day."], "text_id": ["a b"], "title": ["A show"]}
+    lab.store.branch("main").import_rows(rows)
+    assert sorted(transcripts(export("nemo"))) == sorted([*IDS, "Good day."])
+
+
+@pytest.mark.parametrize("format", ["lhotse", "nemo"])
+@pytest.mark.parametrize(
+    "columns", [{"said": ["Good day."]}, {"label": ["你好"]}, {"text_a": ["yes"], "text_b": ["YES"]}]
+)
+def test_words_that_may_be_the_transcript_stop_a_manifest(lab, export, tmp_path, format, columns):
+    lab.store.create_branch("other").import_rows({"id": ["a"], "payload": [wav()]} | columns)
+    with pytest.raises(InvalidInput, match=f"'{min(columns)}'.*--text-column"):
+        export(format, "other")
+    assert not (tmp_path / "deep").exists()
+    export(format, "other", text_column="")
+    assert lab.report.added == 1
+
+
+def test_clips_with_labels_alone_are_exported(lab, export):
+    lab.load({"dog/my dog.wav": wav(), "t.csv": "path,label\ndog/my dog.wav,dog\n"}, into="sounds")
+    assert transcripts(export("nemo", "sounds")) == [None]

@@ -157,7 +157,7 @@ def attach(
     "-c", "--column", "columns", multiple=True, help="Besides id and payload, only this. Can be repeated."
 )
 @click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
-@click.option("--text-column", metavar="NAME", help="The column or key that is the transcript.")
+@click.option("--text-column", metavar="NAME", help="The column or key that is the transcript; '' for none.")
 @click.option("--shard-mib", type=click.IntRange(1), default=512, help="Size of each shard. Default: 512.")
 @store_option
 @json_option

@@ -3,19 +3,26 @@
 from __future__ import annotations
 
 import os
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hedgerow import Snapshot
+from hedgerow.api.column_names import is_key_column
 from hedgerow.corpus.manifests import PLACE_COLUMNS
 from hedgerow.corpus.model import Problem, Report, Tally
+from hedgerow.corpus.names import TEXT_COLUMNS, is_named_text, is_text_column
 from hedgerow.corpus.writers import WRITERS, Output
 from hedgerow.errors import AlreadyExists, InvalidInput
 from hedgerow.filters import Where
 
 SLICE_ROWS = 1024
+# Two words, or two letters of a script that has no spaces. Not JSON.
+_WORDS = r"^[^{]*\pL[\pP\pM]* +[\pP<]*\pL|^[^{]*[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}\p{Lao}\p{Khmer}]{2}"
 
 
 def export_snapshot(
@@ -30,7 +37,10 @@ def export_snapshot(
     on_problem: Callable[[Problem], object] | None = None,
     on_progress: Callable[[Report], object] | None = None,
 ) -> Report:
-    """Exports into a new or empty folder. Check `left_out` in the report: a manifest needs audio."""
+    """Exports into a new or empty folder. Check `left_out` in the report: a manifest needs audio.
+
+    A `text_column` of "" says that the samples have no transcript.
+    """
     if format not in WRITERS:
         raise InvalidInput(f"unknown format {format!r}; the formats are {', '.join(WRITERS)}")
     folder = Path(folder)
@@ -38,8 +48,8 @@ def export_snapshot(
         raise AlreadyExists(f"{folder} is not an empty folder; an export never overwrites")
     names = snapshot.schema.names
     if text_column and (text_column not in names or snapshot.schema.field(text_column).type != pa.string()):
-        texts = ", ".join(field.name for field in snapshot.schema if field.type == pa.string())
-        raise InvalidInput(f"{text_column!r} is not a column of text; those are: {texts:.500}")
+        known = ", ".join(field.name for field in snapshot.schema if field.type == pa.string())
+        raise InvalidInput(f"{text_column!r} is not a column of text; those are: {known:.500}")
     # Without its place, a segment's transcript would be paired with its whole recording.
     implied = ["id", "payload", *(PLACE_COLUMNS if "payload_start" in names else ()), text_column or "id"]
     wanted = columns and list(dict.fromkeys([*(name for name in implied if name in names), *columns]))
@@ -48,6 +58,9 @@ def export_snapshot(
         raise InvalidInput(f"a {format} manifest needs audio, and this snapshot has no payload column")
     report = Report(format, total=snapshot.count(where=where), commit=snapshot.id)
     report.columns = {field.name: str(field.type) for field in reader.schema}
+    texts = [text_column] if text_column else []
+    if text_column is None and format in ("lhotse", "nemo"):
+        texts = _transcripts(snapshot, reader.schema, where, report)
     tally = Tally(report, on_problem, on_progress)
 
     def slices() -> Iterator[pa.RecordBatch]:
@@ -59,8 +72,42 @@ def export_snapshot(
                 tally.advance(len(part) - (report.left_out - left_out))
 
     folder.mkdir(parents=True, exist_ok=True)
-    output = Output(folder.absolute(), shard_bytes, tally, text_column)
+    output = Output(folder.absolute(), shard_bytes, tally, text_column or None, texts)
     WRITERS[format](reader.schema, slices(), output)
     output.publish()
     report.added = report.done - report.left_out
     return report
+
+
+def _transcripts(snapshot: Snapshot, schema: pa.Schema, where: Where | None, report: Report) -> list[str]:
+    """The columns that hold transcripts, best first. Raises if samples without one have words in another."""
+    names = [field.name for field in schema if field.type == pa.string()]
+    usual = [name for wanted in TEXT_COLUMNS for name in names if name.lower() == wanted]
+    others = [
+        name for name in names if name not in usual and (is_named_text(name) or not is_text_column(name))
+    ]
+    filled, worded, beside = Counter[str](), Counter[str](), set()
+    for batch in snapshot.scan(usual + others, where=where) if others else ():
+        bare = np.ones(len(batch), bool)
+        for name in usual:
+            bare &= batch[name].is_null().to_numpy(zero_copy_only=False)
+        for name in others:
+            values = batch[name].filter(bare).drop_null()
+            filled[name] += len(values)
+            worded[name] += pc.match_substring_regex(values, _WORDS).true_count
+            if len(values) < len(batch) - batch[name].null_count:
+                beside.add(name)  # of a transcript, so it is something else
+    others = [name for name in others if filled[name] and name not in beside]
+    named = list(filter(is_named_text, others))
+    wordy = [name for name in others if 2 * worded[name] > filled[name]]
+    if len(named) == 1 and named[0] in wordy and not is_key_column(named[0]):
+        report.notes.append(f"the transcript is {named[0]!r}; to choose another, use --text-column")
+        return usual + named
+    if doubtful := named or wordy:
+        raise InvalidInput(
+            f"the transcript may be {' or '.join(map(repr, doubtful)):.500}; "
+            "name it with --text-column, or use --text-column '' if there is none"
+        )
+    if not usual:
+        report.notes.append("the samples have no transcript; if a column holds it, use --text-column")
+    return usual

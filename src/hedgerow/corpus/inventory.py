@@ -19,7 +19,7 @@ from hedgerow.corpus import sound, tree
 from hedgerow.corpus.formats import TARS, parquet
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, Chunk, Command, Problem, Reading, Span, recording_of
-from hedgerow.corpus.names import TEXT_COLUMNS, is_audio_file, is_checksum
+from hedgerow.corpus.names import is_audio_file, is_checksum, is_named_text
 from hedgerow.errors import InvalidInput
 
 NAMES_SHOWN = 20  # for each suffix; the rest are counted
@@ -121,11 +121,14 @@ class Inventory:
         lines = {path: _lines(path) for path in paths}
         if not any(lines[path] or _is_named_transcripts(path) for path in paths):
             return None
-        titles = {path: {Path(path).stem, Path(path).name.partition(".")[0]} for path in paths}
-        wanted = {tree.stem(word) for said in lines.values() for line in said for word in line}.union(
-            *titles.values()
-        )
-        bare = {name if name in wanted else "" for chunk in chunks for name in _without_text(chunk)}
+        titles = {path: Path(path).stem.lower() for path in paths}
+        words = {tree.stem(word) for said in lines.values() for line in said for word in line}
+        whole, starts = set(titles.values()), set[str]().union(*map(_starts, titles.values()))
+        bare, begin, begun = set(), set(), set()  # titles begin a clip's name, or are begun by it
+        for name in (name for chunk in chunks for name in _without_text(chunk)):
+            bare.add(name if name in words else "")
+            begin |= whole & _starts(name.lower())
+            begun |= starts & {name.lower()}
         for path, said in lines.items() if bare else ():
             about = [line for line in said if not bare.isdisjoint(map(tree.stem, line))]
             with_words = sum(any(map(str.isalpha, line - bare)) for line in about)
@@ -134,7 +137,7 @@ class Inventory:
             )
             if (
                 _is_named_transcripts(path)
-                or (said and titles[path] & bare)
+                or (said and (titles[path] in begin or _starts(titles[path]) & begun))
                 or (with_words and 2 * with_words >= len(said))
                 or (names_clips and Path(path) in self._reading.refused)
             ):
@@ -196,6 +199,11 @@ def _may_be_transcripts(path: str) -> bool:
     return name[:1] not in ("", ".") and not _NO_TRANSCRIPTS.fullmatch(name)
 
 
+def _starts(name: str) -> set[str]:
+    """`a_1` and `a_1_mic2` are both starts of the second."""
+    return {name[: end.start()] for end in re.finditer(r"(?<=.)(?:[-_. ]|$)", name)}
+
+
 def _is_named_transcripts(path: str) -> bool:
     return re.search(r"(?i)transcript|\btrans\b", os.path.basename(path)) is not None
 
@@ -216,7 +224,7 @@ def _without_text(chunk: Chunk | Problem) -> Iterator[str]:
         return
     bare = np.ones(len(chunk), bool)
     for name in chunk.table.column_names:
-        if name.lower() in TEXT_COLUMNS:
+        if is_named_text(name):
             bare &= chunk.table[name].is_null().to_numpy()
     ids = chunk.table["id"].to_pylist() if bare.any() else []
     for row in np.flatnonzero(bare).tolist():

@@ -36,12 +36,18 @@ def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
             yield child
 
 
-def clips_under(folder: Path, options: Options) -> Iterator[str]:
+def walk(folder: Path, options: Options) -> Iterator[tuple[Path, list[str]]]:
+    """This folder and each below it, with the names of its files."""
     files, folders = listing(folder, options)
-    base = os.path.join(folder, "")
-    yield from (base + name for name in files if is_audio_file(name))
+    yield folder, files
     for child in subfolders(folder, folders):
-        yield from clips_under(child, options)
+        yield from walk(child, options)
+
+
+def clips_under(folder: Path, options: Options) -> Iterator[str]:
+    for place, files in walk(folder, options):
+        base = os.path.join(place, "")
+        yield from (base + name for name in files if is_audio_file(name))
 
 
 def has_clips(folder: Path, options: Options) -> bool:

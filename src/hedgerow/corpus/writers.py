@@ -19,7 +19,6 @@ from hedgerow.corpus import sound, stamp
 from hedgerow.corpus.json_values import to_json
 from hedgerow.corpus.manifests import NEMO_KEYS, Manifest, Sample, lhotse_cut, nemo_line
 from hedgerow.corpus.model import BadRow, Problem, Tally
-from hedgerow.corpus.names import TEXT_COLUMNS
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
 
@@ -37,6 +36,7 @@ class Output:
     shard_bytes: int
     tally: Tally
     text_column: str | None
+    texts: Sequence[str]  # the columns that may hold a manifest's transcript, best first
     _names: list[str] = field(default_factory=list)
     _clips: int = 0
 
@@ -158,15 +158,8 @@ def _write_lines(
             output.tally.leave_out(Problem(str(output.folder), 0, str(error), name))
 
 
-def _texts(schema: pa.Schema, output: Output) -> Sequence[str]:
-    if output.text_column:
-        return [output.text_column]
-    names = [field.name for field in schema if field.type == pa.string()]
-    return [name for wanted in TEXT_COLUMNS for name in names if name.lower() == wanted]
-
-
 def _write_nemo(schema: pa.Schema, batches: Batches, output: Output) -> None:
-    texts = _texts(schema, output)
+    texts = output.texts
     marks = Stamp.of(schema, NEMO_KEYS if texts == ["text"] else (*NEMO_KEYS, "text"))
     beside, path = map(output.file, (stamp.file_name("manifest.jsonl"), "manifest.jsonl"))
     with path.open("wb") as file:
@@ -180,9 +173,7 @@ def _write_lhotse(schema: pa.Schema, batches: Batches, output: Output) -> None:
     def save(sample: str, data: bytes) -> str:
         return f"{output.folder}/{output.clip(sample, data)}"
 
-    manifest = Manifest(
-        Stamp.of(schema, ["supervisions"]), _texts(schema, output), bool(output.text_column), save
-    )
+    manifest = Manifest(Stamp.of(schema, ["supervisions"]), output.texts, bool(output.text_column), save)
     beside, path = map(output.file, (stamp.file_name("cuts.jsonl.gz"), "cuts.jsonl.gz"))
     with gzip.GzipFile(path, "wb", compresslevel=4, mtime=0) as file:
         _write_lines(file, batches, output, manifest, lhotse_cut)

@@ -1,15 +1,17 @@
-"""A folder of audio files, perhaps with a transcript or a JSON object beside each."""
+"""A folder of audio files, perhaps with a transcript or a JSON object for each."""
 
 from __future__ import annotations
 
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text, tree
 from hedgerow.corpus.formats.webdataset import add_field
+from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import BadRow, Item, Options, Problem, Reading, Row
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.errors import InvalidInput
@@ -21,6 +23,7 @@ SIDECARS = {
     ".lab": "text",
     ".json": "json",
 }
+_MICROPHONE = re.compile(r"[-_.]mic[-_]?\w{0,2}$")  # the same words, recorded twice
 _SPLITS = {"test": "test", "val": "validation", "dev": "dev", "eval": "eval", "train": "train"}
 _SPLIT_LIST = re.compile(rf"(?i)(?<![a-z])({'|'.join(_SPLITS)}).*\.(txt|lst|list)$")
 
@@ -57,15 +60,66 @@ def held_out_lists(folder: Path, files: list[str], options: Options) -> dict[str
     return {} if "train" in lists.values() else lists
 
 
+class _Apart:
+    """Pairs clips with the files of their name that describe them from another folder, as VCTK's txt/ does."""
+
+    def __init__(self, root: Path, options: Options, pairs: Lookup) -> None:
+        self._root, self._pairs = root, pairs
+        self._suffixes: set[str] = set()
+        self._homes: set[str] = set()  # the clips' folders that have any such file
+        for folder, files in tree.walk(root, options):
+            others = [name for name in files if name.lower().endswith(tuple(SIDECARS)) and text.is_text(name)]
+            for name in set(others).difference(*sidecars_among(files).values()) if others else ():
+                stem, suffix = _stem_and_suffix(name)
+                self._suffixes.add(suffix)
+                pairs.add(stem, True)
+                self._enter(folder, stem, suffix, os.fsencode(folder / name))
+        for folder, files in tree.walk(root, options) if self._suffixes else ():
+            for stem in self._named(filter(is_audio_file, files)):
+                self._homes.add(str(folder))
+                self._enter(folder, stem, "", os.fsencode(folder))
+
+    def _named(self, clips: Iterable[str]) -> Iterator[str]:
+        for stem in (tree.stem(clip).lower() for clip in clips if text.is_text(clip)):
+            yield from islice(filter(self._pairs.get, (stem, _MICROPHONE.sub("", stem))), 1)
+
+    def _keys(self, folder: Path, stem: str) -> list[str]:
+        """A name alone, and its path with any one folder left open."""
+        parts = folder.relative_to(self._root).parts
+        paths = ((*parts[:at], "", *parts[at + 1 :]) for at in range(len(parts)))
+        return [f"{path!a}/{stem}/" for path in (*paths, ())]
+
+    def _enter(self, folder: Path, stem: str, suffix: str, value: bytes) -> None:
+        for key in self._keys(folder, stem):
+            if not self._pairs.add(key + suffix, value) and self._pairs.get(key + suffix) != value:
+                self._pairs.put(key + suffix, False)
+
+    def describing(self, folder: Path, clip: str) -> dict[str, str]:
+        """Each file with its field. A pair counts only under a key that fits no other file or clip."""
+        found: dict[str, str] = {}
+        for stem in self._named([clip]) if str(folder) in self._homes else ():
+            keys = list(filter(self._pairs.get, self._keys(folder, stem)))
+            for suffix in sorted(self._suffixes):
+                if len(files := {self._pairs.get(key + suffix) for key in keys} - {None, False}) == 1:
+                    found[os.fsdecode(files.pop())] = SIDECARS[suffix]
+        return found
+
+
+def _stem_and_suffix(name: str) -> tuple[str, str]:
+    suffix = next(filter(name.lower().endswith, SIDECARS))
+    return tree.stem(name[: -len(suffix)]).lower(), suffix
+
+
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     if path.is_dir():
-        yield from _read_folder(path, "", reading, None)
+        with Lookup() as pairs:
+            yield from _read_folder(path, "", reading, None, _Apart(path, reading.options, pairs))
     else:
         yield Row(path.name, {}, str(path), 0)
 
 
 def _read_folder(
-    folder: Path, prefix: str, reading: Reading, splits: dict[str, str] | None
+    folder: Path, prefix: str, reading: Reading, splits: dict[str, str] | None, apart: _Apart
 ) -> Iterator[Item]:
     """`splits` holds the ids that a list above has held out."""
     files, folders = tree.listing(folder, reading.options)
@@ -87,20 +141,24 @@ def _read_folder(
                 raise BadRow("its name is not UTF-8")
             if splits is not None:
                 record["split"] = splits.get(prefix + name, rest)
-            if sidecars:
-                record |= _description(folder, sidecars.get(name.rpartition(".")[0], {}))
+            about = {base + file: field for file, field in sidecars.get(name.rpartition(".")[0], {}).items()}
+            far = apart.describing(folder, name)
+            about |= {file: field for file, field in far.items() if field not in about.values()}
+            if about:
+                reading.used.extend(about)
+                record |= _description(about)
             yield Row(prefix + name, record, base + name, 0)
         except (BadRow, OSError) as error:
             yield Problem(base + name, 0, str(error))
     yield from _orphans(base, described, [name for name in others if name not in lists], reading)
     for child in tree.subfolders(folder, folders):
-        yield from _read_folder(child, f"{prefix}{child.name}/", reading, splits)
+        yield from _read_folder(child, f"{prefix}{child.name}/", reading, splits, apart)
 
 
-def _description(folder: Path, sidecars: dict[str, str]) -> dict[str, Any]:
+def _description(sidecars: dict[str, str]) -> dict[str, Any]:
     record: dict[str, Any] = {}
     for name, field in sidecars.items():
-        add_field(record, field, (folder / name).read_bytes())
+        add_field(record, field, Path(name).read_bytes())
     return record
 
 
