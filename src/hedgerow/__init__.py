@@ -38,17 +38,20 @@ from hedgerow.util import threads  # noqa: F401
 
 if TYPE_CHECKING:
     from hedgerow.api.differences import Origin
-    from hedgerow.api.outcomes import Commit, RefInfo
+    from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Finding, RefInfo
     from hedgerow.api.report import EnrichmentReport
     from hedgerow.client.snapshot import Snapshot
     from hedgerow.client.store import Branch, Store, accept_refs, connect, restore
+    from hedgerow.enrich.protocol import RunInfo
 else:
     _MODULES = {
         "Snapshot": "client.snapshot",
         **dict.fromkeys(("Branch", "Store", "accept_refs", "connect", "restore"), "client.store"),
-        **dict.fromkeys(("Commit", "RefInfo"), "api.outcomes"),
+        **dict.fromkeys(("Checked", "Collected", "Commit", "Copied", "Finding", "RefInfo"), "api.outcomes"),
         "EnrichmentReport": "api.report",
         "Origin": "api.differences",
+        "RunInfo": "client.pickles",
+        "_unpickled": "client.session",
     }
 
     def __getattr__(name: str) -> object:
@@ -64,10 +67,14 @@ else:
 __all__ = [
     "AlreadyExists",
     "Branch",
+    "Checked",
+    "Collected",
     "Commit",
     "Conflict",
+    "Copied",
     "EnrichmentFailed",
     "EnrichmentReport",
+    "Finding",
     "HedgerowError",
     "InvalidInput",
     "NotFound",
@@ -75,6 +82,7 @@ __all__ = [
     "OpIdReused",
     "Origin",
     "RefInfo",
+    "RunInfo",
     "Snapshot",
     "Store",
     "Unauthorized",

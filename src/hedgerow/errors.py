@@ -4,44 +4,55 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
 
+from hedgerow.util.names import public
+
 if TYPE_CHECKING:
     import pyarrow as pa
 
     from hedgerow.api.report import EnrichmentReport
 
 
+@public()
 class HedgerowError(Exception):
     """The base of every error that hedgerow raises."""
 
 
+@public()
 class InvalidInput(HedgerowError):
     """The request is malformed or too large. Nothing was written."""
 
 
+@public()
 class Unauthorized(HedgerowError):
     """The token is not valid or not allowed to do this, or the branch is protected. Nothing was written."""
 
 
+@public()
 class NotFound(HedgerowError):
     """There is no such ref, commit, column or sample."""
 
 
+@public()
 class AlreadyExists(HedgerowError):
     """The name is taken."""
 
 
+@public()
 class NotMerged(HedgerowError):
     """Deleting the branch would lose commits."""
 
 
+@public()
 class OpIdReused(HedgerowError):
     """The op id was used before for a different request."""
 
 
+@public()
 class WrongStore(HedgerowError):
     """The refs and the objects do not belong together, and the message says how. Nothing was written or deleted."""
 
 
+@public()
 class Unavailable(HedgerowError):
     """No answer came in time. The operation may have happened: resubmit it under `op_id`."""
 
@@ -54,6 +65,7 @@ class Unreached(Unavailable):
     """One try could not connect, and so sent nothing. The client retries it, and never raises this."""
 
 
+@public()
 class EnrichmentFailed(HedgerowError):
     """`total` samples stay missing. `failures` gives the reason for each id, for the first 1,000."""
 
@@ -67,6 +79,7 @@ class EnrichmentFailed(HedgerowError):
         return EnrichmentFailed, (str(self), self.total, self.failures, self.report)
 
 
+@public()
 class Conflict(HedgerowError):
     """Two sides disagree on `total` rows or values, of which `cells` lists the first 1,000."""
 

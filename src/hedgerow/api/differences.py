@@ -6,6 +6,7 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
+from hedgerow.util.names import public
 
 DIFF_SCHEMA = pa.schema([(name, pa.string()) for name in ("id", "producer", "key", "change")])
 MAX_CELLS = 1 << 18
@@ -23,6 +24,7 @@ class Part(NamedTuple):
     """How many rows or values it has. Large ones count as several."""
 
 
+@public()
 class Origin(msgspec.Struct, frozen=True):
     """One write or removal of a sample's row, for which `producer`, `key` and `value` are None, or of a key."""
 

@@ -7,6 +7,7 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow import errors
+from hedgerow.util.names import public
 
 RefKind: TypeAlias = Literal["branch", "pin"]
 
@@ -25,6 +26,7 @@ _STORED_ERRORS: dict[str, type[errors.HedgerowError]] = {
 """The names under which op records and replies hold errors. They never change, and the first that fits is used."""
 
 
+@public()
 class Commit(msgspec.Struct, frozen=True, array_like=True, tag="commit"):
     """One write or merge. The counts are of rows plus attached values."""
 
@@ -82,6 +84,7 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
 Outcome: TypeAlias = Commit | RefOutcome | Failure
 
 
+@public()
 class RefInfo(msgspec.Struct, frozen=True):
     name: str
     kind: RefKind
@@ -95,6 +98,7 @@ class RefInfo(msgspec.Struct, frozen=True):
     protected: bool = False
 
 
+@public()
 class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):
     """What a full collection freed. `objects` counts the packs of commits, the segments and all else."""
 
@@ -108,6 +112,7 @@ class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):
     """It dealt with everything from before this epoch."""
 
 
+@public()
 class Copied(msgspec.Struct, frozen=True):
     """What one run of a backup or a restore sent."""
 
@@ -115,12 +120,14 @@ class Copied(msgspec.Struct, frozen=True):
     bytes: int = 0
 
 
+@public()
 class Finding(msgspec.Struct, frozen=True):
     problem: Literal["missing", "damaged"]
     object: str
     detail: str
 
 
+@public()
 class Checked(msgspec.Struct, array_like=True, tag="checked"):
     """Counts of the objects that the refs reach, and of the orphans that they do not."""
 

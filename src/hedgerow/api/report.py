@@ -2,7 +2,10 @@
 
 import msgspec
 
+from hedgerow.util.names import public
 
+
+@public()
 class EnrichmentReport(msgspec.Struct, frozen=True):
     """How many samples one worker computed, and for how many it put values on the trunk."""
 

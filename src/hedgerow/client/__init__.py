@@ -4,3 +4,5 @@ Start at `store` and `snapshot`. Each call is a request of `hedgerow.service`, w
 id until it has an answer or its time is up. It goes by way of `http` to a cluster, or of `local` to a folder.
 `reading`, `batching`, `enrich` and `admin` hold the calls that take many requests.
 """
+
+from hedgerow.client import pickles  # noqa: F401

@@ -15,6 +15,7 @@ from hedgerow.api.request import Request
 from hedgerow.client import keyring
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service.messages import Operation
+from hedgerow.util.names import public
 
 T = TypeVar("T")
 SCHEME = "hedgerow://"
@@ -104,7 +105,9 @@ def _failing_over(request: Request[Any]) -> Request[Any]:
     return msgspec.structs.replace(request, is_failover=True) if isinstance(request, Operation) else request
 
 
+@public()
 def _unpickled(target: str, ca_file: str | None, timeout: float, handle: str) -> Session:
+    """Saved pickles call it, so its name and arguments never change."""
     return Session(target, keyring.recall(target, handle), ca_file, timeout, handle)
 
 

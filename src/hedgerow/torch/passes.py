@@ -98,6 +98,9 @@ os.register_at_fork(after_in_child=_after_fork)
 
 
 class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
+    _derived: tuple[str, ...] = ()
+    """Cached properties. They go to a loader's workers, but into no pickle that may outlive this release."""
+
     def __init__(self, shard: tuple[int, int] | None) -> None:
         self._shard = shard
         self._cursor = Cursor(Point(), (0, 0))
@@ -108,13 +111,15 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
         if calling_loader():
             return vars(self) | {"_spawner": self._caller()}
         explicit = self._is_explicit and not self._cursor.is_used
-        copied = self._cursor.point, self._cursor.layout
-        return vars(self) | {"_cursor": copied, "_is_explicit": explicit, "_spawner": None}
+        copied = tuple(self._cursor.point), self._cursor.layout
+        lasting = {name: value for name, value in vars(self).items() if name not in self._derived}
+        return lasting | {"_cursor": copied, "_is_explicit": explicit, "_spawner": None}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
         if self._spawner is None:
-            self._cursor = Cursor(*state["_cursor"])
+            point, layout = state["_cursor"]
+            self._cursor = Cursor(Point(*point), layout)
 
     def _move(self, epoch: int, start: int) -> None:
         """Accelerate announces each pass by its own count from 0, which yields to what the program asked for."""
