@@ -54,3 +54,25 @@ At most settings a few of its batches were over `max_duration`.
 | each row was given once, dropping sources as they run out | The weights stop holding. |
 | it has as many rows as the sources together | Rows of a large corpus are skipped unseen. |
 | every row was given (chosen) | Small corpora repeat, which is what their weight asked for. |
+
+## Copies of a clip
+
+We missed that a source may repeat within one window. Its copies have the same length, so sorting put them side by side, and most batches held a clip twice.
+Now the sorted window is dealt into as many lanes as any clip has copies, and each lane is cut alone. A window without copies has one lane, and its old batches.
+These mixes are with 20,000 clips of log-normal length, at 300 s a batch:
+
+| small source, and its weight | batches with a clip twice, before | batches | padding |
+| --- | --- | --- | --- |
+| 5,000 at 0.5 | 94% | 864 to 870 | 0.7% to 1.3% |
+| 1,000 at 0.5 | 97% | 858 to 903 | 0.7% to 3.7% |
+| 200 at 0.05 | 49% | 452 to 462 | 1.0% to 2.2% |
+| 100 at 0.5 | 75% | 873 to 4,482 | 0.7% to 4.5% |
+
+The last row is the price: only a few of 100 clips are of like length, so batches that are half made of them must be small.
+We did not build two other ways. Cutting each clip's second copies apart, then its third, gives batches of the small source alone.
+Carrying a copy over to the next batch ends in runs of batches of one clip. Batches of a fixed size meet copies only by chance, and keep their order.
+
+A checkpoint is two plain numbers, which cannot tell us their release. Refusing them would stop every job that resumes such a mix, for ever, until it was edited.
+So the old sequence stays as `order=1`, which an old pickle takes by itself, and `seek` warns if the order matters and none was named.
+
+With fewer batches than ranks, `even` gave an empty epoch. Splitting batches would make the sequence depend on the ranks, so it raises.

@@ -20,7 +20,7 @@ torch = pytest.importorskip("torch")
 
 from torch.utils.data import DataLoader  # noqa: E402
 
-from hedgerow.torch import Batches  # noqa: E402
+from hedgerow.torch import Batches, IterableDataset  # noqa: E402
 
 MODES = [{"batch_size": 7}, {"max_duration": 100}]
 
@@ -221,6 +221,51 @@ def test_bad_arguments_are_refused(corpus):
         Batches(pin, ["x"], batch_size=1).seek(0, -1)
 
 
+@pytest.mark.parametrize(("large", "small", "weight"), [(20_000, 5000, 1), (3000, 40, 0.5), (300, 1, 0.1)])
+def test_no_batch_by_duration_holds_a_clip_twice(corpus, large, small, weight):
+    sources = [(corpus(clips(large)), 1), (corpus(clips(small), 100_000), weight)]
+    batches, before = (
+        list(Batches(sources, ["n", "duration"], max_duration=300, order=o)) for o in (None, 1)
+    )
+    rows, old_rows = ([batch["n"].tolist() for batch in each] for each in (batches, before))
+    assert all(len(set(batch)) == len(batch) for batch in rows)
+    assert any(len(set(batch)) < len(batch) for batch in old_rows)
+    assert sorted(flat(rows)) == sorted(flat(old_rows))
+    padded = [float(batch["duration"].max()) * len(batch["n"]) for batch in batches]
+    assert max(padded) <= 300 and sum(float(batch["duration"].sum()) for batch in batches) > 0.95 * sum(
+        padded
+    )
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_count_of_batches_must_name_its_order_only_where_the_order_changed(corpus, small_windows):
+    large, small, tiny = corpus(clips(900)), corpus(clips(120), 1000), corpus(clips(10), 2000)
+    changed = [(large, 3), (tiny, 1)]
+    with pytest.warns(UserWarning, match="order=1"):
+        Batches(changed, ["n"], max_duration=100).seek(0, 5)
+    Batches(changed, ["n"], max_duration=100).seek(1)
+    for order in 1, 2:
+        Batches(changed, ["n"], max_duration=100, order=order).seek(0, 5)
+    for sources, mode in (large, MODES[1]), ([(large, 3), (small, 1)], MODES[1]), (changed, MODES[0]):
+        now, before = (Batches(sources, ["n"], order=order, **mode) for order in (None, 1))
+        now.seek(0, 5)
+        assert numbers(now) == numbers(before)[5:]
+
+
+@pytest.mark.parametrize("mode", MODES, ids=str)
+def test_even_never_leaves_out_a_whole_epoch(corpus, mode):
+    pin = corpus([14.0] * 21)
+    for rank in range(4):
+        for use in [iter, len] if "batch_size" in mode else [iter]:
+            with pytest.raises(InvalidInput, match="it has 3"):
+                use(Batches(pin, ["n"], shard=(rank, 4), even=True, **mode))
+        with pytest.raises(InvalidInput, match="all 21 rows"):
+            list(IterableDataset(pin, ["n"], shard=(rank, 22), even=True))
+    batches = Batches(pin, ["n"], shard=(0, 3), even=True, **mode)
+    batches.seek(0, 2)
+    assert [len(numbers(batches)), len(numbers(batches))] == [0, 1]
+
+
 def test_the_sequence_never_changes(corpus):
     sources = [(corpus(clips(70_000)), 0.9), (corpus(clips(3000), 100_000), 0.1)]
     found = []
@@ -231,13 +276,14 @@ def test_the_sequence_never_changes(corpus):
     assert hashlib.sha256(repr(found).encode()).hexdigest()[:16] == "0d41104623e907e5"
 
 
-def test_the_store_counts_the_spills_for_all_readers(store, n, small_windows, monkeypatch):
+@pytest.mark.parametrize(("small", "order"), [(700, None), (15, 1), (15, 2)])
+def test_the_store_counts_the_spills_for_all_readers(store, n, small_windows, monkeypatch, small, order):
     monkeypatch.setattr(plan, "_SAMPLED_WINDOWS", 1)
     sources = []
-    for name, rows, weight in ("a", 3000, 2), ("b", 700, 1):
+    for name, rows, weight in ("a", 3000, 2), ("b", small, 1):
         store.create_branch(n[name]).import_rows({"id": list(map(str, range(rows))), "duration": clips(rows)})
         sources.append((store.snapshot(n[name]), weight))
-    by_duration = Batches(sources, ["id"], max_duration=60)._plan
+    by_duration = Batches(sources, ["id"], max_duration=60, order=order)._plan
     with monkeypatch.context() as patch:
         patch.setattr(plan.ByDuration, "question", lambda *_: None)
         alone = plan.Epoch(by_duration, 1)

@@ -1,7 +1,7 @@
 """Cutting clips into batches of like length."""
 
 from bisect import insort
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -53,6 +53,8 @@ class Windows(NamedTuple):
     max_duration: float
     most_rows: int
     quota: int
+    parts_copies: bool
+    """Whether the copies of a clip, from a source that repeats within a window, go to different batches."""
 
     def rows(self, number: int) -> I64:
         return self.stream.between(
@@ -72,9 +74,15 @@ class Windows(NamedTuple):
         )
 
     def batches(self, number: int, rows: I64, seconds: Seconds) -> list[I64]:
-        order = longest_first(seconds, noise(self.seed, f"window {number}", len(rows)))
-        bounds = cut(seconds[order], self.max_duration, self.most_rows, self.quota)
-        batches = [rows[order[start:stop]] for start, stop in pairwise(bounds)]
+        """Copies sort side by side, so dealing into as many lanes as any clip has copies leaves none together."""
+        places = np.arange(len(rows))
+        firsts = rows.searchsorted(rows) if self.parts_copies else places
+        order = longest_first(seconds, noise(self.seed, f"window {number}", len(rows))[firsts])
+        most_copies = int((places - firsts).max()) + 1
+        lanes = [order[lane::most_copies] for lane in range(most_copies)]
+        bounds = cut([seconds[lane] for lane in lanes], self.max_duration, self.most_rows, self.quota)
+        dealt = rows[np.concatenate(lanes)]
+        batches = [dealt[start:stop] for start, stop in pairwise(bounds)]
         return [
             batches[at] for at in np.argsort(noise(self.seed, f"batches {number}", len(batches))).tolist()
         ]
@@ -95,16 +103,21 @@ def longest_first(seconds: Seconds, chance: U64) -> I64:
     return np.argsort(-seconds * (1 + (chance >> np.uint64(11)) * (jitter / 2**53)), kind="stable")
 
 
-def cut(seconds: Seconds, max_duration: float, most_rows: int, least_batches: int) -> list[int]:
-    """Where each batch starts, then where the last ends, for clips in the order of `longest_first`."""
-    longest = np.maximum.accumulate(seconds[::-1])[::-1]
+def cut(lanes: list[Seconds], max_duration: float, most_rows: int, least_batches: int) -> list[int]:
+    """Where each batch starts, then where the last ends, with the lanes laid end to end.
+
+    Each lane is in the order of `longest_first`, and no batch spans two.
+    """
+    seconds = np.concatenate(lanes)
+    longest = np.concatenate([np.maximum.accumulate(lane[::-1])[::-1] for lane in lanes])
     bounds = [0]
-    while (start := bounds[-1]) < len(seconds):
-        rows, padded = min(most_rows, len(seconds) - start), float(longest[start])
-        if rows * padded > max_duration:
-            rows = int(max_duration / padded)
-            rows -= rows * padded > max_duration  # The division may have rounded up.
-        bounds.append(start + rows)
+    for end in accumulate(map(len, lanes)):
+        while (start := bounds[-1]) < end:
+            rows, padded = min(most_rows, end - start), float(longest[start])
+            if rows * padded > max_duration:
+                rows = int(max_duration / padded)
+                rows -= rows * padded > max_duration  # The division may have rounded up.
+            bounds.append(start + rows)
 
     # Where clips are few, full batches would span too many lengths.
     heard = np.cumsum(seconds)[-1]

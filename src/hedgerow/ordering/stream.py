@@ -32,6 +32,14 @@ class Stream:
             found.append(np.sort(_cycled(count, own_seed, low, high)) + self._firsts[source])
         return np.concatenate(found)
 
+    def may_repeat_within(self, rows: int) -> bool:
+        """Whether a stretch this long may hold a row twice. Rounding adds up to a row for each source."""
+        return any(
+            min(share, share * rows // self.length + len(self.shares)) > count
+            for count, share in zip(self._counts, self.shares, strict=True)
+            if count
+        )
+
     def divide(self, rows: I64) -> list[tuple[int, I64]]:
         """Ascending rows as positions in each source that has any."""
         parts = np.split(rows, rows.searchsorted(self._firsts[1:-1]))

@@ -33,6 +33,7 @@ class Spills(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     max_duration: float
     most_rows: _Count
     quota: _Count
+    parts_copies: bool = False
 
 
 Question: TypeAlias = Passes | Spills

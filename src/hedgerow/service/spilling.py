@@ -28,7 +28,7 @@ class Spilling:
                 f"a source needs rows, and a window from its quota to {_MOST_WINDOW_ROWS:,} of them"
             )
         self._engine, self._versions = engine, versions
-        limits = question.max_duration, question.most_rows, quota
+        limits = question.max_duration, question.most_rows, quota, question.parts_copies
         self._windows = Windows(stream, total, int(question.seed), question.column, *limits)
         self.name = blake3(msgspec.msgpack.encode(question)).hexdigest(20)
         self.parts = -(-total // WINDOWS_A_PART)

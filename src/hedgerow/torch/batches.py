@@ -1,9 +1,13 @@
 """`Batches`: one sequence of batches for any number of ranks and workers."""
 
+import warnings
 from collections.abc import Iterator, Sequence
+from functools import cached_property
 from typing import Any
 
-from hedgerow.client.batching.mixture import Mixture, Sources, positive
+import pyarrow as pa
+
+from hedgerow.client.batching.mixture import Mixture, Sources, positive, weighted
 from hedgerow.client.batching.plan import ByDuration, BySize, Epoch
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import whole_number
@@ -11,17 +15,27 @@ from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns
 from hedgerow.torch.passes import Resumable
+from hedgerow.util.names import public
 
 _BATCHES_AHEAD = 4
+_UNKNOWN_ORDER = (
+    "this mix has had another order since hedgerow 0.4.0, so a count of batches from then would repeat and skip rows."
+    " Say which order `done` counts: Batches(..., order=1) if 0.4.0 saved it, and otherwise order=2"
+)
 
 
+@public("hedgerow.torch")
 class Batches(Resumable):
     """The batches of one rank, for `DataLoader(batch_size=None)`. Each is a dict of a tensor or list for each column.
 
     `sources` is a snapshot, or a list of (snapshot, weight). An epoch is one sequence of batches, and rank r of n
     takes every nth. With `max_duration`, a batch has clips of like length, and that many seconds at most once
     padded. `even` leaves out an epoch's last step unless it has a batch for every rank.
+
+    `order` is 2 by default. 1 is the sequence of 0.4.0, where a batch by duration may hold copies of a clip.
     """
+
+    _derived = "_mixture", "_schema", "_plan"
 
     def __init__(
         self,
@@ -34,25 +48,47 @@ class Batches(Resumable):
         shuffle: int | None = 0,
         shard: tuple[int, int] | None = None,
         even: bool = False,
+        order: int | None = None,
     ) -> None:
         super().__init__(shard)
-        self._mixture = mixture = Mixture(sources)
-        self._schema = mixture.schema(columns)
-        mixture.snapshots[0].scan(shard=shard)  # This refuses a bad shard.
-        self._even = even
-        seed = None if shuffle is None else whole_number("shuffle, a seed,", shuffle, 0)
-        size = None if batch_size is None else whole_number("batch_size", batch_size, 1)
-        self._plan: BySize | ByDuration
-        if max_duration is not None:
-            self._plan = ByDuration(mixture, seed, size, positive("max_duration", max_duration), duration)
-        elif size:
-            self._plan = BySize(mixture, seed, size)
-        else:
+        if order not in (None, 1, 2):
+            raise InvalidInput(f"order must be 1 or 2, not {order!r:.80}")
+        self._sources, self._columns, self._even, self._order = weighted(sources), columns, even, order
+        self._seed = None if shuffle is None else whole_number("shuffle, a seed,", shuffle, 0)
+        self._size = None if batch_size is None else whole_number("batch_size", batch_size, 1)
+        self._max_duration = None if max_duration is None else positive("max_duration", max_duration)
+        self._duration = duration
+        # These refuse bad arguments here, rather than in a worker.
+        self._columns = self._schema.names
+        self._mixture.snapshots[0].scan(shard=shard)
+        _ = self._plan
+
+    @cached_property
+    def _mixture(self) -> Mixture:
+        return Mixture(self._sources)
+
+    @cached_property
+    def _schema(self) -> pa.Schema:
+        return self._mixture.schema(self._columns)
+
+    @cached_property
+    def _plan(self) -> BySize | ByDuration:
+        if self._max_duration is not None:
+            limits = self._size, self._max_duration, self._duration
+            return ByDuration(self._mixture, self._seed, *limits, parts_copies=self._order != 1)
+        if self._size is None:
             raise InvalidInput("Batches needs batch_size, max_duration or both")
+        return BySize(self._mixture, self._seed, self._size)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state if "_sources" in state else _from_0_4(state))
 
     def seek(self, epoch: int, done: int = 0) -> None:
         """Start the next pass after the first `done` batches of this epoch, which all ranks together have taken."""
-        self._move(epoch, whole_number("done", done, 0))
+        done = whole_number("done", done, 0)
+        if done and self._order is None and isinstance(self._plan, ByDuration) and self._plan.has_copies:
+            warnings.warn(_UNKNOWN_ORDER, stacklevel=2)
+        self._move(epoch, done)
 
     def set_epoch(self, epoch: int) -> None:
         """`seek(epoch)`, under the name that trainers call."""
@@ -68,6 +104,7 @@ class Batches(Resumable):
             raise TypeError("with max_duration, epochs differ in length: ask for count(epoch)")
         caller = self._caller()
         rank, ranks = self._place(caller)
+        self._require_a_step(Epoch(self._plan, 0), ranks)
         own, workers = range(rank, self._stop(self._plan.regular, 0, ranks), ranks), caller.loader.workers
         return self._length([len(own[worker::workers]) for worker in range(workers)])
 
@@ -75,6 +112,7 @@ class Batches(Resumable):
         rank, ranks = self._place(caller)
         first, step = start + rank + worker * ranks, ranks * caller.loader.workers
         planned = Epoch(self._plan, epoch)
+        self._require_a_step(planned, ranks)
 
         def read(numbers: range) -> Iterator[Any]:
             batches = planned.batches(numbers)
@@ -98,5 +136,28 @@ class Batches(Resumable):
         rank, ranks = self._shard or (caller.rank, caller.ranks)
         return int(rank), int(ranks)
 
+    def _require_a_step(self, planned: Epoch, ranks: int) -> None:
+        if self._even and self._plan.regular < ranks and 0 < (count := planned.count()) < ranks:
+            raise InvalidInput(
+                f"even=True would leave out the whole epoch, since {ranks} ranks need a batch each and it has"
+                f" {count}: lower batch_size or max_duration, or use fewer ranks"
+            )
+
     def _stop(self, count: int, start: int, ranks: int) -> int:
         return count - (count - start) % ranks if self._even else count
+
+
+def _from_0_4(state: dict[str, Any]) -> dict[str, Any]:
+    """That release pickled the plan, and not the arguments. Shares, taken as weights, give the same shares."""
+    mixture, schema, plan = state.pop("_mixture"), state.pop("_schema"), vars(state.pop("_plan"))
+    return state | {
+        "_sources": list(
+            zip(mixture.snapshots, [share or 1 for share in mixture.stream.shares], strict=True)
+        ),
+        "_columns": schema.names,
+        "_order": 1,
+        "_seed": plan["_seed"],
+        "_size": plan.get("_size") or plan["_most_rows"],
+        "_max_duration": plan.get("_max_duration"),
+        "_duration": plan.get("_column"),
+    }

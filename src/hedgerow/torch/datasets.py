@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import chain, islice
 from typing import Any
 
@@ -14,6 +15,7 @@ from hedgerow.filters import Where
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns, as_rows
 from hedgerow.torch.passes import Resumable
+from hedgerow.util.names import public
 
 Transform = Callable[[dict[str, Any]], Any]
 
@@ -25,7 +27,18 @@ _UNKNOWN_LAYOUT = (
 )
 
 
-class IterableDataset(Resumable):
+class _Filtered:
+    _snapshot: Snapshot
+    _where: "Where | None"
+
+    @cached_property
+    def _count(self) -> int:
+        """A pickle of 0.4.0 lacks it, and so is counted under today's rules for filters."""
+        return self._snapshot.count(where=self._where)
+
+
+@public("hedgerow.torch")
+class IterableDataset(_Filtered, Resumable):
     """A rank's rows, divided among its loader workers. The parts differ by a row at most.
 
     Each item is a dict: of one row's values, or with `batch_size`, of a tensor or list for each column. The rank
@@ -47,7 +60,7 @@ class IterableDataset(Resumable):
         transform: Transform | None = None,
     ) -> None:
         super().__init__(shard)
-        self._rows = snapshot.count(where=where)
+        self._count = snapshot.count(where=where)
         # This refuses bad arguments here, rather than in a worker.
         snapshot.scan(columns, shard, where=where, shuffle=shuffle, buffer_rows=buffer_rows)
         self._snapshot = snapshot
@@ -127,14 +140,20 @@ class IterableDataset(Resumable):
         workers = caller.loader.workers
         parts = ranks * workers
         rows = [
-            self._rows // parts
+            self._count // parts
             if self._even
-            else self._rows * (part + 1) // parts - self._rows * part // parts
+            else self._count * (part + 1) // parts - self._count * part // parts
             for part in range(rank * workers, (rank + 1) * workers)
         ]
         if by_accelerate and ranks > 1:
             raise InvalidInput(f"Accelerate would divide this shard again: drop shard=, or {LEAVE_OUT}")
-        return rank, ranks, self._whole_steps(rows, caller) if by_accelerate else rows
+        rows = self._whole_steps(rows, caller) if by_accelerate else rows
+        if self._even and self._count and not any(rows):
+            raise InvalidInput(
+                f"even=True would leave out all {self._count:,} rows, which are too few for a step of every rank"
+                " and worker: use fewer of those"
+            )
+        return rank, ranks, rows
 
     def _whole_steps(self, rows: list[int], caller: Caller) -> list[int]:
         """Accelerate drops or repeats the rows of a step that it cannot divide equally."""
@@ -145,12 +164,13 @@ class IterableDataset(Resumable):
         if (spare := sum(count % step for count in rows)) and not (self._even or loader.drop_last):
             raise InvalidInput(
                 f"Accelerate would drop or repeat rows to give {caller.ranks} ranks equal batches:"
-                f" pass even=True to leave out {spare} of {self._rows:,} rows, or {LEAVE_OUT}"
+                f" pass even=True to leave out {spare} of {self._count:,} rows, or {LEAVE_OUT}"
             )
         return [count - count % step for count in rows]
 
 
-class MapDataset(torch.utils.data.Dataset):  # type: ignore[misc]
+@public("hedgerow.torch")
+class MapDataset(_Filtered, torch.utils.data.Dataset):  # type: ignore[misc]
     """Rows by their index, each a dict. A loader reads all of a batch's rows in one request."""
 
     def __init__(
@@ -161,23 +181,23 @@ class MapDataset(torch.utils.data.Dataset):  # type: ignore[misc]
         where: "Where | None" = None,
         transform: Transform | None = None,
     ) -> None:
-        self._rows = snapshot.count(where=where)
+        self._count = snapshot.count(where=where)
         self._columns = snapshot.take([], columns).column_names
         self._snapshot = snapshot
         self._where = where
         self._transform = transform
 
     def __len__(self) -> int:
-        return self._rows
+        return self._count
 
     def __getitem__(self, index: int) -> Any:
         return self.__getitems__([index])[0]
 
     def __getitems__(self, indexes: Sequence[int]) -> list[Any]:
         for index in indexes:
-            if not -self._rows <= index < self._rows:
-                raise IndexError(f"there is no row {index} among {self._rows}")
-        positions = [int(index) % self._rows for index in indexes]
+            if not -self._count <= index < self._count:
+                raise IndexError(f"there is no row {index} among {self._count}")
+        positions = [int(index) % self._count for index in indexes]
         rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
         return list(map(self._transform, rows)) if self._transform else rows
 

@@ -21,7 +21,7 @@ class Mixture:
     """A source's share of the rows is its share of the weight. The stream ends when each has given all its rows."""
 
     def __init__(self, sources: Sources) -> None:
-        pairs = _pairs(sources)
+        pairs = weighted(sources)
         self.snapshots = [snapshot for snapshot, _ in pairs]
         counts = [snapshot.count() for snapshot in self.snapshots]
         if len(pairs) > 1 and 0 in counts:
@@ -63,7 +63,7 @@ def positive(what: str, value: object) -> float:
     return float(value)
 
 
-def _pairs(sources: object) -> list[tuple[Snapshot, float]]:
+def weighted(sources: object) -> list[tuple[Snapshot, float]]:
     if isinstance(sources, Snapshot):
         return [(sources, 1.0)]
     pairs = []

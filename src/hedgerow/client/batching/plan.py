@@ -49,10 +49,18 @@ class ByDuration:
     """A batch has clips of like length, `max_duration` at most once padded, and `batch_size` rows at most."""
 
     def __init__(
-        self, mixture: Mixture, seed: int | None, batch_size: int | None, max_duration: float, column: str
+        self,
+        mixture: Mixture,
+        seed: int | None,
+        batch_size: int | None,
+        max_duration: float,
+        column: str,
+        parts_copies: bool,
     ) -> None:
         self._mixture, self._seed, self._most_rows = mixture, seed, batch_size or _WINDOW_ROWS
-        self._max_duration, self._column = max_duration, column
+        self._max_duration, self._column, self._parts_copies = max_duration, column, parts_copies
+        self.has_copies = mixture.stream.may_repeat_within(_WINDOW_ROWS)
+        """Whether `parts_copies` can make any difference."""
         windows = -(-mixture.stream.length // _WINDOW_ROWS)
         self.may_spill = range(windows)
         self.quota = 1
@@ -84,11 +92,12 @@ class ByDuration:
         sources = [
             (snapshot.id, share) for snapshot, share in zip(snapshots, windows.stream.shares, strict=True)
         ]
-        limits = self._max_duration, min(self._most_rows, _WINDOW_ROWS), self.quota
+        limits = self._max_duration, min(self._most_rows, _WINDOW_ROWS), self.quota, self._parts_copies
         return session, Spills(sources, windows.total, str(windows.seed), self._column, *limits)
 
     def _windows(self, epoch: int) -> Windows:
-        seed, limits = _seed(self._seed, epoch) or 0, (self._max_duration, self._most_rows, self.quota)
+        seed = _seed(self._seed, epoch) or 0
+        limits = self._max_duration, self._most_rows, self.quota, self._parts_copies
         return Windows(self._mixture.stream, len(self.may_spill), seed, self._column, *limits)
 
 
