@@ -23,6 +23,11 @@ _MAX_MESSAGE_BYTES = 32 << 20
 _LARGE_BUFFER_BYTES = 128 << 10
 
 
+def no_such_request(path: str) -> InvalidInput:
+    """Clients know an earlier release by this whole answer, so its words never change."""
+    return InvalidInput(f"{path!r:.80} is not a request, or came without its length")
+
+
 def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
     return _with_table(_counted(msgspec.msgpack.encode(message)), table)
 

@@ -47,3 +47,14 @@ def test_a_node_of_another_release_gets_no_answer(shared_cluster, monkeypatch):
     monkeypatch.setattr(frames, "PROTOCOL", 1)
     with pytest.raises(hedgerow.Unavailable):
         asyncio.run(ask())
+
+
+def test_a_user_s_text_is_not_taken_for_that_answer(shared_cluster, n):
+    store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
+    store.create_branch(n.main).import_rows({"id": ["a"]})
+    for request in "Get", "Describe":
+        text = str(wire.no_such_request(wire.PATH + request))
+        with pytest.raises(hedgerow.NotFound):
+            store.snapshot(n.main).get([text])
+        with pytest.raises(hedgerow.NotFound):
+            store.snapshot(text)

@@ -67,11 +67,12 @@ class Remote:
         connection, address = self._choose(
             None if is_read or data is not None else self._thread.last, is_read
         )
+        path = wire.PATH + type(request).__name__
         try:
             timeout = SILENCE_SECONDS * self._timeout_factor
             connection = connection or Connection(address, self._tls, timeout)
             connection.silence_seconds = timeout
-            status, answer = connection.post(wire.PATH + type(request).__name__, self._token, body, deadline)
+            status, answer = connection.post(path, self._token, body, deadline)
             decoded = _decode(status, answer, request)
         except BaseException as error:
             if connection:
@@ -100,7 +101,7 @@ class Remote:
         else:
             connection.close()
         if status != HTTPStatus.OK:
-            if "is not a request" in decoded[0].message:
+            if decoded[0] == Failure.of(wire.no_such_request(path)):
                 raise InvalidInput(
                     f"{address[0]}:{address[1]} runs an earlier release of hedgerow than this client: upgrade the nodes"
                 )
