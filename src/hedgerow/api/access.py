@@ -52,9 +52,7 @@ class Caller:
 
     def require_valid(self, now: datetime) -> None:
         if self.expires and now >= self.expires:
-            raise Unauthorized(
-                f"the token {self.token!r} expired at {self.expires.isoformat(' ', 'seconds')}"
-            )
+            raise Unauthorized(f"the token {self.token!r} expired at {self.expires}")
 
     def require(self, needed: Access) -> None:
         if _RANK[self.access] < _RANK[needed]:

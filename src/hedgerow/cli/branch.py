@@ -19,7 +19,7 @@ from hedgerow.cli.options import (
     parse_age,
     store_option,
 )
-from hedgerow.cli.output import echo_json, echo_table, safe
+from hedgerow.cli.output import echo_json, echo_table, exact
 from hedgerow.client.admin.pruning import delete_merged
 
 
@@ -35,14 +35,13 @@ def _state(ref: RefInfo) -> str:
 
 
 def _select(store: Store, pattern: str, older_than: timedelta | None, merged: bool | None) -> list[RefInfo]:
-    now = datetime.now(UTC)
+    """A branch's own name means that branch, even if it holds `*`, `?` or `[`."""
+    now, branches = datetime.now(UTC), [ref for ref in store.refs() if ref.kind == "branch"]
+    named = [ref for ref in branches if ref.name == pattern]
     chosen = (
         ref
-        for ref in store.refs()
-        if ref.kind == "branch"
-        and fnmatchcase(ref.name, pattern)
-        and merged in (None, ref.merged)
-        and (older_than is None or now - ref.updated >= older_than)
+        for ref in named or (ref for ref in branches if fnmatchcase(ref.name, pattern))
+        if merged in (None, ref.merged) and (older_than is None or now - ref.updated >= older_than)
     )
     return sorted(chosen, key=lambda ref: (ref.updated, ref.name))
 
@@ -73,7 +72,7 @@ def create(
     if as_json:
         echo_json({"branch": name})
     else:
-        click.echo(f"Branch {safe(name)} is ready.")
+        click.echo(f"Branch {exact(name)} is ready.")
 
 
 @branch.command("list")
@@ -90,7 +89,7 @@ def list_(
     if as_json:
         echo_json(refs)
     else:
-        rows = [(ref.name, _state(ref), _age(ref), ref.head) for ref in refs]
+        rows = [(exact(ref.name), _state(ref), _age(ref), ref.head) for ref in refs]
         echo_table(["BRANCH", "STATE", "IDLE", "HEAD"], rows)
 
 
@@ -106,7 +105,7 @@ def delete(store: Store, name: str, force: bool, op_id: str | None, as_json: boo
     if as_json:
         echo_json({"deleted": [name]})
     else:
-        click.echo(f"Deleted {safe(name)}")
+        click.echo(f"Deleted {exact(name)}")
 
 
 @branch.command()
@@ -130,7 +129,7 @@ def prune(store: Store, pattern: str, older_than: timedelta | None, dry_run: boo
     for name in [ref.name for ref in chosen] if dry_run else delete_merged(store.session, chosen):
         deleted.append(name)
         if not as_json:
-            click.echo(f"{'Would delete' if dry_run else 'Deleted'} {safe(name)}")
+            click.echo(f"{'Would delete' if dry_run else 'Deleted'} {exact(name)}")
     if as_json:
         echo_json({"would_delete" if dry_run else "deleted": deleted})
     elif not deleted:
@@ -168,4 +167,4 @@ def _echo_protection(name: str, is_protected: bool, as_json: bool) -> None:
     if as_json:
         echo_json({"branch": name, "protected": is_protected})
     else:
-        click.echo(f"Branch {safe(name)} is {'protected' if is_protected else 'not protected'}.")
+        click.echo(f"Branch {exact(name)} is {'protected' if is_protected else 'not protected'}.")

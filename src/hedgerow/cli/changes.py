@@ -11,7 +11,7 @@ import pyarrow as pa
 from hedgerow import Commit, Snapshot, Store
 from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import describe, echo_json, echo_table, safe
+from hedgerow.cli.output import describe, echo_json, echo_table, exact, exact_time, safe
 
 _CHANGES = {"added": "+", "removed": "-", "changed": "~"}
 _VALUE_CHARACTERS = 60
@@ -44,7 +44,9 @@ def diff(store: Store, old: str, new: str, limit: int, as_json: bool) -> None:
         for column, change, count in _counts(batch):
             totals.setdefault(column, Counter())[change] += count
     if totals:
-        rows = [(name or "(rows)", *(f"{totals[name][c]:,}" for c in _CHANGES)) for name in sorted(totals)]
+        rows = [
+            (exact(name) or "(rows)", *(f"{totals[name][c]:,}" for c in _CHANGES)) for name in sorted(totals)
+        ]
         echo_table(["", *map(str.upper, _CHANGES)], rows)
     elif not as_json:
         click.echo("No row or value differs.")
@@ -61,7 +63,7 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
         if as_json:
             echo_json(origin)
             continue
-        what = safe(_column(origin.producer, origin.key)) or "row"
+        what = exact(_column(origin.producer, origin.key)) or "row"
         if origin.is_removal:
             what += " detached" if origin.producer else " removed"
         elif origin.producer:
@@ -79,12 +81,12 @@ def _column(producer: str | None, key: str | None) -> str:
 
 
 def _line(cell: dict[str, str], before: Snapshot, after: Snapshot) -> str:
-    line = f"{_CHANGES[cell['change']]} {safe(cell['id'])}"
+    line = f"{_CHANGES[cell['change']]} {exact(cell['id'])}"
     if not (column := _column(cell["producer"], cell["key"])):
         return line
     sides = {"added": [after], "removed": [before], "changed": [before, after]}[cell["change"]]
     shown = [describe(side.get([cell["id"]], [column])[0][0].as_py(), _VALUE_CHARACTERS) for side in sides]
-    return f"{line}  {safe(column)}  {' -> '.join(shown)}"
+    return f"{line}  {exact(column)}  {' -> '.join(shown)}"
 
 
 def _counts(batch: pa.RecordBatch) -> Iterator[tuple[str, str, int]]:
@@ -94,5 +96,4 @@ def _counts(batch: pa.RecordBatch) -> Iterator[tuple[str, str, int]]:
 
 
 def _signature(commit: Commit) -> str:
-    when = commit.time.isoformat(" ", "seconds")
-    return f"{commit.id}  {when}  {safe(commit.author)}  op {safe(commit.op_id)}"
+    return f"{commit.id}  {exact_time(commit.time)}  {safe(commit.author)}  op {exact(commit.op_id)}"

@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from hedgerow.cli.output import JSON_MODE, describe, echo_json, safe
+from hedgerow.cli.output import JSON_MODE, describe, echo_json, exact, safe
 from hedgerow.errors import Conflict, EnrichmentFailed, Unavailable
 
 EXIT_FAILED = 1  # 2 is click's, for a mistyped command line
@@ -26,7 +26,7 @@ def report_failure(error: Exception) -> int:
         if isinstance(error, Conflict):
             _echo_conflict(error)
         elif isinstance(error, Unavailable) and error.op_id:
-            click.echo(f"It may still have happened. Its op id is {safe(error.op_id)}", err=True)
+            click.echo(f"It may still have happened. Its op id is {exact(error.op_id)}", err=True)
     return {Conflict: EXIT_CONFLICT, Unavailable: EXIT_UNAVAILABLE}.get(type(error), EXIT_FAILED)
 
 
@@ -53,7 +53,7 @@ def _echo_conflict(conflict: Conflict) -> None:
     cells = conflict.cells.slice(0, CONFLICTS_SHOWN).to_pylist()
     for cell in cells:
         what = "/".join(filter(None, [cell["producer"], cell["key"]])) or "(the row)"
-        click.echo(f"{safe(cell['id'] or '(the schema)')}  {safe(what)}", err=True)
+        click.echo(f"{exact(cell['id'] or '(the schema)')}  {exact(what)}", err=True)
         values = _where_they_differ([describe(cell["into_value"]), describe(cell["source_value"])])
         for side, value in zip(("into", "source"), values, strict=True):
             commit = cell[f"{side}_commit"]

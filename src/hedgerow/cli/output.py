@@ -8,7 +8,7 @@ import json
 import math
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import date, time
+from datetime import date, datetime, time
 from typing import Any
 
 import click
@@ -22,6 +22,21 @@ _UNSAFE = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udff
 def safe(text: object) -> str:
     """One line of text in which anything that a terminal would act on is written as an escape."""
     return _UNSAFE.sub(lambda match: match[0].encode("unicode_escape").decode(), str(text))
+
+
+def exact(name: str) -> str:
+    """An id or a name, to be given back. One that `safe` or a table's spaces would alter is quoted for the shell."""
+    if name == safe(name).strip() and not name.startswith("$'"):
+        return name
+    quoted = name.replace("\\", "\\\\").replace("'", "\\'")
+    # To a shell, \x9b is a byte and not a character.
+    quoted = re.sub(r"[\x80-\x9f]", lambda match: f"\\u{ord(match[0]):04x}", quoted)
+    return f"$'{safe(quoted)}'"
+
+
+def exact_time(when: datetime) -> str:
+    """To the microsecond, since commits may be no further apart."""
+    return when.isoformat(" ", "microseconds")
 
 
 def describe(value: object, width: int | None = None) -> str:

@@ -10,12 +10,12 @@ import click
 from hedgerow import Commit, NotFound, Store
 from hedgerow.api.limits import short_commit_id
 from hedgerow.cli.options import Callback, json_option, parse_time, store_option
-from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, safe
+from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, exact, exact_time, safe
 
 
 def _echo_commit(commit: Commit) -> None:
     click.echo(f"commit {commit.id}{f' ({what})' if (what := _merge_of(commit)) else ''}")
-    click.echo(f"  {commit.time.isoformat(' ', 'seconds')}  {_signer(commit)}  op {safe(commit.op_id)}")
+    click.echo(f"  {exact_time(commit.time)}  {_signer(commit)}  op {exact(commit.op_id)}")
     click.echo(f"  {describe_counts(commit)}")
     for line in commit.message.split("\n") if commit.message else ():
         click.echo(f"    {safe(line)}")
@@ -24,7 +24,7 @@ def _echo_commit(commit: Commit) -> None:
 def _one_line(commit: Commit) -> str:
     parts = (
         short_commit_id(commit.id),
-        commit.time.isoformat(" ", "seconds"),
+        exact_time(commit.time),
         _signer(commit),
         _merge_of(commit),
         describe_counts(commit),
@@ -35,13 +35,13 @@ def _one_line(commit: Commit) -> str:
 
 def _merge_of(commit: Commit) -> str:
     if len(commit.parents) < 2:
-        return f"subset of {safe(commit.source)}" if commit.is_subset else ""
-    return f"merge of {safe(commit.source)}" if commit.source else "merge"
+        return f"subset of {exact(commit.source)}" if commit.is_subset else ""
+    return f"merge of {exact(commit.source)}" if commit.source else "merge"
 
 
 def _signer(commit: Commit) -> str:
     """The token comes first, since the author is whatever the client said."""
-    return f"token {safe(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
+    return f"token {exact(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
 
 
 def _time_option(name: str, meaning: str) -> Callback:
@@ -110,7 +110,7 @@ def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: boo
     echo_table(
         ["COLUMN", "COVERAGE", "TYPE"],
         [
-            (name, f"{keys[name]:,} of {rows:,}" if name in keys else "", kind)
+            (exact(name), f"{keys[name]:,} of {rows:,}" if name in keys else "", kind)
             for name, kind in columns.items()
         ],
     )
@@ -140,10 +140,10 @@ def get(
         if as_json:
             echo_json(sample)
             continue
-        click.echo(safe(sample.pop("id")))
+        click.echo(exact(sample.pop("id")))
         width = max(map(len, sample), default=0)
         for name, value in sample.items():
-            click.echo(f"  {safe(name):{width}}  {describe(value, None if columns else 1000)}")
+            click.echo(f"  {exact(name):{width}}  {describe(value, None if columns else 1000)}")
 
 
 def _save_payload(store: Store, ref: str, ids: tuple[str, ...], file: BinaryIO) -> None:

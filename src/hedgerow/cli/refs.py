@@ -8,7 +8,7 @@ import click
 
 from hedgerow import Store
 from hedgerow.cli.options import json_option, message_option, op_id_option, store_option
-from hedgerow.cli.output import counts_of, describe_counts, echo_json, echo_table, safe
+from hedgerow.cli.output import counts_of, describe_counts, echo_json, echo_table, exact, exact_time
 
 
 @click.command()
@@ -38,9 +38,9 @@ def merge(
     if as_json:
         echo_json(counts_of(commit) if dry_run else commit)
     elif dry_run:
-        click.echo(f"{safe(source)} would merge into {safe(into)}: {counts}")
+        click.echo(f"{exact(source)} would merge into {exact(into)}: {counts}")
     else:
-        click.echo(f"Merged {safe(source)} into {safe(into)} as {commit.id}: {counts}")
+        click.echo(f"Merged {exact(source)} into {exact(into)} as {commit.id}: {counts}")
 
 
 @click.command()
@@ -71,7 +71,7 @@ def pin(
         echo_json({"pin": name, "commit": snapshot.id})
     else:
         rows = "" if where is None else f": {snapshot.count():,} rows"
-        click.echo(f"Pinned {snapshot.id} as {safe(name)}{rows}")
+        click.echo(f"Pinned {snapshot.id} as {exact(name)}{rows}")
 
 
 def _list_pins(store: Store, as_json: bool) -> None:
@@ -79,5 +79,5 @@ def _list_pins(store: Store, as_json: bool) -> None:
     if as_json:
         echo_json(pins)
     else:
-        rows = [(ref.name, ref.updated.isoformat(" ", "seconds"), ref.head, ref.message) for ref in pins]
+        rows = [(exact(ref.name), exact_time(ref.updated), ref.head, ref.message) for ref in pins]
         echo_table(["PIN", "MADE", "COMMIT", "MESSAGE"], rows)

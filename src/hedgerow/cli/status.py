@@ -8,7 +8,7 @@ import click
 
 from hedgerow import Store
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import echo_json, echo_table, safe
+from hedgerow.cli.output import echo_json, echo_table, exact, safe
 
 _BRANCHES_SHOWN = 20
 
@@ -35,7 +35,7 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
         echo_json({**cluster, "runs": runs, "coverage": coverage})
         return
     covered = [
-        (ref, key, f"{count:,}", f"{it.count():,}", f"{count * 1000 // it.count() / 10:.1f}%")
+        (exact(ref), exact(key), f"{count:,}", f"{it.count():,}", f"{count * 1000 // it.count() / 10:.1f}%")
         for ref, it in snapshots.items()
         for key, count in it.keys().items()
         if it.count()
@@ -48,9 +48,9 @@ def status(store: Store, refs: tuple[str, ...], as_json: bool) -> None:
             ["ENRICHING", "PRODUCER", "KEYS", "WORKERS", "LEASED", "FAILED"],
             [
                 (
-                    run.trunk + " (filtered)" * run.filtered,
-                    run.producer,
-                    ",".join(run.keys),
+                    exact(run.trunk) + " (filtered)" * run.filtered,
+                    exact(run.producer),
+                    ",".join(map(exact, run.keys)),
                     *(f"{count:,}" for count in (run.workers, run.leased, run.failed)),
                 )
                 for run in runs

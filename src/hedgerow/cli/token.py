@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import secrets
+import shlex
 from datetime import timedelta
 
 import click
@@ -10,7 +11,7 @@ import click
 from hedgerow import InvalidInput, Store
 from hedgerow.api.request import Access
 from hedgerow.cli.options import json_option, parse_age, store_option
-from hedgerow.cli.output import echo_json, echo_table, safe
+from hedgerow.cli.output import echo_json, echo_table, exact, exact_time
 from hedgerow.client.session import Session
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token, digest_of
 
@@ -77,11 +78,11 @@ def list_(store: Store, as_json: bool) -> None:
 
 def _row(it: Token) -> tuple[str, ...]:
     return (
-        it.name,
+        exact(it.name),
         it.allows + (", can replace" if it.can_replace else ""),
-        it.created.isoformat(" ", "seconds"),
-        it.expires.isoformat(" ", "seconds") if it.expires else "never",
-        " ".join(it.refs) or "*",
+        exact_time(it.created),
+        exact_time(it.expires) if it.expires else "never",
+        shlex.join(it.refs) or "(no limit)",
     )
 
 
@@ -96,7 +97,7 @@ def revoke(store: Store, name: str, as_json: bool) -> None:
     if as_json:
         echo_json({"revoked": name})
     else:
-        click.echo(f"Revoked {safe(name)}")
+        click.echo(f"Revoked {exact(name)}")
 
 
 def _cluster(store: Store) -> Session:

@@ -6,15 +6,16 @@ from typing import TextIO
 
 import click
 
-from hedgerow import Commit, InvalidInput, Store
+from hedgerow import Commit, Store
+from hedgerow.cli.id_lists import with_ids
 from hedgerow.cli.options import Callback, json_option, message_option, op_id_option, store_option
-from hedgerow.cli.output import describe_counts, echo_json, safe
+from hedgerow.cli.output import describe_counts, echo_json, exact
 
 _from_option = click.option("--from", "branch", required=True, metavar="BRANCH", help="The branch to change.")
 _ids_file_option = click.option(
     "--ids-file",
     type=click.File(encoding="utf-8-sig"),
-    help="A file with an id on each line, or - for stdin.",
+    help="An id on each line, or a table with an id column; - for stdin.",
 )
 
 
@@ -37,10 +38,12 @@ def remove(
     as_json: bool,
 ) -> None:
     """Take samples off a branch, with their keys. Earlier commits and pins keep them."""
-    if (chosen := _ids(ids, ids_file)) is None:
+    if not ids and ids_file is None:
         raise click.UsageError("name the samples to remove, or give --ids-file")
-    commit = store.branch(branch).remove(chosen, op_id, message=message)
-    _echo(f"Removed from {branch}", commit, as_json)
+    commit = with_ids(
+        ids, ids_file, lambda chosen: store.branch(branch).remove(chosen or (), op_id, message=message)
+    )
+    _echo(f"Removed from {exact(branch)}", commit, as_json)
 
 
 @click.command()
@@ -62,8 +65,12 @@ def detach(
     as_json: bool,
 ) -> None:
     """Make some KEYs of PRODUCER, or all, absent from some samples, or all. `enrich` then computes them again."""
-    commit = store.branch(branch).detach(producer, keys or None, _ids(ids, ids_file), op_id, message=message)
-    _echo(f"Detached from {branch}", commit, as_json)
+    commit = with_ids(
+        ids,
+        ids_file,
+        lambda chosen: store.branch(branch).detach(producer, keys or None, chosen, op_id, message=message),
+    )
+    _echo(f"Detached from {exact(branch)}", commit, as_json)
 
 
 @click.command()
@@ -72,21 +79,15 @@ def detach(
 @_commit_options
 def revert(store: Store, commit: str, branch: str, message: str, op_id: str | None, as_json: bool) -> None:
     """Undo what COMMIT did, by a new commit. That one can be reverted too."""
-    _echo(f"Reverted {commit} on {branch}", store.revert(commit, branch, op_id, message=message), as_json)
-
-
-def _ids(given: tuple[str, ...], file: TextIO | None) -> list[str] | None:
-    """An empty file means no sample, never all of them."""
-    if file is None:
-        return list(given) or None
-    try:
-        return [*given, *filter(None, (line.rstrip("\r\n") for line in file))]
-    except UnicodeDecodeError:
-        raise InvalidInput(f"{file.name} is not UTF-8 text") from None
+    _echo(
+        f"Reverted {exact(commit)} on {exact(branch)}",
+        store.revert(commit, branch, op_id, message=message),
+        as_json,
+    )
 
 
 def _echo(what: str, commit: Commit, as_json: bool) -> None:
     if as_json:
         echo_json(commit)
     else:
-        click.echo(f"{safe(what)} as {commit.id}: {describe_counts(commit)}")
+        click.echo(f"{what} as {commit.id}: {describe_counts(commit)}")
