@@ -81,7 +81,7 @@ def test_checksums_and_a_readme_are_not_transcripts(lab):
 
 def test_rows_never_land_without_audio_that_is_there(lab):
     with pytest.raises(InvalidInput, match="--no-audio"):
-        lab.load({"t.csv": "id,text\na,hello\n", "wav/a.wav": "1"})
+        lab.load({"t.csv": "id,text\na,hello\n", "wav/a": wav()})
     assert lab.load({}, audio=False) == {"a": {"text": "hello"}}
 
 

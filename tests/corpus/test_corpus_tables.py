@@ -215,3 +215,52 @@ def test_a_folder_of_mixed_formats_needs_a_choice(lab):
     with pytest.raises(InvalidInput, match="--format"):
         lab.load(files)
     assert list(lab.load(files, format="jsonl")) == ["b"]
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {"t.csv": "id,wav\n7,a.wav\n7,b.wav\n"},
+        {"1.jsonl": jsonl({"key": 0, "wav": "a.wav"}), "2.jsonl": jsonl({"key": 0, "wav": "b.wav"})},
+        {"t.csv": "id,speaker\n7,ann\n7,bob\n7,cy\n"},
+    ],
+)
+def test_an_id_column_that_repeats_stops_the_import(lab, files):
+    with pytest.raises(InvalidInput, match=r"is not an id.*--id-column"):
+        lab.load(files)
+    assert lab.store.branches() == []
+    assert len(lab.load({}, audio=False, id_column="id" if "t.csv" in files else "key")) == 1
+
+
+@pytest.mark.parametrize(
+    ("table", "ids"),
+    [
+        ("segment_id,wav\nx,a.wav\ny,b.wav\n", ["x", "y"]),
+        ("sid,wav\na,a.wav\nb,b.wav\n", ["a", "b"]),
+        ("segment_id,wav\nx,a.wav\nx,b.wav\n", ["a.wav", "b.wav"]),
+        ("segment_id,wav\n0,a.wav\n1,b.wav\n", ["a.wav", "b.wav"]),
+        ("sid,wav\nann,a.wav\nbob,b.wav\n", ["a.wav", "b.wav"]),
+    ],
+)
+def test_a_clips_name_is_its_id_but_a_count_or_a_speaker_is_not(lab, table, ids):
+    assert list(lab.load({"t.csv": table}, audio=False)) == ids
+
+
+@pytest.mark.parametrize("cell", ["one\ntwo", "one\ttwo"])
+def test_a_quoted_cell_in_a_file_of_tabs(lab, cell):
+    table = f'id\ttext\na\t"{cell}"\nb\tplain\n'
+    assert lab.load({"t.tsv": table}) == {"a": {"text": cell}, "b": {"text": "plain"}}
+    lab.load({"t.tsv": table + "c\n"}, into="ragged")
+    assert "--quoting" in lab.complaints()
+
+
+def test_quotes_that_open_and_close_in_whole_rows_are_text(lab):
+    assert len(lab.load({"t.tsv": 'id\ttext\na\t"One\nb\ttwo"\n'})) == 2
+
+
+def test_a_clash_of_types_shows_both_sides(lab):
+    files = {"1.jsonl": jsonl({"id": "a", "q": "n/a"}), "2.jsonl": jsonl({"id": "b", "q": 1.5})}
+    with pytest.raises(InvalidInput, match=r"2.jsonl:1: .*1.jsonl:1"):
+        lab.load(files)
+    with pytest.raises(InvalidInput, match=r'1.5 does not fit with "n/a" on line 1'):
+        lab.load({"t.jsonl": "".join(files.values())}, "t.jsonl")

@@ -127,6 +127,10 @@ WRITTEN = {
         "rows.jsonl": '{"id": "a", "audio": "a.wav", "x": {"y": [1, 2]}}\n{"id": "b", "audio": "b.wav"}\n'
     },
     "nemo": {"rows.json": '{"audio_filepath": "a.wav", "offset": 0.1, "duration": 0.2, "text": "one"}\n'},
+    "by name": {"rows.csv": "id,text\na,one\nb,two\n"},
+    "nested": {
+        "all.json": '{"v": 1, "audios": [{"path": "a.wav", "parts": [{"sid": "u", "start": 0, "end": 0.2}]}]}'
+    },
     "kaldi": {"wav.scp": "r a.wav\n", "segments": "u r 0.1 0.3\n", "text": "u one\n", "utt2spk": "u s\n"},
 }
 

@@ -152,9 +152,13 @@ def _to_array(
             culprit = row
             break
     shown = str(_as_text(values[culprit], quote=True))[:80]
+    other = next((row for row in range(culprit) if values[row] not in (None, [], {})), None)
+    others = "its other values"
+    if other is not None:
+        others = f"{_as_text(values[other], quote=True)!s:.80} on line {lines[other]}"
     raise InvalidInput(
         f"{file}:{lines[culprit]}: column {name!r} has no one type: {shown} does not fit "
-        f"with its other values; use --type {name}=json, text or skip"
+        f"with {others}; use --type {name}=json, text or skip"
     )
 
 

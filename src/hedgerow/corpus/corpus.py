@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import io
 import os
-import zlib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
 
@@ -18,7 +17,8 @@ from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
 from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.outside import Bounds
-from hedgerow.corpus.text import is_text
+from hedgerow.corpus.repeats import Repeats
+from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.corpus.times import UNITS
 from hedgerow.corpus.types import FORCED_TYPES, Types
 from hedgerow.errors import InvalidInput
@@ -38,12 +38,15 @@ class Corpus:
         options: Options,
         existing: Mapping[str, pa.DataType],
         keys: bool = False,
+        is_ordinary: Callable[[str, tuple[str, str]], bool] = lambda *_: False,
     ) -> None:
         """`existing` is the types that the branch has."""
         _check(options)
         named = [paths] if isinstance(paths, str | os.PathLike) else paths
-        self._reading = Reading(options, Path(), {}, keys=keys)
+        self._reading = Reading(options, Path(), {}, keys=keys, is_ordinary=is_ordinary)
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
+        self._reading.manifests.extend(source.path for source in self._sources)
+        repeats = Repeats(self._reading)
         folders = [] if keys else [source.root for source in self._sources if source.in_folder]
         self.inventory = Inventory(list(dict.fromkeys(folders)), self._reading)
         self.bounds = Bounds(filter(None, [options.audio_root, *(source.root for source in self._sources)]))
@@ -61,6 +64,7 @@ class Corpus:
                 self._kept.append(item)
             if isinstance(item, Chunk):
                 self._types.observe(item)
+                repeats.enter(item)
                 has_rows = True
                 self.inventory.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
@@ -71,12 +75,13 @@ class Corpus:
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
         for name in set(options.time_columns or ()) - self._reading.columns:
             raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
+        repeats.check(self._read(final=False) if self._kept is None else self._kept)
         self.inventory.close(
             self._read(final=False) if self._kept is None else self._kept,
             silent=has_rows and not self.has_audio,
         )
         if options.audio and not self.has_audio and not keys:
-            self._reading.note("this corpus names no audio, so its rows have no payload")
+            self._reading.note("this corpus names no audio, so its rows have no payload; see --audio-root")
 
     def settle(self) -> Report:
         """Fixes the types, and starts the report."""
@@ -97,13 +102,12 @@ class Corpus:
             yield item if isinstance(item, Problem) else self._types.conform(item)
 
     def _read(self, final: bool) -> Iterator[Chunk | Problem]:
-        for name, path, root, _ in self._sources:
-            kind, reading = FORMATS[name], replace(self._reading, root=root, final=final, exact={})
+        for name, path, root, in_folder in self._sources:
+            kind = FORMATS[name]
+            reading = replace(self._reading, root=root, in_folder=in_folder, final=final, exact={})
             reading.used.append(path)
-            try:
+            with reading_of(path):
                 yield from chunks(kind.read(path, reading), path, reading, kind.untyped, kind.types)
-            except (OSError, EOFError, UnicodeError, zlib.error, pa.ArrowException) as error:
-                raise InvalidInput(f"{path}: cannot be read: {error}") from error
             self._types.exact.update(reading.exact)
 
 

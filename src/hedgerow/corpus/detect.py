@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import re
-import zlib
 from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
@@ -23,16 +22,17 @@ from hedgerow.corpus.formats import (
     transcripts,
 )
 from hedgerow.corpus.formats.folder import held_out_lists, sidecars_among
-from hedgerow.corpus.formats.jsonl import first_keys
+from hedgerow.corpus.formats.jsonl import Nesting, first_keys
 from hedgerow.corpus.formats.roles import Columns, audio_column, id_column, is_metadata, require_columns
+from hedgerow.corpus.formats.tars import first_names
 from hedgerow.corpus.model import NotManifest, Reading, Row
 from hedgerow.corpus.names import (
     SPEAKER_COLUMNS,
-    TEXT_COLUMNS,
     TRANSCRIPT_COLUMNS,
     find_column,
     is_audio_file,
     is_checksum,
+    is_named_text,
 )
 from hedgerow.corpus.times import start_column
 from hedgerow.errors import InvalidInput, NotFound
@@ -58,7 +58,8 @@ def find_sources(patterns: list[str], reading: Reading) -> list[Source]:
             raise InvalidInput(f"{path}: not a regular file; a corpus is read twice, so it cannot be a pipe")
         root = path if path.is_dir() else path.parent
         here = replace(reading, root=root)
-        found = _in_folder(path, here) if path.is_dir() else [_named_file(path, here)]
+        with text.reading_of(path):
+            found = _in_folder(path, here) if path.is_dir() else [_named_file(path, here)]
         sources += [Source(kind, file, root, path.is_dir()) for kind, file in found]
     return sources
 
@@ -74,15 +75,29 @@ def _expand(pattern: str) -> Iterator[str]:
 
 def _named_file(path: Path, reading: Reading) -> tuple[str, Path]:
     kind = reading.options.format
-    files = kaldi.files_of(path.parent) if path.name.lower().startswith(kaldi.FILES) else {}
-    if kind == "kaldi" or (kind is None and "wav.scp" in files and path in files.values()):
-        return "kaldi", kaldi.utterance_list(path.parent)
+    files = kaldi.files_of(path) if path.name.lower().startswith(kaldi.FILES) else {}
+    is_usual = "wav.scp" in files and path in files.values()
+    if kind == "kaldi" or (kind is None and (is_usual or kaldi.lists_audio(path, reading))):
+        return "kaldi", kaldi.source_of(path)
     return _detect(path, reading) if kind in (None, "audiofolder") else kind, path
+
+
+def _rank(kind: str, path: Path, reading: Reading) -> int:
+    """A tar of nothing but clips is a manifest's audio. Some lists are, beside a manifest, what it was made from."""
+    if kind == "webdataset":
+        return 0 if (names := first_names(path)) and all(map(is_audio_file, names)) else 2
+    if kind == "librispeech":
+        return 2 if tree.has_clips(path.parent, reading.options) else 1
+    return 1 if kind == "kaldi" and not path.name.lower().startswith(kaldi.FILES) else 2
 
 
 def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
     kind = reading.options.format
     found = [] if kind == "folder" else list(_manifests(root, reading))
+    if len(ranks := dict.fromkeys((kind for kind, _ in found), 0)) > 1:
+        for each, path in found:
+            ranks[each] = 2 if ranks[each] == 2 else max(ranks[each], _rank(each, path, reading))
+        found = [source for source in found if ranks[source[0]] == max(ranks.values())]
     kinds = sorted({kind for kind, _ in found})
     if len(kinds) > 1:
         examples = " and ".join(f"{kind} ({dict(found)[kind]})" for kind in kinds)
@@ -94,7 +109,9 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         or reading.keys
         or not tree.has_clips(root, reading.options)
     ):
-        raise InvalidInput(f"{root}: it holds no {f'{kind} files' if kind else 'manifest and no audio'}")
+        lacks = f"{kind} files" if kind else "manifest and no audio"
+        cause = next((f"; {cause}" for path, cause in reading.refused.items() if path.suffix != ".txt"), "")
+        raise InvalidInput(f"{root}: it holds no {lacks}{cause}")
     return [("folder", root)]
 
 
@@ -114,7 +131,7 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
     if kind in (None, "kaldi") and any(
         name.lower() in ("wav.scp", "wav.scp.txt", "wav.scp.gz") for name in others
     ):
-        return [("kaldi", kaldi.utterance_list(folder))]
+        return [("kaldi", kaldi.source_of(folder / "wav.scp"))]
     suffixes = _MANIFESTS if kind in (None, "audiofolder") else FORMATS[kind].suffixes
     names = [name for name in others if name.lower().endswith(suffixes)]
     if names and kind is None:
@@ -133,6 +150,9 @@ def _manifests_among(folder: Path, files: list[str], reading: Reading) -> list[t
     paths = list(filter(is_metadata, paths)) or ([] if kind == "audiofolder" else paths)
     kinds = [_kind_in_folder(path, reading) if kind in (None, "audiofolder") else kind for path in paths]
     found = [(each, path) for each, path in zip(kinds, paths, strict=True) if each]
+    if kind in (None, "kaldi") and all(_rank(*source, reading) < 2 for source in found):
+        lists = [folder / name for name in others if ".scp" in name.lower()]
+        found = [("kaldi", path) for path in lists if kaldi.lists_audio(path, reading)] or found
     if not found and kind is None:  # beside a manifest, tars hold its audio
         return [("webdataset", folder / name) for name in others if name.lower().endswith(TARS)]
     return _lhotse_rows(found, reading)
@@ -180,12 +200,10 @@ def _detect(path: Path, reading: Reading, in_folder: bool = False) -> str:
         return "webdataset"
     if not reading.keys and is_audio_file(path.name):
         return "folder"
-    try:
+    with text.reading_of(path):
         if text.first_character(path, reading.options) in ("{", "["):
             return _detect_json(path, reading, in_folder)
         return _detect_lines(path, reading) or _detect_delimited(path, reading, in_folder)
-    except (OSError, EOFError, UnicodeError, zlib.error) as error:
-        raise InvalidInput(f"{path}: cannot be read: {error}") from error
 
 
 def _detect_json(path: Path, reading: Reading, in_folder: bool) -> str:
@@ -201,7 +219,7 @@ def _detect_json(path: Path, reading: Reading, in_folder: bool) -> str:
             if path.name.lower().startswith("cuts.") and lhotse.shar_tar_of(path).is_file()
             else "lhotse"
         )
-    require_columns(keys, path, reading)
+    require_columns(keys := Nesting(keys, path, reading).columns, path, reading)
     if in_folder:
         _require_samples(keys, path, reading, always=text.is_keyed(path, reading.options))
     return "jsonl"
@@ -209,7 +227,7 @@ def _detect_json(path: Path, reading: Reading, in_folder: bool) -> str:
 
 def _require_samples(columns: Columns, path: Path, reading: Reading, always: bool = False) -> None:
     """A table with neither audio nor text, beside clips, is about their speakers or the like."""
-    if find_column(columns, TEXT_COLUMNS) or audio_column(columns, path, reading) or is_metadata(path):
+    if any(map(is_named_text, columns)) or audio_column(columns, path, reading) or is_metadata(path):
         return
     if always or (reading.options.audio and tree.has_clips(reading.root, reading.options)):
         raise NotManifest(f"{path}: no column names audio; if one does, use --audio-column")

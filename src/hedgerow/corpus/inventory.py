@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import os
 import re
-import tarfile
-import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
@@ -17,6 +15,7 @@ import pyarrow as pa
 
 from hedgerow.corpus import sound, tree
 from hedgerow.corpus.formats import TARS, parquet
+from hedgerow.corpus.formats.tars import first_names
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, Chunk, Command, Problem, Reading, Span, recording_of
 from hedgerow.corpus.names import is_audio_file, is_checksum, is_named_text
@@ -76,6 +75,9 @@ class Inventory:
                     self._clips.add(os.fsencode(path).decode(errors="replace"), None)
                 else:
                     self._list(path)
+        for clips in self._reading.clips.values() if self._folders else ():
+            for path in clips.unclaimed():
+                self._clips.add(os.fsencode(path).decode(errors="replace"), None)
         if self._reading.options.audio and silent and (first := next(self._clips.items(), None)):
             raise InvalidInput(
                 f"{first[0]} is audio, but no row names any; say which column does with --audio-column, "
@@ -185,12 +187,11 @@ def _holds_clips(path: str) -> bool:
     name = os.path.basename(path).lower()
     if (is_audio_file(name) and name[0] != ".") or sound.suffix_of(_start(path, 64)):
         return True
+    if name.endswith(TARS) and os.path.isfile(path):
+        return not (names := first_names(path)) or any(map(is_audio_file, names))
     try:
-        if name.endswith(TARS) and os.path.isfile(path):
-            with tarfile.open(path, "r|*") as tar:
-                return any(is_audio_file(member.name) for member in islice(tar, NAMES_SHOWN))
         return name.endswith(".parquet") and os.path.isfile(path) and parquet.holds_audio(path)
-    except (OSError, EOFError, ValueError, zlib.error, tarfile.TarError, pa.ArrowException):
+    except (OSError, ValueError, pa.ArrowException):
         return True  # it cannot be shown to hold none
 
 

@@ -38,6 +38,11 @@ class Lookup:
         row = self._db.execute("SELECT value FROM map WHERE key = ?", (key,)).fetchone()
         return row and msgspec.msgpack.decode(row[0])
 
+    def starting(self, prefix: str) -> list[Any]:
+        """The values of the keys that start so."""
+        query = "SELECT value FROM map WHERE key >= ?1 AND key < ?1 || char(0x10FFFF)"
+        return [msgspec.msgpack.decode(value) for (value,) in self._db.execute(query, (prefix,))]
+
     def items(self) -> Iterator[tuple[str, Any]]:
         """In the order of their first arrival."""
         for key, value in self._db.execute("SELECT key, value FROM map ORDER BY rowid"):

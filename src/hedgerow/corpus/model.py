@@ -73,6 +73,7 @@ class Span(msgspec.Struct, frozen=True):
     path: str
     offset: int
     size: int | None
+    unpacked: Callable[[int, int], bytes] | None = None  # reads the part, if the file is compressed
 
 
 class Command(msgspec.Struct, frozen=True):
@@ -183,6 +184,14 @@ class Reading:
     used: list[str | Path] = field(default_factory=list)  # files read besides rows' audio, for the inventory
     refused: dict[Path, str] = field(default_factory=dict)  # why a file was not taken for a manifest
     clips_near: dict[Path, dict[str, list[str]]] = field(default_factory=dict)  # a cache: paths by stem
+    clips: dict[tuple[Path, bool], Any] = field(default_factory=dict)  # a cache of `Clips`
+    manifests: list[Path] = field(default_factory=list)
+    in_folder: bool = False  # the user named the root
+    guessed_ids: dict[str, tuple[str, str | None]] = field(
+        default_factory=dict
+    )  # file -> id and audio column
+    # Whether a column, in the row with this column and value, stays an ordinary one instead of naming or holding clips.
+    is_ordinary: Callable[[str, tuple[str, str]], bool] = lambda *_: False
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
 
     def wants_audio_in(self, file: Path) -> bool:

@@ -177,8 +177,8 @@ def _read(recording: Recording) -> bytes:
             raise BadRow(reason)
         case Command(text):
             data = _run(text)
-        case Span(path, offset, size):
-            data = _read_span(path, offset, size)
+        case Span(path, offset, size, unpacked):
+            data = unpacked(offset, size or 0) if unpacked else _read_span(path, offset, size)
         case str(path):
             data = _read_span(path, 0, _file_size(path))
         case bytes():

@@ -8,6 +8,7 @@ import io
 import json
 import math
 import re
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -16,8 +17,10 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import pyarrow as pa
 
 from hedgerow.corpus.model import Options, Problem, Reading
+from hedgerow.corpus.names import AUDIO_SUFFIXES, ID_COLUMNS, is_audio_file
 from hedgerow.corpus.packing import refuse_packed
 from hedgerow.errors import InvalidInput
 
@@ -27,6 +30,9 @@ _ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
+_FIRST_CHARS = 1 << 20
+_OBJECTS = re.compile(r"\[\s*\{")
+_AUDIO_FILE = re.compile(f'(?i)({"|".join(map(re.escape, AUDIO_SUFFIXES))})"')
 _KEY = re.compile(r'("(?:[^"\\]|\\.)*+")\s*:\s*')
 
 
@@ -36,6 +42,14 @@ def _open(path: Path, options: Options) -> Iterator[io.TextIOWrapper]:
     with io.TextIOWrapper(opener(path, "rb"), options.encoding, "surrogateescape", newline="\n") as file:
         refuse_packed(path, file.buffer.peek(16))
         yield file
+
+
+@contextmanager
+def reading_of(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, EOFError, UnicodeError, zlib.error, pa.ArrowException) as error:
+        raise InvalidInput(f"{path}: cannot be read: {error}") from error
 
 
 def decode(data: bytes) -> str:
@@ -102,13 +116,40 @@ class Json(msgspec.Struct, gc=False):
 
 
 def json_objects(path: Path, options: Options) -> Iterator[Json | Problem]:
-    """The objects of JSON Lines, of one array, or of one object that is keyed by id, whatever the name."""
-    values = _elements if first_character(path, options) == "[" or is_keyed(path, options) else _json_lines
-    for item in values(path, options):
+    """The objects of JSON Lines, of one array, or of one object that holds them, whatever the name."""
+    if (start := _document_start(path, options)) is not None:
+        values = _elements(path, options, start)
+    else:
+        is_one = first_character(path, options) == "[" or is_keyed(path, options)
+        values = _elements(path, options) if is_one else _json_lines(path, options)
+    for item in values:
         if isinstance(item, Problem) or isinstance(item.value, dict):
             yield item
         else:
             yield Problem(str(path), item.line, "not a JSON object")
+
+
+def _document_start(path: Path, options: Options) -> int | None:
+    """If the file is one object with a list of recordings, where that begins. 0 if it is one recording itself."""
+    with _open(path, options) as file:
+        text = file.read(_FIRST_CHARS)
+    line, _, rest = text.removeprefix(_BOM).lstrip().partition("\n")
+    if not line.startswith("{") or (line.rstrip().endswith("}") and rest.strip()) or rest.startswith("{"):
+        return None
+    at, is_record = text.index("{") + 1, False
+    try:
+        while key := _KEY.match(text, _BETWEEN_ELEMENTS.match(text, at).end()):  # type: ignore[union-attr]
+            if _OBJECTS.match(text, key.end()):
+                if is_record:
+                    return 0 if rest.strip() and _AUDIO_FILE.search(text, 0, at) else None
+                return key.end() + 1 if _AUDIO_FILE.search(text, at) else None
+            value, at = json.JSONDecoder().raw_decode(text, key.end())
+            is_record |= key[1][1:-1].lower() in ID_COLUMNS or (
+                isinstance(value, str) and is_audio_file(value)
+            )
+    except (ValueError, RecursionError):
+        pass
+    return None
 
 
 def is_keyed(path: Path, options: Options) -> bool:
@@ -162,19 +203,25 @@ def _json_lines(path: Path, options: Options) -> Iterator[Json | Problem]:
             yield Problem(str(path), item[0], f"not one JSON object on one line: {error}")
 
 
-def _elements(path: Path, options: Options) -> Iterator[Json | Problem]:
+def _elements(path: Path, options: Options, inside: int | None = None) -> Iterator[Json | Problem]:
+    """`inside` is a `_document_start`."""
     decoder = json.JSONDecoder()
     with _open(path, options) as file:
-        text = file.read(1 << 20)
-        keyed = text.removeprefix(_BOM).lstrip().startswith("{")
-        kind, at = ("object", text.index("{") + 1) if keyed else ("array", text.index("[") + 1)
+        text = file.read(_FIRST_CHARS)
+        keyed = inside is None and text.removeprefix(_BOM).lstrip().startswith("{")
+        kind = "object" if keyed or inside == 0 else "array"
+        at = inside or (text.index("{") if inside == 0 else text.index("{" if keyed else "[") + 1)
+        if inside == 0:
+            text += file.read(MAX_RECORD_CHARS) + "]"
         line = 1 + text.count("\n", 0, at)
         while True:
             start = _BETWEEN_ELEMENTS.match(text, at).end()  # type: ignore[union-attr]
             line += text.count("\n", at, start)
             if text.startswith("}" if keyed else "]", start):
-                if (text[start + 1 :] + file.read(4096)).strip():
-                    raise InvalidInput(f"{path}:{line}: more text follows the JSON {kind}")
+                rest = (text[start + 1 :] + file.read(_FIRST_CHARS)).strip()
+                if rest and not (inside and rest.endswith("}") and not _AUDIO_FILE.search(rest)):
+                    advice = "; put each list of recordings in a file of its own" * bool(inside)
+                    raise InvalidInput(f"{path}:{line}: more text follows the JSON {kind}{advice}")
                 return
             try:
                 if keyed and not (key := _KEY.match(text, start)):
@@ -264,18 +311,28 @@ def _is_even(sample: list[str], dialect: Dialect) -> bool:
 
 
 def has_csv_quoting(path: Path, separator: str, options: Options) -> bool:
-    """Whether a CSV writer saved this file: every quote is where one would put it, and some are doubled."""
+    """Whether a CSV writer saved this file: every quote is where one would put it, and some were needed."""
     with _open(path, options) as file:  # most files have none, which whole blocks show more quickly
-        blocks = iter(lambda: file.read(1 << 20), "")
-        if not any('""' in block or block.endswith('"') for block in blocks):
+        if not any('"' in block for block in iter(lambda: file.read(1 << 20), "")):
             return False
     doubled = False
     for line in _raw_lines(path, options):
         for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
             if '"' in cell and not _QUOTED_CELL.fullmatch(cell):
-                return False
+                return cell[0] == '"' and _is_even_only_quoted(path, separator, options)
             doubled = doubled or '""' in cell[1:-1]
     return doubled
+
+
+def _is_even_only_quoted(path: Path, separator: str, options: Options) -> bool:
+    """As when a cell holds a separator or a line break."""
+    rows = csv.reader(_raw_lines(path, options), delimiter=separator, strict=True)
+    try:
+        widths = {len(row) for row in rows if "".join(row).strip()}
+    except csv.Error:
+        return False
+    lines = (line for line in _raw_lines(path, options) if line.strip())
+    return len(widths) == 1 and any(line.count(separator) + 1 not in widths for line in lines)
 
 
 def cells(path: Path, dialect: Dialect, reading: Reading) -> Iterator[tuple[int, list[str]] | Problem]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -36,12 +37,13 @@ def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
             yield child
 
 
-def walk(folder: Path, options: Options) -> Iterator[tuple[Path, list[str]]]:
-    """This folder and each below it, with the names of its files."""
-    files, folders = listing(folder, options)
-    yield folder, files
-    for child in subfolders(folder, folders):
-        yield from walk(child, options)
+def walk(folder: Path, options: Options, depth: int = -1) -> Iterator[tuple[Path, list[str]]]:
+    """This folder and each below it, with its files. A look to some `depth` passes over what it may not read."""
+    with suppress(*[OSError] * (depth >= 0)):
+        files, folders = listing(folder, options)
+        yield folder, files
+        for child in subfolders(folder, folders) if depth else ():
+            yield from walk(child, options, depth - 1)
 
 
 def clips_under(folder: Path, options: Options) -> Iterator[str]:

@@ -92,6 +92,7 @@ class _Seen:
     kind: pa.DataType  # of the typed values
     cells: dict[str, str]  # each kind of cell among the untyped ones -> where one is
     misfits: dict[pa.DataType, str] = field(default_factory=dict)  # a type -> why a value rules it out
+    place: str = ""  # of a value that gave it its `kind`
 
 
 class Types:
@@ -114,14 +115,18 @@ class Types:
                     self._rehearse(chunk, name, may_be_float="float" in seen.cells)
                 continue
             self._rehearse(chunk, name, may_be_float=pa.types.is_integer(column.type))
+            if column.type == seen.kind:
+                continue
+            place = f"{chunk.file}:{chunk.lines[max(0, pc.index(column.is_valid(), True).as_py())]}"
             try:
-                seen.kind = widen(seen.kind, column.type)
+                kind = widen(seen.kind, column.type)
             except ARROW_ERRORS:
-                line = chunk.lines[max(0, pc.index(column.is_valid(), True).as_py())]
                 raise InvalidInput(
-                    f"{chunk.file}:{line}: column {name!r} is {column.type} here, but {seen.kind} before; "
+                    f"{place}: column {name!r} is {column.type} here, but {seen.kind} at {seen.place}; "
                     f"use --type {name}=text or skip"
                 ) from None
+            if kind != seen.kind:
+                seen.kind, seen.place = kind, place
 
     def _rehearse(self, chunk: Chunk, name: str, may_be_float: bool) -> None:
         """Tries the types that the column may be given, so that a value out of range precedes every write."""

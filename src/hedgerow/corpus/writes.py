@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -15,7 +17,10 @@ from hedgerow import Branch, Commit, Store, values
 from hedgerow.corpus.corpus import Corpus, PathLike
 from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
+from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
+from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
+from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound
 from hedgerow.util.threads import Pool
 
@@ -52,7 +57,7 @@ def import_corpus(
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
     settings = Options(**options)
-    corpus = Corpus(path, settings, _column_types(store, into))
+    corpus = _corpus(store, into, path if isinstance(path, str | os.PathLike) else list(path), settings)
     report = corpus.settle()
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
@@ -123,8 +128,37 @@ def attach_file(
         for chunk in batch:
             by_keys.setdefault(tuple(chunk.table.column_names), []).append(chunk)
         for table in map(_concat, by_keys.values()):
-            _count(tally, [branch.attach(producer, table, replace=replace, message=message)], len(table))
+            try:
+                commit = branch.attach(producer, table, replace=replace, message=message)
+            except NotFound:
+                if not any(map(is_audio_file, paths := table["id"].to_pylist())):
+                    raise
+                ids = ids_of(paths, store.snapshot(into), options.get("id_prefix", ""))
+                table = table.set_column(0, "id", pa.array(ids, pa.string()))
+                commit = branch.attach(producer, table, replace=replace, message=message)
+            _count(tally, [commit], len(table))
     return report
+
+
+def _corpus(store: Store, into: str, path: PathLike | list[PathLike], options: Options) -> Corpus:
+    """A clip's name is no id if it repeats. Nor if the branch has it as a column: a rerun must give the same ids."""
+    types, repeating = _column_types(store, into), set[str]()
+
+    @cache
+    def is_stored(name: str, key: str, value: str) -> bool:
+        if name not in types or types.get(key) != pa.string():
+            return False
+        return store.snapshot(into).count(where=(pc.field(key) == value) & pc.field(name).is_valid()) > 0
+
+    while True:
+        try:
+            return Corpus(
+                path, options, types, is_ordinary=lambda name, row: name in repeating or is_stored(name, *row)
+            )
+        except NotAnId as error:
+            if error.column.lower() not in CLIP_ID_COLUMNS or error.column in repeating:
+                raise
+            repeating.add(error.column)
 
 
 def _column_types(store: Store, branch: str, prefix: str = "") -> dict[str, pa.DataType]:

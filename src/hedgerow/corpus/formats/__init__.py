@@ -19,6 +19,7 @@ from hedgerow.corpus.formats import (
     transcripts,
     webdataset,
 )
+from hedgerow.corpus.formats.tars import TARS as TARS
 from hedgerow.corpus.model import Reader
 
 
@@ -32,7 +33,6 @@ class Format:
 
 JSON = (".jsonl", ".json", ".ndjson", ".jsonl.gz", ".json.gz")
 TABLES = (".csv", ".tsv", ".csv.gz", ".tsv.gz")
-TARS = (".tar", ".tar.gz", ".tgz")
 
 FORMATS = {
     "common-voice": Format(delimited.read_common_voice, TABLES, untyped=True),

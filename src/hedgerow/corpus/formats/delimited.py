@@ -11,8 +11,9 @@ from difflib import SequenceMatcher
 from pathlib import Path
 
 from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, id_column, require_columns
-from hedgerow.corpus.locate import Locator, working_folders
+from hedgerow.corpus.locate import working_folders
 from hedgerow.corpus.model import BadRow, Item, NotManifest, Problem, Reading, Row
 from hedgerow.corpus.names import AUDIO_SUFFIXES
 from hedgerow.errors import InvalidInput
@@ -59,7 +60,7 @@ def _with_quoting(dialect: text.Dialect, path: Path, reading: Reading, literal: 
     ):
         return dialect
     if literal:
-        reading.note(f"{path}: doubled quotes were kept as text; if they are CSV quoting, use --quoting")
+        reading.note(f"{path}: quotes were kept as text; if they are CSV quoting, use --quoting")
         return dialect
     reading.note(f"{path}: its quotes were read as CSV quoting; if they are text, use --no-quoting")
     return replace(dialect, quoted=True)
@@ -84,7 +85,9 @@ def _rows(
         line, cells = item
         try:
             if len(cells) != len(names):
-                raise BadRow(f"it has {len(cells)} cells, not {len(names)}, split on {dialect.separator!r}")
+                cause = f"it has {len(cells)} cells, not {len(names)}, split on {dialect.separator!r}"
+                is_quoted = not dialect.quoted and any('"' in cell[:1] + cell[-1:] for cell in cells)
+                raise BadRow(cause + "; if its quotes enclose a cell, use --quoting" * is_quoted)
             if cells[0] in titles and first and set(cells) == titles:
                 if cells != first[1]:
                     raise InvalidInput(f"{path}:{line}: a second header has the columns in another order")
@@ -116,7 +119,7 @@ def read_table(path: Path, reading: Reading) -> Iterator[Item]:
     dialect = text.sniff(path, reading.options)
     names = header_of(dialect, path, reading)
     require_header(columns := first_values(dialect, names, path, reading), path, reading)
-    roles = Roles(columns, path, reading, Locator([path.parent], reading.options))
+    roles = Roles(columns, path, reading, Finder([path.parent], path, reading))
     return _rows(
         path,
         reading,
@@ -132,12 +135,12 @@ def read_common_voice(path: Path, reading: Reading) -> Iterator[Item]:
     names = folded(header_of(dialect, path, reading))
     if "path" not in names:
         raise InvalidInput(f"{path}: not a list of Common Voice clips: its header has no 'path'")
-    locate = Locator([tree.named(path.parent, "clips")], reading.options)
+    locate = Finder([tree.named(path.parent, "clips")], path, reading)
 
     def make(record: dict[str, str], line: int) -> Row:
         clip = record["path"]
         stem, dot, _ = clip.rpartition(".")  # the first release leaves out ".mp3"
-        return Row(stem if dot else clip, record, locate(clip if dot else f"{clip}.mp3"), line)
+        return Row(stem if dot else clip, record, locate.find(clip if dot else f"{clip}.mp3"), line)
 
     dialect = _with_quoting(dialect, path, reading, literal=True)
     return _rows(path, reading, dialect, names, make, header=not reading.options.header)
@@ -177,12 +180,11 @@ def second_and_third(rows: list[list[str]], first: str) -> Sequence[str]:
 
 
 def read_fleurs(path: Path, reading: Reading) -> Iterator[Item]:
-    locate = Locator(
-        [tree.named(tree.named(path.parent, "audio"), path.name.partition(".")[0])], reading.options
-    )
+    folder = tree.named(tree.named(path.parent, "audio"), path.name.partition(".")[0])
+    locate = Finder([folder], path, reading)
 
     def make(record: dict[str, str], line: int) -> Row:
-        return Row(os.path.splitext(record["file_name"])[0], record, locate(record["file_name"]), line)
+        return Row(os.path.splitext(record["file_name"])[0], record, locate.find(record["file_name"]), line)
 
     return _headerless(path, reading, [FLEURS_COLUMNS], "file_name", make)
 
@@ -190,26 +192,24 @@ def read_fleurs(path: Path, reading: Reading) -> Iterator[Item]:
 def read_ljspeech(path: Path, reading: Reading) -> Iterator[Item]:
     folder = tree.named(path.parent, "wavs", "wav")
     folder = Path(reading.options.audio_root or (folder if folder.is_dir() else path.parent))
-    locate = Locator([folder], reading.options)
+    locate = Finder([folder], path, reading)
     clips = tree.clips_under(folder, reading.options) if folder.is_dir() else ()
     present = {clip[clip.rindex(".") :] for clip in clips}  # in whatever case
     suffixes = sorted(present, key=lambda suffix: (AUDIO_SUFFIXES.index(suffix.lower()), suffix))
 
     def make(record: dict[str, str], line: int) -> Row:
         sample = record.pop("id")
-        if len(suffixes) == 1:
-            return Row(sample, record, locate(sample + suffixes[0]), line)
         files = (locate(sample + suffix) for suffix in suffixes)
         file = next((file for file in files if isinstance(file, str) and os.path.exists(file)), None)
-        return Row(sample, record, file or locate(f"{sample}.wav"), line)
+        return Row(sample, record, file or locate.needed(sample), line)
 
     return _headerless(path, reading, [("id", "text"), _THREE_CELLS], "id", make)
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:
-    locate = Locator([*working_folders(path), tree.named(path.parent, "wavs", "wav")], reading.options)
+    locate = Finder([*working_folders(path), tree.named(path.parent, "wavs", "wav")], path, reading)
 
     def make(record: dict[str, str], line: int) -> Row:
-        return Row(record["path"], record, locate(record["path"]), line)
+        return Row(record["path"], record, locate.find(record["path"]), line)
 
     return _headerless(path, reading, [("path",), ("path", "text"), _THREE_CELLS], "path", make)

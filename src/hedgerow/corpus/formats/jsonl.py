@@ -8,15 +8,20 @@ from pathlib import Path
 from typing import Any
 
 from hedgerow.corpus import text
-from hedgerow.corpus.formats.roles import Roles, columns_of, require_columns
-from hedgerow.corpus.locate import Locator
+from hedgerow.corpus.formats.clips import Finder
+from hedgerow.corpus.formats.roles import Roles, audio_column, columns_of, require_columns
 from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Row, Unreadable
+from hedgerow.corpus.names import CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_named_text
+from hedgerow.corpus.times import TimeColumns, start_column
 from hedgerow.errors import InvalidInput
 
 
-def rows_of(path: Path, reading: Reading, make: Callable[[dict[str, Any], int], Row]) -> Iterator[Item]:
+def rows_of(
+    path: Path, reading: Reading, make: Callable[[dict[str, Any], int], Row], nesting: Nesting | None = None
+) -> Iterator[Item]:
     """A row, or a problem, for each object of the file."""
-    for item in text.json_objects(path, reading.options):
+    items = text.json_objects(path, reading.options)
+    for item in nesting.clips(items) if nesting and nesting.key else items:
         if isinstance(item, Problem):
             yield item
             continue
@@ -38,10 +43,62 @@ def first_keys(path: Path, reading: Reading) -> dict[str, Any]:
     return columns_of(dict.fromkeys(key for record in records for key in record), records)
 
 
+class Nesting:
+    """A recording with no transcript of its own may list its clips, each with a start, and words or a name."""
+
+    def __init__(self, columns: dict[str, Any], path: Path, reading: Reading) -> None:
+        self.columns, self.key, self._path = columns, "", path
+        self._reading, audio = reading, audio_column(columns, path, reading)
+        if not audio or any(map(is_named_text, columns)) or start_column(columns):
+            return
+        lists = {name: value for name, value in columns.items() if _lists_clips(value)}
+        if (
+            len(lists) != 1
+            or reading.options.times == "ignore"
+            or lists.keys() & reading.options.types.keys()
+        ):
+            return
+        [(key, clips)] = lists.items()
+        if not reading.is_ordinary(key, (audio, str(columns[audio]))):
+            self.key = key
+            # The recording's would be taken for the clip's.
+            self._taken = {*clips[0], *TimeColumns(columns, reading).names}
+            self._taken |= {name for name in columns if name.lower() in ID_COLUMNS and name != audio}
+            self.columns = self._joined(columns, clips[0])
+
+    def _joined(self, recording: dict[str, Any], clip: dict[str, Any]) -> dict[str, Any]:
+        if type(clip.get("id")) is int:  # it counts within the recording
+            clip = {"segment_id" if name == "id" else name: value for name, value in clip.items()}
+        return {
+            f"recording_{name}" if name in self._taken or name in clip else name: value
+            for name, value in recording.items()
+            if name != self.key
+        } | clip
+
+    def clips(self, items: Iterator[text.Json | Problem]) -> Iterator[text.Json | Problem]:
+        self._reading.note(f"each of {self.key!r} is a sample; to keep them as a column, use --times ignore")
+        for item in items:
+            if isinstance(item, Problem):
+                yield item
+                continue
+            clips = item.value.get(self.key)
+            if not clips or not isinstance(clips, list) or not all(isinstance(clip, dict) for clip in clips):
+                yield Problem(str(self._path), item.line, f"it has no clips in {self.key!r}")
+                continue
+            for clip in clips:
+                yield text.Json(item.line, self._joined(item.value, clip), item.size // len(clips))
+
+
+def _lists_clips(value: Any) -> bool:
+    if not (isinstance(value, list) and value and isinstance(clip := value[0], dict) and start_column(clip)):
+        return False
+    return any(map(is_named_text, clip)) or find_column(clip, (*ID_COLUMNS, *CLIP_ID_COLUMNS)) is not None
+
+
 def read(path: Path, reading: Reading) -> Iterator[Item]:
-    usual = first_keys(path, reading)
-    require_columns(usual, path, reading)
-    locate = Locator([path.parent], reading.options)
+    nesting = Nesting(first_keys(path, reading), path, reading)
+    require_columns(usual := nesting.columns, path, reading)
+    locate = Finder([path.parent], path, reading)
     # The first lines fix the id and audio columns, so that a later line that lacks one is reported.
     first = Roles(usual, path, reading, locate)
     required = [name for name in (first.id, first.audio, *(first.times.names if first.times else ())) if name]
@@ -59,4 +116,4 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         lacks_audio = roles.audio is not None and roles.audio not in record
         return roles.row(record, line, Unreadable(f"it has no {roles.audio!r}") if lacks_audio else None)
 
-    return rows_of(path, reading, make)
+    return rows_of(path, reading, make, nesting)

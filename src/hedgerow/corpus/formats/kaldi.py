@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Iterator
 from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,7 @@ from hedgerow.corpus.model import (
     Segment,
     Span,
 )
+from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
 
@@ -32,11 +34,11 @@ _ENTRY = re.compile(r"[ \t]*([^ \t]+)[ \t]*(.*)", re.S)
 _ARCHIVE_OFFSET = re.compile(r"(.+):(\d{1,18})")
 
 
-def read(utterances: Path, reading: Reading) -> Iterator[Item]:
-    """Takes the directory's `utterance_list`."""
-    files = files_of(utterances.parent)
+def read(path: Path, reading: Reading) -> Iterator[Item]:
+    files = files_of(path)
     if "wav.scp" not in files:
-        raise InvalidInput(f"{utterances.parent}: not a Kaldi data directory: it has no wav.scp")
+        raise InvalidInput(f"{path.parent}: not a Kaldi data directory: it has no wav.scp")
+    utterances = _utterance_list(files)
     reading.used.extend(files.values())
     locate = Locator(working_folders(utterances), reading.options)
     with ExitStack() as stack:
@@ -67,15 +69,45 @@ def read(utterances: Path, reading: Reading) -> Iterator[Item]:
                 yield Problem(str(files["text"]), entry[0], f"it is not in {utterances.name}", entry[1])
 
 
-def files_of(folder: Path) -> dict[str, Path]:
-    """By their usual names. An editor may have changed the case, or added .txt."""
+def files_of(member: Path) -> dict[str, Path]:
+    """Those that go with this one, by their usual names. An editor may have changed the case, or added .txt.
+
+    Beside a list of another name, such as val_wav.scp, files with the same added words come first: val_text.txt.
+    """
+    folder = member.parent
     found = {name: tree.named(folder, name, f"{name}.txt", f"{name}.gz") for name in FILES}
+    if _is_other_list(member.name):
+        found["wav.scp"], added = member, _words(member.name) - {"wav", "audio", "scp"}
+        for file in sorted(folder.iterdir()):
+            found |= {name: file for name in FILES[1:] if _words(file.name) == {name, *added}}
     return {name: file for name, file in found.items() if file.is_file()}
 
 
-def utterance_list(folder: Path) -> Path:
-    files = files_of(folder)
-    return files.get("segments") or files.get("wav.scp") or folder / "wav.scp"
+def _words(name: str) -> set[str]:
+    return set(re.split("[-_.]", name.lower())) - {"txt", "gz"}
+
+
+def _is_other_list(name: str) -> bool:
+    return re.fullmatch(r"(?i)(?!wav\.scp).+\.scp(\.txt|\.gz)?", name) is not None
+
+
+def lists_audio(path: Path, reading: Reading) -> bool:
+    """Whether this is a wav.scp under another name. Other lists hold features or vectors."""
+    if not _is_other_list(path.name):
+        return False
+    entries = (entry for entry in islice(_entries(path, reading), 20) if not isinstance(entry, Problem))
+    words = (word for *_, rest in entries for word in rest.split())
+    return "wav" in _words(path.name) or any(map(is_audio_file, words))
+
+
+def _utterance_list(files: dict[str, Path]) -> Path:
+    return files.get("segments") or files["wav.scp"]
+
+
+def source_of(member: Path) -> Path:
+    """The file that stands for a data directory, or for a list of another name."""
+    files = files_of(member)
+    return member if _is_other_list(member.name) or "wav.scp" not in files else _utterance_list(files)
 
 
 def _entries(path: Path, reading: Reading) -> Iterator[tuple[int, str, str] | Problem]:

@@ -11,9 +11,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
+from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
 from hedgerow.corpus.json_values import from_json, to_json
-from hedgerow.corpus.locate import Locator
 from hedgerow.corpus.model import BadRow, Chunk, Item, Problem, Reading, Unreadable
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
@@ -30,7 +30,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             return
         names = [name for name in schema.names if not name.startswith("__index_level_")]
         require_columns(first_values := _first_values(file, names), path, reading)
-        roles = Roles(first_values, path, reading, Locator([path.parent], reading.options))
+        roles = Roles(first_values, path, reading, Finder([path.parent], path, reading))
         embedded = _embedded_audio(schema, roles, reading)
         roles.embedded = embedded
         if embedded and not reading.wants_audio_in(path):  # leave the bytes on disk

@@ -8,10 +8,11 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
-from hedgerow.corpus.locate import Locator
+from hedgerow.corpus import tree
+from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.model import Audio, BadRow, NotManifest, Reading, Recording, Row, Time, Timed, as_id
-from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, find_column, is_audio_file
-from hedgerow.corpus.times import TimeColumns, as_seconds
+from hedgerow.corpus.names import AUDIO_COLUMNS, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
+from hedgerow.corpus.times import TimeColumns, as_seconds, start_column
 from hedgerow.errors import InvalidInput
 
 Columns = Mapping[str, Any]  # each name, with a value from the first rows, or None
@@ -91,8 +92,17 @@ def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     if reading.options.id_column:
         return find_column(columns, [reading.options.id_column])
     preferred = ["file_name"] if is_metadata(path) else []
-    found = find_column(columns, [*preferred, *ID_COLUMNS, *AUDIO_COLUMNS[1:]])
-    return found or audio_column(columns, path, reading)
+    if found := find_column(columns, [*preferred, *ID_COLUMNS]):
+        return found
+    file = find_column(columns, AUDIO_COLUMNS[1:]) or audio_column(columns, path, reading)
+    clip = find_column(columns, CLIP_ID_COLUMNS)
+    if not file or not clip:
+        return file or clip
+    is_name = isinstance(value := columns[clip], str) and not value.isdigit()
+    is_speaker = (
+        clip.lower() == "sid" and not start_column(columns) and value != tree.stem(str(columns[file]))
+    )
+    return clip if is_name and not is_speaker and not reading.is_ordinary(clip, (clip, value)) else file
 
 
 def require_columns(columns: Columns, path: Path, reading: Reading) -> None:
@@ -108,12 +118,15 @@ def require_columns(columns: Columns, path: Path, reading: Reading) -> None:
 class Roles:
     """Makes rows from the records of one file that have these columns."""
 
-    def __init__(self, columns: Columns, path: Path, reading: Reading, locate: Locator) -> None:
+    def __init__(self, columns: Columns, path: Path, reading: Reading, locate: Finder) -> None:
         self.id = id_column(columns, path, reading)
         self.audio = audio_column(columns, path, reading)
         self.locate = locate
         self.embedded = False  # each row holds its own audio
-        times = TimeColumns(columns if self.audio else {}, reading)
+        self._by_id = not self.audio and locate.has_clips_for(columns.get(str(self.id)))
+        if self.id and not reading.options.id_column and not reading.keys:
+            reading.guessed_ids[str(path)] = self.id, self.audio
+        times = TimeColumns(columns if self.audio or self._by_id else {}, reading)
         self.times = times if times.start else None
         self._options = f"{self.audio}_opts" if f"{self.audio}_opts" in columns else None
         # Audio folders repeat their file names from one split to the next.
@@ -127,9 +140,14 @@ class Roles:
             raise BadRow("it has no id")
         sample = as_id(_file_in(record[self.id]) if self.id == self.audio != "id" else record.pop(self.id))
         audio: Audio = recording
-        if self.audio:
-            written = record.get(self.audio, sample)
-            audio = recording = self.locate(_file_in(written)) if recording is None else recording
+        if self.audio or self._by_id:
+            written = record.get(self.audio, sample) if self.audio else None
+            if recording is None and self._by_id:
+                recording = self.locate.needed(sample)
+            elif recording is None:
+                file = _file_in(written)
+                recording = self.locate(file) if self.embedded else self.locate.find(file, sample)
+            audio = recording
             if self._options and (given := _SPEECHBRAIN_OPTION.findall(str(record.get(self._options)))):
                 audio = _in_samples(recording, dict(given))
             elif isinstance(written, dict) and "path" not in written and written.keys() & {"start", "stop"}:

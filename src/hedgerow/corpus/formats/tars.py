@@ -9,6 +9,7 @@ import tarfile
 import tempfile
 import zlib
 from collections.abc import Iterator
+from itertools import islice
 from pathlib import Path
 from typing import IO, NamedTuple, Self
 
@@ -17,6 +18,7 @@ from hedgerow.corpus.packing import refuse_packed
 from hedgerow.corpus.payloads import MAX_PAYLOAD_BYTES
 from hedgerow.errors import InvalidInput
 
+TARS = (".tar", ".tar.gz", ".tgz")
 _EXTENSIONS = (tarfile.GNUTYPE_LONGNAME, tarfile.GNUTYPE_LONGLINK, tarfile.XHDTYPE, tarfile.XGLTYPE, b"X")
 _MAX_EXTENSION_BYTES = 1 << 20
 _END_BYTES = 2 * tarfile.BLOCKSIZE
@@ -58,6 +60,18 @@ def _bad_ending(rest: bytes, offset: int) -> str | None:
             "it is damaged, or was padded by tar -b and must be packed again without that"
         )
     return None
+
+
+def first_names(path: str | Path) -> list[str]:
+    """Of a tar's first files, or none if it is no tar or cannot be read."""
+    if not str(path).lower().endswith(TARS) or not os.path.isfile(path):
+        return []
+    try:
+        with tarfile.open(path, "r|*", tarinfo=_Header) as tar:
+            names = (member.name for member in islice(tar, 200) if not member.isdir())
+            return list(islice((name for name in names if os.path.basename(name)[:1] != "."), 20))
+    except (OSError, EOFError, zlib.error, *_DAMAGE):
+        return []
 
 
 class Tar:

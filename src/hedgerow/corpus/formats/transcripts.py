@@ -7,10 +7,10 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from hedgerow.corpus import text, tree
+from hedgerow.corpus.formats.clips import Finder, only
 from hedgerow.corpus.formats.delimited import second_and_third
 from hedgerow.corpus.formats.roles import segment_id
-from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Recording, Row, Segment, Unreadable
+from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Recording, Row, Segment
 from hedgerow.corpus.names import AUDIO_COLUMNS, ID_COLUMNS, TEXT_COLUMNS, find_column, is_audio_file
 from hedgerow.corpus.times import as_seconds
 from hedgerow.errors import InvalidInput
@@ -26,44 +26,38 @@ _NOT_SPEECH = "ignore_time_segment_in_scoring"
 
 
 def is_list(path: Path, lines: list[str], reading: Reading) -> bool:
-    """Whether these first lines each give the stem of a clip, in the file's folder or below, and its words."""
+    """Whether these first lines each give the stem of a clip, and its words."""
     entries = [match for line in lines if (match := _ENTRY.fullmatch(line))]
     if not entries or is_audio_file(entries[0][1]) or re.match(r"\s*\S+?\s*[|,;]", entries[0][0]):
         return False
     keys = {entry[1] for entry in entries}
-    if _LIST_NAME.search(path.name):
-        if _LIBRI_ID.fullmatch(entries[0][1]):
-            return True  # LibriSpeech's ids, even if the audio is not here
-        clips = tree.clips_under(path.parent, reading.options)
-    elif 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) > len(entries):
-        clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0])
-    else:
+    is_named = _LIST_NAME.search(path.name)
+    if is_named and _LIBRI_ID.fullmatch(entries[0][1]):
+        return True  # LibriSpeech's ids, even if the audio is not here
+    if find_column(lines[0].split("\t"), (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS)):
         return False
-    is_header = find_column(lines[0].split("\t"), (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS))
-    return not is_header and any(tree.stem(clip) in keys for clip in clips)
+    if is_named:
+        return any(map(Finder([path.parent], path, reading).knows, keys))
+    if 2 * sum(bool(re.match(r"[^\d\t]+ [^\t]+$", entry[2])) for entry in entries) <= len(entries):
+        return False
+    clips = filter(is_audio_file, tree.listing(path.parent, reading.options)[0])
+    return any(tree.stem(clip) in keys for clip in clips)
 
 
 def read_list(path: Path, reading: Reading) -> Iterator[Item]:
-    folder = Path(reading.options.audio_root or path.parent)
-    names = _columns(path, reading)
-    with Lookup() as clips:
-        for clip in filter(text.is_text, tree.clips_under(folder, reading.options)):
-            if not clips.add(tree.stem(clip), [clip]):
-                clips.put(tree.stem(clip), [*clips.get(tree.stem(clip)), clip])
-        for item in text.lines(path, reading.options):
-            if isinstance(item, Problem):
-                yield item
-            elif entry := _ENTRY.fullmatch(item[1]):
-                key, cells = entry[1], entry[2].rstrip("\t").split("\t")
-                if len(cells) > 2:
-                    yield Problem(
-                        str(path), item[0], "it has more cells than a text and a normalised text", key
-                    )
-                    continue
-                record = dict(zip(names, cells, strict=False))
-                if ids := _LIBRI_ID.fullmatch(key):
-                    record |= {"speaker": ids[1], "chapter_id": ids[2]}
-                yield Row(key, record, _only(clips.get(key) or [], key, folder), item[0], len(item[1]))
+    names, locate = _columns(path, reading), Finder([path.parent], path, reading)
+    for item in text.lines(path, reading.options):
+        if isinstance(item, Problem):
+            yield item
+        elif entry := _ENTRY.fullmatch(item[1]):
+            key, cells = entry[1], entry[2].rstrip("\t").split("\t")
+            if len(cells) > 2:
+                yield Problem(str(path), item[0], "it has more cells than a text and a normalised text", key)
+                continue
+            record = dict(zip(names, cells, strict=False))
+            if ids := _LIBRI_ID.fullmatch(key):
+                record |= {"speaker": ids[1], "chapter_id": ids[2]}
+            yield Row(key, record, locate.needed(key), item[0], len(item[1]))
 
 
 def _columns(path: Path, reading: Reading) -> Sequence[str]:
@@ -73,12 +67,6 @@ def _columns(path: Path, reading: Reading) -> Sequence[str]:
     if not (names := second_and_third(rows, "id")):
         raise InvalidInput(f"{path}: its lines have three cells, and nothing says which is the text")
     return names[1:]
-
-
-def _only(files: list[str], key: str, folder: Path) -> Recording:
-    if len(files) > 1:
-        return Unreadable(f"its audio could be {' or '.join(files)}; choose with --audio-root or --skip")
-    return files[0] if files else Unreadable(f"audio file not found: none is named {key} under {folder}")
 
 
 def is_stm(lines: list[str]) -> bool:
@@ -133,5 +121,5 @@ def _recording(name: str, stm: Path, reading: Reading) -> Recording:
                 except PermissionError:
                     continue
         if files := reading.clips_near[folder].get(name):
-            return _only(files, name, folder)
-    return _only([], name, folder)
+            return only(files, name, folder)
+    return only([], name, folder)

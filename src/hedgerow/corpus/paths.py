@@ -1,0 +1,51 @@
+"""From the audio paths that a table of keys has for ids, to the samples that were imported from them."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hedgerow import Snapshot
+from hedgerow.corpus import tree
+from hedgerow.corpus.names import AUDIO_COLUMNS, is_audio_file
+from hedgerow.errors import InvalidInput
+
+
+def ids_of(paths: list[str], snapshot: Snapshot, prefix: str) -> list[str]:
+    """A row fits if it has the path in a column, or else if its id is the file's name. Others stay as they are."""
+    wanted = {path.removeprefix(prefix) for path in paths if is_audio_file(path)}
+    names = defaultdict(set)
+    for path in wanted:
+        for name in path, path.rpartition(".")[0], tree.stem(path):
+            names[prefix + name].add(path)
+    texts = [field.name for field in snapshot.schema if field.type == pa.string()]
+    columns = [name for name in texts if name.lower() in (*AUDIO_COLUMNS, "source")]
+    where = pc.field("id").isin(list(names))
+    for name in columns:
+        where |= pc.field(name).isin(list(wanted))
+    exact, by_name = defaultdict(set), defaultdict(set)
+    for row in snapshot.scan(["id", *columns], where=where).read_all().to_pylist():
+        sample, *own = (value for value in row.values() if value)
+        for path in wanted.intersection(own) if sample.startswith(prefix) else ():
+            exact[path].add(sample)
+        files = list(filter(is_audio_file, own))
+        for path in names.get(sample, ()):
+            if sample == prefix + path:
+                exact[path].add(sample)
+            elif not files or any(_ends_alike(path, file) for file in files):
+                by_name[path].add(sample)
+    found: dict[str, str] = {}
+    for path in wanted:
+        if len(samples := sorted(exact[path] or by_name[path])) > 1:
+            raise InvalidInput(
+                f"{path!r} is the audio of both {samples[0]!r} and {samples[1]!r}; "
+                "choose with --id-prefix, or name a column of ids with --id-column"
+            )
+        found |= dict.fromkeys([prefix + path] if samples else [], "".join(samples))
+    return [found.get(path, path) for path in paths]
+
+
+def _ends_alike(a: str, b: str) -> bool:
+    return f"/{a}".endswith(f"/{b}") or f"/{b}".endswith(f"/{a}")
