@@ -49,7 +49,10 @@ def test_keys_that_are_not_named_or_are_being_computed_are_not_needed(store, n, 
     main.attach("vad", {"id": ["a", "b"], "seconds": [1.0, 2.0]})
     main.attach("rate", {"id": ["a"], "twice": [2.0]})
     assert enrich(store, n, ["vad/seconds", "rate/twice"]) == EnrichmentReport(1, 1, skipped=2)
-    assert enrich(store, n, None) == EnrichmentReport(2, 2)
+    report = store.enrich(
+        n.main, "rate", ["twice"], lambda rows: {"id": rows["id"], "twice": [0.0] * len(rows)}
+    )
+    assert report == EnrichmentReport(2, 2)
 
 
 def test_a_key_that_no_row_has_is_refused(store, n, main):

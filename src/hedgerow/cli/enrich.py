@@ -39,7 +39,7 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
 @click.option(
     "--fn", required=True, metavar="MODULE:FUNCTION", help="From a table of rows to one of id and keys."
 )
-@click.option("--columns", multiple=True, callback=_names, help="What fn is given. Default: every column.")
+@click.option("--columns", multiple=True, callback=_names, help="What fn is given. Default: no attached key.")
 @click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
 @click.option(
     "--workers", type=click.IntRange(1), default=1, show_default=True, help="Processes to run here."

@@ -293,6 +293,7 @@ class Store:
     ) -> EnrichmentReport:
         """Compute missing keys with `fn`, which takes a table of `columns` and returns one of `id` and the keys.
 
+        By default, `columns` are the rows' own, with no attached key.
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         """
@@ -344,7 +345,8 @@ class Branch:
     ) -> Commit:
         """Add rows: Arrow data with a text `id`, an optional binary `payload`, and any other columns.
 
-        With `replace`, a different row supersedes the old one. It keeps that one's keys if the payload is the same.
+        With `replace`, the given columns correct the row that is there, or restore the one that was removed. A null
+        clears a column. The row keeps its keys if its payload stays the same.
         """
         return self._write(messages.ImportRows(self.name, replace, **signed(op_id, message)), data)
 

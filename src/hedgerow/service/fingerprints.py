@@ -14,7 +14,7 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     ),
     messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
     messages.Protect: ("Protect", {"name": "name", "is_protected": "is_protected"}),
-    messages.ImportRows: ("ImportRows", {"branch": "branch", "replace": "replace"}),
+    messages.ImportRows: ("ImportRows", {"branch": "branch", "replace": "replace", "are_whole": "are_whole"}),
     messages.Remove: ("Remove", {"branch": "branch"}),
     messages.Detach: (
         "Detach",
@@ -23,7 +23,13 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.Revert: ("Revert", {"commit": "commit", "branch": "branch"}),
     messages.Attach: (
         "Attach",
-        {"branch": "branch", "producer": "producer", "policy": "policy", "read_at": "read_at"},
+        {
+            "branch": "branch",
+            "producer": "producer",
+            "policy": "policy",
+            "read_at": "read_at",
+            "inputs": "inputs",
+        },
     ),
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }

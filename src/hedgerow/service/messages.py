@@ -89,6 +89,8 @@ class Protect(Operation, frozen=True):
 class ImportRows(Operation, frozen=True):
     branch: str
     replace: bool = False
+    are_whole: bool = False
+    """Whether a replace takes away the columns that it does not give."""
 
     @property
     def target(self) -> str:
@@ -101,6 +103,8 @@ class Attach(Operation, frozen=True):
     policy: Literal["attach", "replace", "fill"]
     read_at: str = ""
     """The commit whose rows the values were computed from. Those that were overtaken since are dropped."""
+    inputs: tuple[str, ...] = ()
+    """The columns and keys that were read there."""
 
     @property
     def target(self) -> str:

@@ -1,4 +1,4 @@
-"""Copying a pin to another store, through the public calls of both.
+"""Copying a pin to another store, as a client of both.
 
 The copy grows on a branch, a step at a time and in scan order. Every write can be repeated without harm, and its
 message names its step, so the head of that branch says where a rerun starts.
@@ -19,6 +19,7 @@ from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.api.differences import DIFF_SCHEMA
 from hedgerow.api.outcomes import RefInfo
+from hedgerow.client.op_ids import signed
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch, Store
@@ -109,7 +110,8 @@ def _grow(
         progress(min(step, snapshot.count()))
         message = f"Copied from the pin {pin}, step {step}"
         if producer is None:
-            branch.import_rows(data, replace=base is not None, message=message)
+            request = messages.ImportRows(branch.name, base is not None, True, **signed(None, message))
+            target.session.operate(request, data)
         elif absent_key:
             branch.detach(producer, [absent_key], data["id"], message=message)
         else:

@@ -56,15 +56,13 @@ class Order:
 
     def input_columns(self, snapshot: Snapshot) -> list[str]:
         if self.columns is None:
-            own = self._outputs()
-            return [name for name in snapshot.schema.names if name not in own]
+            return [name for name in snapshot.schema.names if not is_key_column(name)]
         names: list[str] = snapshot._select(self.columns or ["id"]).names
         return names if "id" in names else ["id", *names]
 
     def input_keys(self, snapshot: Snapshot) -> tuple[str, ...]:
-        """The keys that a row must have: those that were asked for by name."""
-        named = () if self.columns is None else self.input_columns(snapshot)
-        return tuple(sorted({name for name in named if is_key_column(name)} - self._outputs()))
+        """The keys that a row must have."""
+        return tuple(sorted(set(filter(is_key_column, self.input_columns(snapshot))) - self._outputs()))
 
     def _outputs(self) -> set[str]:
         return {key_column(self.producer, key) for key in self.keys}

@@ -3,6 +3,7 @@
 import pickle
 import signal
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager
@@ -11,8 +12,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from blake3 import blake3
 
+from hedgerow import values
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.client.enrich.compute import Computed, Computer
 from hedgerow.client.enrich.link import Link
@@ -22,7 +25,7 @@ from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.enrich.protocol import ADDRESS, READ_AT, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
-from hedgerow.errors import EnrichmentFailed, InvalidInput
+from hedgerow.errors import EnrichmentFailed, InvalidInput, NotFound
 from hedgerow.format.claims import I64
 from hedgerow.service import messages, wire
 from hedgerow.util.threads import Pool
@@ -31,8 +34,17 @@ _CHUNK_ROWS = 4096
 """A survey reports its finds in lots of about this many, which the coordinator cuts into batches."""
 _WORTH_OVERLAPPING = 4
 """If saving takes this many times as long as `fn`, computing ahead gains little, and only risks more work."""
+_MOST_REPEATS = 3
+"""A sample whose inputs change under one worker more often than this is left for a later run."""
 _LISTED = 10
 _REPLACED = "fn failed on a row that has since been replaced"
+
+
+class _Reading(NamedTuple):
+    """What `fn` was given. Workers that share a run may differ in their columns."""
+
+    commit: str
+    columns: tuple[str, ...]
 
 
 class _Loaded(NamedTuple):
@@ -40,7 +52,7 @@ class _Loaded(NamedTuple):
     rows: pa.Table
     addresses: I64
     gaps: int
-    read_at: str
+    reading: _Reading
 
 
 def enrich(session: Session, order: Order) -> EnrichmentReport:
@@ -70,6 +82,7 @@ class _Worker:
         self._committed: list[int] = [0, 0]
         """By the thread that saves this worker's results, and by the one that saves those of dead workers."""
         self._save_seconds = 0.0
+        self._repeats = Counter[str]()
 
     def run(self) -> EnrichmentReport:
         with _stopping_on_sigterm(self._stop), self._link, Pool(2, "hedgerow-enrich") as pool:
@@ -103,7 +116,7 @@ class _Worker:
             # The next batch starts only once this result would survive us, so a death costs one batch.
             safe = [saving]
             if overlap and 0 < result.nbytes <= protocol.MAX_DEPOSIT_BYTES:
-                safe.append(self._link.deposit(loaded.task, bytes(wire.encode(loaded.read_at, result))))
+                safe.append(self._link.deposit(loaded.task, bytes(wire.encode(loaded.reading, result))))
             wait(safe, return_when=FIRST_COMPLETED)
         if saving:
             saving.result()
@@ -134,17 +147,21 @@ class _Worker:
 
     def _read(self, batch: Batch) -> _Loaded | None:
         if batch.deposit:
-            read_at, result = wire.decode(batch.deposit, str | None)
+            reading, result = wire.decode(batch.deposit, _Reading)
             assert result is not None
-            self._committed[1] += self._fill(result, read_at or "") // len(self._job.keys)
-            if len(result) == batch.samples.count:
+            added, is_whole = self._fill(result, reading)
+            self._committed[1] += added // len(self._job.keys)
+            if is_whole and len(result) == batch.samples.count:
                 return None
-        gaps, rows = self._session.exchange(protocol.ReadGaps(self._job, batch.samples, self._columns))
+        return self._read_gaps(batch.id, batch.samples)
+
+    def _read_gaps(self, task: int, samples: Samples) -> _Loaded | None:
+        gaps, rows = self._session.exchange(protocol.ReadGaps(self._job, samples, self._columns))
         assert rows is not None
         if not gaps:
             return None
-        read_at = rows.schema.metadata[READ_AT].decode()
-        return _Loaded(batch.id, self._select(rows, self._columns), rows[ADDRESS].to_numpy(), gaps, read_at)
+        reading = _Reading(rows.schema.metadata[READ_AT].decode(), tuple(self._columns))
+        return _Loaded(task, self._select(rows, self._columns), rows[ADDRESS].to_numpy(), gaps, reading)
 
     def _select(self, rows: pa.Table, names: list[str]) -> pa.Table:
         """A column that has left the trunk since the start reads as null."""
@@ -153,22 +170,42 @@ class _Worker:
         return rows.select(names).replace_schema_metadata()
 
     def _save(self, loaded: _Loaded, computed: Computed, result: pa.Table) -> None:
+        todo = [loaded.addresses[sorted(computed.untried)]]
         try:
             if len(result):
                 began = monotonic()
-                added = self._fill(result, loaded.read_at)
+                added, is_whole = self._fill(result, loaded.reading)
                 self._committed[0] += min(len(result), round(added * len(loaded.rows) / loaded.gaps))
                 self._save_seconds = monotonic() - began
+                if not is_whole:
+                    todo.append(self._with_new_inputs(loaded, result["id"]))
         except BaseException as error:
             self._link.stop(error)
             raise
-        untried = [Samples.of(loaded.addresses[sorted(computed.untried)])] if computed.untried else []
         failed = {int(loaded.addresses[position]): reason for position, reason in computed.failed.items()}
-        self._link.finish(Done(loaded.task, untried, failed=failed))
+        self._link.finish(Done(loaded.task, list(map(Samples.of, filter(len, todo))), failed=failed))
 
-    def _fill(self, result: pa.Table, read_at: str) -> int:
-        request = messages.Attach(self._job.trunk, self._job.producer, "fill", read_at, **signed(None))
-        return int(self._session.operate(request, result).added)
+    def _fill(self, result: pa.Table, reading: _Reading) -> tuple[int, bool]:
+        """How many values were added, and whether none was dropped as outdated."""
+        request = messages.Attach(self._job.trunk, self._job.producer, "fill", *reading, **signed(None))
+        commit = self._session.operate(request, result)
+        return commit.added, commit.added + commit.unchanged == len(result) * len(self._job.keys)
+
+    def _with_new_inputs(self, loaded: _Loaded, ids: pa.ChunkedArray) -> I64:
+        """Those of these samples that are still missing, and now have other inputs. They are computed again."""
+        read = pc.is_in(loaded.rows["id"], ids.combine_chunks()).to_numpy()
+        try:
+            now = self._read_gaps(loaded.task, Samples.of(loaded.addresses[read]))
+        except NotFound:  # The branch was deleted.
+            now = None
+        if now is None:
+            return loaded.addresses[:0]
+        then = loaded.rows.take(pc.index_in(now.rows["id"], loaded.rows["id"].combine_chunks()))
+        differs = [values.differ(*map(values.canonical, (then[c], now.rows[c]))) for c in self._columns]
+        at = np.flatnonzero(np.logical_or.reduce(differs))
+        self._repeats.update(changed := now.rows["id"].take(at).to_pylist())
+        again: I64 = now.addresses[at[[self._repeats[each] <= _MOST_REPEATS for each in changed]]]
+        return again
 
     def _raise_failures(self, report: EnrichmentReport) -> None:
         computer, verdict = self._computer, self._link.verdict

@@ -1,33 +1,86 @@
-"""Computed values that undoing has overtaken between the reading of their rows and their arrival."""
+"""Computed values that undoing or replacing has overtaken between the reading of their rows and their arrival."""
 
-from hedgerow.engine.cells import row_revisions
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.api.column_names import is_key_column, keys_by_producer
+from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.writing.draft import Draft
-from hedgerow.format.claims import I64, Mask
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 
 
-async def basis(draft: Draft, read_at: str) -> Version | None:
-    """The version that was read, if the branch has undone anything since, or may be another of the same name."""
-    ref, _ = draft.attempt.branch(draft.branch)
-    if read_at in ("", ref.head):
-        return None
-    commit_id = await resolve_commit(draft.engine, read_at)
-    commit = await draft.engine.commits.get(commit_id)
-    if commit.line == ref.line and commit.manifest.removals == draft.target.manifest.removals:
-        return None
-    return await draft.engine.commits.version(commit_id)
+@dataclass(frozen=True)
+class Reading:
+    """What the values of a draft were computed from."""
 
+    draft: Draft
+    version: Version
+    inputs: Sequence[str]
+    """Row columns and "producer/key"s."""
+    has_same_rows: bool
+    """Whether the branch is the one that was read, and has undone nothing since."""
 
-async def rows_now(draft: Draft, basis: Version, rows: I64) -> tuple[I64, Mask]:
-    """The anchors of rows that were read, and which of them are still there with the same payload."""
-    anchors = await row_revisions.translate(draft.engine, rows, basis, draft.target)
-    return anchors, await draft.target.holds(anchors)
+    @classmethod
+    async def of(cls, draft: Draft, read_at: str, inputs: Sequence[str]) -> "Reading":
+        ref, _ = draft.attempt.branch(draft.branch)
+        if read_at in ("", ref.head):
+            return cls(draft, draft.target, inputs, True)
+        commit_id = await resolve_commit(draft.engine, read_at)
+        commit = await draft.engine.commits.get(commit_id)
+        is_same = commit.line == ref.line and commit.manifest.removals == draft.target.manifest.removals
+        return cls(draft, await draft.engine.commits.version(commit_id), inputs, is_same)
 
+    async def rows(self, intake: Intake) -> tuple[I64, Mask]:
+        """The anchors of the rows that were read, and which are still there with the same payload and inputs.
 
-async def were_detached(draft: Draft, basis: Version, stored: I64) -> Mask:
-    """Which of these revisions are removals that came after the reading."""
-    found: Mask = (
-        (stored != 0) & ~await draft.engine.segments.have_values(stored) & ~await basis.holds(stored)
-    )
-    return found
+        That they stay so until the draft lands is among its premises.
+        """
+        engine, target = self.draft.engine, self.draft.target
+        version = target if self.has_same_rows else self.version
+        then = now = await lookup.require_rows(engine, version, intake.table["id"], intake.claims)
+        remain = np.ones(len(then), bool)
+        if not self.has_same_rows:
+            now = await row_revisions.translate(engine, then, self.version, target)
+            remain = await target.holds(now)
+            if len(at := np.flatnonzero(remain & (then != now))):
+                remain[at] = values.equal(await self._name_inputs(then[at]), await self._name_inputs(now[at]))
+        for producer, keys in keys_by_producer(sorted(set(filter(is_key_column, self.inputs)))).items():
+            at = np.flatnonzero(remain)
+            remain[at] = await self._have_same_keys(producer, keys, then[at], now[at])
+        return now, remain
+
+    async def were_detached(self, stored: I64) -> Mask:
+        """Which of these revisions are removals that came after the reading."""
+        is_removal = (stored != 0) & ~await self.draft.engine.segments.have_values(stored)
+        found: Mask = is_removal & ~await self.version.holds(stored)
+        return found
+
+    async def _name_inputs(self, rows: I64) -> pa.Array:
+        """A name for what each row has in the input columns. Rows with one anchor are known to have one payload."""
+        names = sorted({"id", *(name for name in self.inputs if not is_key_column(name))} - {"payload"})
+        read = layouts.read(self.draft.engine.segments, rows, names)
+        return layouts.scattered(
+            [(at, row_revisions.name_rows(found)[0]) async for at, found in read], len(rows)
+        )
+
+    async def _have_same_keys(self, producer: str, keys: Sequence[str], then: I64, now: I64) -> Mask:
+        engine, target, same = self.draft.engine, self.draft.target, np.ones(len(now), bool)
+        read = standing = await lookup.find_values(engine, target, producer, keys, now)
+        if self.version is not target:
+            read = await lookup.find_values(engine, self.version, producer, keys, then)
+        for key, stored in standing.items():
+            await self.draft.watch(distinct(stored[stored != 0] >> POSITION_BITS))
+            if len(at := np.flatnonzero(read[key] != stored)):
+                names = [
+                    await value_revisions.names_at(engine.segments, key, s[at]) for s in (read[key], stored)
+                ]
+                same[at] &= values.equal(*names)
+        return same

@@ -4,6 +4,8 @@ Most writes bring only what is new. So a write stores its segment first, and one
 whether the branch has any of it and who its rivals are. A write that is likely to overlap compares first.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 import pyarrow as pa
 
@@ -14,11 +16,11 @@ from hedgerow.engine.cells.merge_rules import Policy
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.writing import keys, moves, outdated, rows
+from hedgerow.engine.writing import completion, keys, moves, outdated, rows
 from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
-from hedgerow.format.claims import claim_addresses
+from hedgerow.format.claims import Claims, claim_addresses
 from hedgerow.util.tasks import map_limited, offload
 
 _COMPARE_FIRST_BYTES = 8 << 20
@@ -26,13 +28,15 @@ _COMPARE_FIRST_BYTES = 8 << 20
 _PARTS_AT_ONCE = 4
 
 
-async def import_rows(attempt: Attempt, branch: str, intake: Intake, policy: Policy = "attach") -> Commit:
+async def import_rows(
+    attempt: Attempt, branch: str, intake: Intake, policy: Policy = "attach", are_whole: bool = False
+) -> Commit:
+    """A replace changes only the columns that it gives, unless its rows `are_whole`."""
     table = intake.table
     draft = await _begin(attempt, branch, table.schema, "")
     draft.counts.unchanged += intake.repeats
 
-    async def add(part: slice) -> None:
-        given, claims = table[part], intake.claims.take(part)
+    async def add(given: pa.Table, claims: Claims) -> None:
         stored, upto = Found(*np.zeros((2, len(given)), np.int64)), draft.target.manifest.last
         if policy == "attach" and given.nbytes <= _COMPARE_FIRST_BYTES:
             staged = await draft.stage(None, given.column_names, rows.arrays(given), claims)
@@ -46,7 +50,11 @@ async def import_rows(attempt: Attempt, branch: str, intake: Intake, policy: Pol
 
     # One part at a time, so that the rows take their addresses in the order given.
     for part in await offload(table.nbytes, segment.cut, table):
-        await add(part)
+        if policy == "replace" and not are_whole:
+            async for whole, claims in completion.completed(draft, table[part], intake.claims.take(part)):
+                await add(whole, claims)
+        else:
+            await add(table[part], intake.claims.take(part))
     if draft.moves:
         await moves.carry(draft)
         await moves.count(draft)
@@ -54,16 +62,21 @@ async def import_rows(attempt: Attempt, branch: str, intake: Intake, policy: Pol
 
 
 async def attach(
-    attempt: Attempt, branch: str, producer: str, intake: Intake, policy: Policy, read_at: str = ""
+    attempt: Attempt,
+    branch: str,
+    producer: str,
+    intake: Intake,
+    policy: Policy,
+    read_at: str = "",
+    inputs: Sequence[str] = (),
 ) -> Commit:
     engine, table = attempt.engine, intake.table.drop_columns("id")
     names = table.column_names
     draft = await _begin(attempt, branch, table.schema, f"{producer}/")
     draft.counts.unchanged += intake.repeats * len(names)
-    basis = await outdated.basis(draft, read_at)
-    addresses = await lookup.require_rows(engine, basis or draft.target, intake.table["id"], intake.claims)
-    if basis:
-        addresses, remain = await outdated.rows_now(draft, basis, addresses)
+    reading = await outdated.Reading.of(draft, read_at, inputs)
+    addresses, remain = await reading.rows(intake)
+    if not remain.all():
         addresses, table = addresses[remain], table.filter(remain).combine_chunks()
     if (addresses[1:] < addresses[:-1]).any():
         order = np.argsort(addresses)
@@ -76,12 +89,12 @@ async def attach(
             if await _keep_if_new(draft, staged, f"{producer}/"):
                 return
         ours = await lookup.find_values(engine, draft.target, producer, names, where, with_removals=True)
-        offered = {k: ~await outdated.were_detached(draft, basis, ours[k]) for k in names} if basis else None
+        offered = None if reading.has_same_rows else {k: ~await reading.were_detached(ours[k]) for k in names}
         offer = keys.Offer(producer, where, {key: Revisions.first(c) for key, c in columns.items()}, offered)
         await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
-    if basis:  # What was dropped must not bring a freed column back.
+    if not (reading.has_same_rows and remain.all()):  # What was dropped must not bring a freed column back.
         draft.types = {column: type for column, type in draft.types.items() if draft.gained[column]}
     return await draft.land(f"the attach to {branch!r}")
 

@@ -92,7 +92,7 @@ async def import_rows(
         intent_of(permit, request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.import_rows(
-            attempt, request.branch, intake, "replace" if request.replace else "attach"
+            attempt, request.branch, intake, "replace" if request.replace else "attach", request.are_whole
         ),
     )
 
@@ -105,7 +105,7 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
         intent_of(permit, request, intake.digest, intake.former_digest),
         [request.branch],
         lambda attempt: writes.attach(
-            attempt, request.branch, request.producer, intake, request.policy, request.read_at
+            attempt, request.branch, request.producer, intake, request.policy, request.read_at, request.inputs
         ),
     )
 
