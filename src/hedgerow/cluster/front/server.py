@@ -31,6 +31,7 @@ from hedgerow.cluster.home.enrich import ClusterCoordinator
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
 from hedgerow.enrich import protocol
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
@@ -202,6 +203,7 @@ class Front:
         with await self._gates.get(kind, self._others).enter(1 + growth * _WRITES_AT_ONCE // _HELD_BYTES):
             if not http.is_open:
                 raise Unavailable("the client has stopped waiting")
+            caller_waits.set(lambda: http.is_open)
             answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
             size = table.get_total_buffer_size() if table else 0
             # Inside the gate, so that no more answers are made while these wait.

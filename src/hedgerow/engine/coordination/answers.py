@@ -5,9 +5,12 @@ An answer never changes, so a board is only a cache: if it forgets a part or can
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from time import monotonic
 from typing import NamedTuple, Protocol
 
+from hedgerow.engine.coordination.turns import Turn, Turns, Unwanted, caller_waits
+from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import Cache
 
 CLAIM_SECONDS = 5.0
@@ -73,7 +76,8 @@ class Answers:
         self.board = board
         self._parts: Cache[Part] = Cache(cache_bytes * 7 // 8)
         self._whole: Cache[dict[int, int]] = Cache(cache_bytes // 8)
-        self._working = asyncio.Semaphore(_AT_ONCE)
+        self._turns = Turns(_AT_ONCE)
+        self._callers: dict[tuple[str, int], list[Callable[[], bool]]] = {}
 
     async def tallies(self, question: str, parts: int) -> dict[int, int]:
         """Those that are known by now, of so many parts."""
@@ -84,6 +88,12 @@ class Answers:
         return found
 
     async def part(self, question: str, number: int, work: Callable[[int], Awaitable[Part]]) -> Part:
+        """`work` runs in `turns.current`, which ends it once all who asked for the part have gone."""
+        key, waits = (question, number), caller_waits.get()
+
+        def is_wanted() -> bool:
+            return any(each() for each in self._callers.get(key, ()))
+
         async def fetch() -> tuple[Part, int]:
             while not (part := await self.board.get(question, number) or await attempt()):
                 await asyncio.sleep(_POLL_SECONDS)
@@ -91,7 +101,8 @@ class Answers:
 
         async def attempt() -> Part | None:
             part = None
-            async with self._working:  # Before the claim, which would lapse in a queue.
+            # The turn comes before the claim, which would lapse in a queue.
+            async with Turn(self._turns, question, is_wanted):
                 if await self.board.claim(question, number):
                     try:
                         part = await work(number)
@@ -99,4 +110,13 @@ class Answers:
                         await self.board.put(question, number, part)
             return part
 
-        return await self._parts.load((question, number), fetch)
+        (callers := self._callers.setdefault(key, [])).append(waits)
+        try:
+            while waits():
+                with suppress(Unwanted):  # It may have been ending as this caller came.
+                    return await self._parts.load(key, fetch)
+            raise Unavailable("the client has stopped waiting")
+        finally:
+            callers.remove(waits)
+            if not callers:
+                del self._callers[key]
