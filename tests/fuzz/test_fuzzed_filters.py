@@ -126,6 +126,17 @@ HUGE = {
         N, *[["constant", ["string"], ["x" * 10**6]]] * 2, ["call", "if_else", {}]
     ),
     "a pattern": lambda: packed(["column", ["id"]], ["call", "match_like", {"pattern": "%a" * 10**6}]),
+    "repeats": lambda: packed(
+        ["column", ["id"]], ["call", "match_substring_regex", {"pattern": "(.{30}){30}" * 90}]
+    ),
+    "work on a constant": lambda: packed(
+        ["constant", ["string"], ["x" * 10**7]],
+        *[["call", "utf8_upper", {}]] * 1000,
+        ["column", ["id"]],
+        ["call", "equal", {}],
+    ),
+    "doubling lists": lambda: "(" * 60 + "n" + " in [1])" * 60,
+    "doubling chains": lambda: "(n < " * 60 + "n" + " < n)" * 60,
     "text": lambda: "n" + " " * text.MAX_CHARACTERS,
     "a chain": lambda: " or ".join(["n"] * 20_000),
     "comparisons": lambda: "<".join(["1"] * 60_000),

@@ -201,12 +201,12 @@ class Snapshot:
 
     def _passed(self, where: Where) -> filters.Passed:
         """The latest filter's rows are remembered, and travel with the snapshot to loader workers."""
-        latest, passed = vars(self).get("_latest_filter", (None, None))
+        latest, passed = vars(self).get("_latest_passed", (None, None))
         if type(where) is not type(latest) or not (
             where == latest if isinstance(where, str) else where.equals(latest)
         ):
             passed = filters.passed(self._source, parse(where), self.schema)
-            vars(self)["_latest_filter"] = where, passed
+            vars(self)["_latest_passed"] = where, passed
         assert isinstance(passed, filters.Passed)
         return passed
 

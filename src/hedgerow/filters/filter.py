@@ -1,13 +1,15 @@
 """`Filter`: a condition on rows, and its evaluation."""
 
+from collections.abc import Callable, Iterator
 from functools import cached_property
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.filters import steps, terms
+from hedgerow.filters import fitting, steps, terms
 from hedgerow.filters.bits import SPAN_ROWS, WIDE_SPAN_ROWS, are_narrow
 from hedgerow.filters.text import parse_where
 from hedgerow.format.claims import Mask
@@ -23,6 +25,7 @@ class Filter:
         self._terms = terms.of(self.expression)
         used = (term.path[0] for term in self._terms if isinstance(term, steps.Column))
         self.columns = list(dict.fromkeys(used)) or ["id"]
+        self._fitted: tuple[pa.Schema, fitting.Fitted] | None = None
 
     @classmethod
     def decode(cls, encoded: bytes) -> "Filter":
@@ -40,13 +43,16 @@ class Filter:
         """If it names ids, those that may pass."""
         return terms.possible_ids(self._terms)
 
+    def with_columns(self, column: Callable[[list[str]], pc.Expression]) -> pc.Expression:
+        """Its expression, with what `column` gives for the path of each column."""
+        return terms.expression(self._terms, column)
+
     def check(self, schema: pa.Schema) -> None:
+        """What a filter means is judged here and not in `encode`, so that a pin of any release can be replayed."""
         for name in self.columns:
             if schema.get_field_index(name) < 0:
                 raise NotFound(f"where: there is no column {name!r:.500}")
-        empty = pa.Table.from_batches([], pa.schema(map(schema.field, self.columns)))
-        if (type := self._evaluate(empty).type) != pa.bool_():
-            raise InvalidInput(f"where must be true or false for each row, not {type}")
+        self.mask(pa.Table.from_batches([], pa.schema(map(schema.field, self.columns))))
 
     def span_rows(self, schema: pa.Schema) -> int:
         """How many rows are evaluated and shared as one part. They are few if a column may hold audio or the like."""
@@ -54,18 +60,14 @@ class Filter:
 
     def mask(self, rows: pa.Table) -> Mask:
         """Which rows pass. Null does not."""
-        passed: Mask = self._evaluate(rows).fill_null(False).to_numpy()
-        return passed
+        return np.concatenate(list(self.masks(rows)))
 
-    def _evaluate(self, table: pa.Table) -> pa.ChunkedArray:
-        from pyarrow import acero  # Imported late, since most processes never filter.
-
-        plan = [
-            acero.Declaration("table_source", acero.TableSourceNodeOptions(values.without_extensions(table))),
-            acero.Declaration("project", acero.ProjectNodeOptions([self.expression], ["passes"])),
-        ]
-        try:
-            return acero.Declaration.from_sequence(plan).to_table(use_threads=False).column(0)
-        except pa.ArrowException as error:
-            kind = NotFound if str(error).startswith("No match for") else InvalidInput
-            raise kind(f"where: {error!s:.500}") from None
+    def masks(self, rows: pa.Table) -> Iterator[Mask]:
+        """`mask` in slices, none of which takes long or needs much memory."""
+        rows = rows.select(self.columns)
+        schema, fitted = self._fitted or (None, None)
+        if fitted is None or schema != rows.schema:
+            self._fitted = rows.schema, (fitted := fitting.fit(self._terms, rows.schema))
+        about = f" on {', '.join(map(repr, self.columns))}"
+        for part in fitted.cost.slices(values.without_extensions(rows)):
+            yield fitting.evaluate(fitted.expression, part, about).fill_null(False).to_numpy()

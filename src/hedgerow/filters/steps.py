@@ -1,6 +1,6 @@
 """A filter as data: steps for a stack, in MessagePack. This is all that a node accepts from a client.
 
-No listed function makes a value much larger than those that it is given, and none takes more than linear time.
+No listed function makes a value much larger than those that it is given, and `cost` bounds what they do together.
 The bytes are part of a request's fingerprint, so a filter's encoding must not change.
 """
 
@@ -23,10 +23,10 @@ _PLAIN = """and_kleene or_kleene and or xor invert equal not_equal less less_equ
 is_finite is_inf add add_checked subtract subtract_checked multiply multiply_checked divide divide_checked negate
 negate_checked abs abs_checked floor ceil bit_wise_and bit_wise_or bit_wise_xor binary_length utf8_length utf8_lower
 utf8_upper utf8_trim_whitespace list_value_length year month day hour"""
-_MATCHING = "starts_with ends_with match_substring match_substring_regex match_like"
+MATCHING = "starts_with", "ends_with", "match_substring", "match_substring_regex", "match_like"
 FUNCTIONS: dict[str, Any] = (
     dict.fromkeys(_PLAIN.split())
-    | dict.fromkeys(_MATCHING.split(), pc.MatchSubstringOptions)
+    | dict.fromkeys(MATCHING, pc.MatchSubstringOptions)
     | {"is_null": pc.NullOptions, "if_else": None}
 )
 """Each with the class of its options."""

@@ -4,7 +4,7 @@ That is a batch of one row, which holds the constants and options. Its schema's 
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple, TypeAlias
 
 import msgspec
@@ -19,6 +19,18 @@ class Call(NamedTuple):
     function: str
     arity: int
     options: pa.StructScalar | None
+
+    def function_options(self) -> pc.FunctionOptions | None:
+        if self.options is None:
+            return None
+        batch, sink = pa.record_batch({"": pa.repeat(self.options, 1)}), pa.BufferOutputStream()
+        with pa.ipc.new_file(sink, batch.schema) as file:
+            file.write(batch)
+        return pc.FunctionOptions.deserialize(sink.getvalue())
+
+    def skips_nulls(self) -> bool:
+        """Of `is_in`."""
+        return self.options is not None and self.options["null_matching_behavior"].as_py() != 0
 
 
 Term: TypeAlias = steps.Column | Call | pa.Array
@@ -51,6 +63,17 @@ def of(expression: pc.Expression) -> list[Term]:
             path = [value] if key == "field_ref" else [next(pairs)[1] for _ in range(int(value))]
             terms.append(steps.Column(path))
     return terms
+
+
+def expression(terms: list[Term], column: Callable[[list[str]], pc.Expression]) -> pc.Expression:
+    stack: list[pc.Expression] = []
+    for term in terms:
+        if isinstance(term, Call):
+            operands = [stack.pop() for _ in range(term.arity)][::-1]
+            stack.append(pc.Expression._call(term.function, operands, term.function_options()))
+        else:
+            stack.append(column(term.path) if isinstance(term, steps.Column) else pc.scalar(term[0]))
+    return stack[0]
 
 
 def encode(terms: list[Term]) -> bytes:
@@ -97,8 +120,7 @@ def _step(term: Term) -> steps.Step:
         return steps.Constant(*steps.pack(term))
     options: dict[str, Any] = dict(term.options or {})
     if term.function == "is_in":
-        skips = options["null_matching_behavior"].as_py() != 0
-        return steps.Among(*steps.pack(options["value_set"].values), skips)
+        return steps.Among(*steps.pack(options["value_set"].values), term.skips_nulls())
     if term.function == "cast":
         return steps.Cast(steps.describe(options["to_type"].type), not options["allow_int_overflow"].as_py())
     if term.function not in steps.FUNCTIONS:

@@ -4,6 +4,8 @@ import ast
 import operator
 import warnings
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from decimal import Decimal
 from functools import reduce
 from typing import Any
 
@@ -14,6 +16,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.filters.steps import MAX_STEPS
 
 MAX_CHARACTERS = 1 << 17
+_MAX_COPIES = 16
 
 _OPERATORS: dict[type[ast.AST], Callable[[Any, Any], Any]] = {
     ast.And: operator.and_,
@@ -37,6 +40,7 @@ def parse_where(text: str) -> pc.Expression:
         if (
             sum(isinstance(node, ast.Name | ast.Call | ast.cmpop) + _joins(node) for node in ast.walk(tree))
             > MAX_STEPS
+            or _copies(tree) > _MAX_COPIES
         ):
             raise InvalidInput("where has too many conditions: list values, as in \"id in ['a', 'b']\"")
         return _expression(tree)
@@ -59,6 +63,16 @@ def parse_where(text: str) -> pc.Expression:
 
 def _joins(node: ast.AST) -> int:
     return len(node.values) - 1 if isinstance(node, ast.BoolOp) else isinstance(node, ast.Not)
+
+
+def _copies(node: ast.AST) -> int:
+    """How many times its innermost part may be repeated: `in` and `a < b < c` each use an operand twice."""
+    if isinstance(node, ast.Compare):
+        repeats = len(node.ops) > 1 or isinstance(node.ops[0], ast.In | ast.NotIn)
+        return (1 + repeats) * max(map(_copies, [node.left, *node.comparators]))
+    if isinstance(node, ast.BoolOp):
+        return max(map(_copies, node.values))
+    return _copies(node.operand) if isinstance(node, ast.UnaryOp) else 1
 
 
 def _expression(node: ast.expr) -> pc.Expression:
@@ -89,11 +103,22 @@ def _comparison(left: ast.expr, op: ast.cmpop, right: ast.expr) -> pc.Expression
 
 def _membership(column: pc.Expression, values: Sequence[Any]) -> pc.Expression:
     """A null gives null, as it does with `==`, unless None is listed. So `not in` agrees with `!=`."""
-    found = column.isin(values)
+    found = reduce(operator.or_, map(column.isin, _arrays(values)))
     return found if None in values else found | (column.is_null() & pa.scalar(None, pa.bool_()))
 
 
 def _value(node: ast.expr) -> pc.Expression:
     if not isinstance(value := ast.literal_eval(node), str | bytes | int | float):
         raise ValueError  # Comparing with None would keep no row.
-    return pc.scalar(value)
+    return pc.scalar(_arrays([value])[0][0])
+
+
+def _arrays(values: Sequence[Any]) -> list[pa.Array]:
+    """One, unless no type holds them all exactly, as with 0.5 and 2**63."""
+    with suppress(pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
+        return [pa.array(values)]
+    whole = [Decimal(each) for each in values if isinstance(each, int)]
+    others = [each for each in values if not isinstance(each, int)]
+    if not all(isinstance(each, float | None) for each in others):
+        raise ValueError
+    return [pa.array(whole, pa.decimal128(38)), *([pa.array(others)] if others else [])]

@@ -125,7 +125,7 @@ def test_take_answers_by_position(loaded):
     [
         ({"where": 1}, InvalidInput, "Arrow expression"),
         ({"where": pc.field("nope") > 1}, NotFound, "nope"),
-        ({"where": pc.field("lang") > 1}, InvalidInput, "greater"),
+        ({"where": pc.field("lang") > 1}, InvalidInput, "compare 'lang'"),
         ({"where": pc.field("n") + 1}, InvalidInput, "true or false"),
         ({"where": pc.field(2) > 1}, InvalidInput, "by name"),
         ({"shuffle": True}, InvalidInput, "seed"),

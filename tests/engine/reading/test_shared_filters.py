@@ -65,7 +65,7 @@ def test_every_kind_of_filter_gives_what_arrow_does(pin, store, monkeypatch):
         WIDE,
         N < 0,
         pc.bit_wise_and(N, 63) == 0,
-        pc.field("x") == 0.1,
+        pc.field("x") == pa.scalar(0.1, pa.float32()),
         pc.field("x") >= 0.5,
         pc.field("day") == date(1970, 1, 3),
         pc.field("price") > Decimal("0.75"),
@@ -116,6 +116,32 @@ def test_an_error_in_evaluating_is_refused_and_not_kept(pin):
     for _ in range(2):
         with pytest.raises(InvalidInput, match="divide by zero"):
             pin.count(where=pc.scalar(1) / N > 0)
+
+
+def test_a_filter_is_sent_as_it_was_written_so_that_old_pins_are_replayed():
+    """Its bytes are part of the fingerprint. These are 0.4.0's, which took the second filter too."""
+    assert parse("x >= 0.9").encode().hex() == (
+        "9392a6636f6c756d6e91a17893a8636f6e7374616e7493a6646f75626c65a092000091cb3feccccccccccccd"
+        "93a463616c6cad677265617465725f657175616c80"
+    )
+    assert parse('"split" != "test"').encode().hex() == (
+        "9393a8636f6e7374616e7493a6737472696e67a092000091a573706c697493a8636f6e7374616e7493a6737472696e67a092000091"
+        "a47465737493a463616c6ca96e6f745f657175616c80"
+    )
+
+
+@pytest.mark.parametrize("address", ["cluster"], indirect=True)
+def test_slow_filters_that_were_given_up_stop_no_other(store, address, n):
+    rng = np.random.default_rng(0)
+    store.create_branch(n.main).import_rows(
+        {"id": list(map(str, range(500))), "payload": [rng.bytes(32_000) for _ in range(500)]}
+    )
+    impatient = hedgerow.connect(*address, timeout=0.5).snapshot(n.main)
+    for end in "yz":
+        slow = pc.match_substring_regex(pc.field("payload"), r"[\x00-\x7f].{1000}" * 2 + end * 5)
+        with pytest.raises(hedgerow.Unavailable):
+            impatient.count(where=slow)
+    assert hedgerow.connect(*address, timeout=20).snapshot(n.main).count(where="id < '1'") == 1
 
 
 def test_a_node_judges_a_filter_for_itself(pin):

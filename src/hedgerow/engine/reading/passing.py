@@ -1,6 +1,7 @@
 """Which rows of a commit pass a filter, a span of rows at a time."""
 
 import asyncio
+from collections.abc import AsyncIterator
 from functools import lru_cache
 from itertools import accumulate
 
@@ -10,6 +11,7 @@ from blake3 import blake3
 
 from hedgerow import values
 from hedgerow.engine.cells import lookup
+from hedgerow.engine.coordination import turns
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -24,6 +26,8 @@ from hedgerow.format.states import MASKED, ROWS
 from hedgerow.util.tasks import offload
 
 _READ_BYTES = 32 << 20
+_MEANING = 2
+"""Raise it whenever a filter comes to keep other rows, since a folder keeps answers from one release to the next."""
 _decode = lru_cache(4)(Filter.decode)
 
 
@@ -34,7 +38,7 @@ class Passing:
         self._engine, self._version, self._filter = engine, version, filter
         self._schema = select(version, filter.columns)
         self._span = filter.span_rows(self._schema)
-        self.name = blake3(f"passing {commit_id} {self._span} ".encode() + where).hexdigest(20)
+        self.name = blake3(f"passing {_MEANING} {commit_id} {self._span} ".encode() + where).hexdigest(20)
         self.parts = -(-version.manifest.rows // self._span)
 
     @classmethod
@@ -50,18 +54,29 @@ class Passing:
 
     async def work(self, number: int) -> Part:
         await self.check()
-        engine, version, columns, rows = self._engine, self._version, self._filter.columns, self._rows(number)
-        masks, start = [], rows.start
-        while start < rows.stop:
-            pieces = await reads.pieces(engine, version, start, rows.stop, columns)
-            groups = np.cumsum([piece.size_bytes for piece in pieces]) // _READ_BYTES
-            for group in distinct(groups).tolist():
-                wanted = pieces[slice(*groups.searchsorted((group, group + 1)))]
-                table = await reads.read(engine, version, wanted, columns)
-                masks.append(await asyncio.to_thread(self._filter.mask, table))
-                start += len(table)
-        passed = np.concatenate(masks)
+        rows, turn = self._rows(number), turns.current.get()
+        passed, done = np.empty(len(rows), bool), 0
+        while done < len(rows):
+            if turn.is_over():
+                await turn.renew()
+            async for mask in self._masks(rows[done:], turn):
+                passed[done : (done := done + len(mask))] = mask
         return Part(int(np.count_nonzero(passed)), bits.encode(passed))
+
+    async def _masks(self, rows: range, turn: turns.Turn) -> AsyncIterator[Mask]:
+        """For the first of these rows, until the turn is over."""
+        engine, version, columns = self._engine, self._version, self._filter.columns
+        pieces = await reads.pieces(engine, version, rows.start, rows.stop, columns)
+        groups = np.cumsum([piece.size_bytes for piece in pieces]) // _READ_BYTES
+        for group in distinct(groups).tolist():
+            wanted = pieces[slice(*groups.searchsorted((group, group + 1)))]
+            table = await reads.read(engine, version, wanted, columns)
+            masks, left = self._filter.masks(table), len(table)
+            while left:
+                yield (mask := await asyncio.to_thread(next, masks))
+                if turn.is_over():
+                    return
+                left -= len(mask)
 
     def _rows(self, number: int) -> range:
         return range(self._version.manifest.rows)[number * self._span :][: self._span]
