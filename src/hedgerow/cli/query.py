@@ -25,15 +25,20 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
     import duckdb
 
     with duckdb.connect(config={"python_enable_replacements": False}) as connection:
-        connection.register("samples", store.snapshot(ref).to_dataset())
+        snapshot = store.snapshot(ref)
+        samples = snapshot.to_dataset()
         try:
+            connection.register("samples", samples)
             result = connection.sql(query)
             for batch in () if result is None else result.to_arrow_reader(_ROWS_A_TABLE):
                 _echo_rows(pa.table(batch), as_json, None)
         except BrokenPipeError:
             raise
         except (duckdb.Error, pa.ArrowException, OSError) as error:
-            raise InvalidInput(f"the query failed: {error!s:.1000}") from None
+            names = zip(samples.schema.names, snapshot.schema.names, strict=True)
+            renamed = [f'"{shown}"' for shown, stored in names if shown != stored]
+            hint = f"\nSQL ignores case, so names that differ only in case are numbered: {', '.join(renamed):.500}"
+            raise InvalidInput(f"the query failed: {error!s:.1000}{hint * bool(renamed)}") from None
 
 
 @click.command()
@@ -56,5 +61,8 @@ def _echo_rows(table: pa.Table, as_json: bool, width: int | None) -> None:
         for row in table.to_pylist():
             echo_json(row)
     else:
-        cells = ([describe(value, width) for value in column.to_pylist()] for column in table.columns)
+        cells = (
+            [describe(value, None if name == "id" else width) for value in column.to_pylist()]
+            for name, column in zip(table.column_names, table.columns, strict=True)
+        )
         echo_table(table.column_names, zip(*cells, strict=True))

@@ -4,8 +4,10 @@ import json
 import pickle
 import subprocess
 import sys
+from decimal import Decimal
 
 import duckdb
+import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -92,6 +94,58 @@ def test_polars(pin, moved):
         found, wanted = query(pushed).collect(), query(plain).collect()
         assert found.equals(wanted) and found.schema == wanted.schema, query(plain).explain()
         assert sum(moved) <= most_bytes, query(plain).explain()
+
+
+def test_names_that_differ_only_in_case_are_never_taken_for_each_other(store, address, n):
+    store.create_branch(n.main).import_rows(
+        {"id": ["a", "b"], "who": ["x", "y"], "Who": ["y", "x"], "WHO#1": [1, 2], "s": [{"k": 1, "K": 2}] * 2}
+    )
+    snapshot, sql = store.snapshot(n.main), duckdb.connect()
+    sql.register("samples", snapshot.to_dataset())
+    for name in "who", '"Who"', "s.k":
+        with pytest.raises(duckdb.BinderException):
+            sql.sql(f"select {name} from samples")
+    query = (
+        """select id, "Who#2", "WHO#1", s."k#2", s."K#1" from samples where "who#3" = 'x' and s."k#2" = 1"""
+    )
+    assert sql.sql(query).fetchall() == [("a", "y", 1, 1, 2)]
+    assert snapshot.to_polars().filter(pl.col("who") == "x").collect()["Who"].to_list() == ["y"]
+    environment = {"HEDGEROW_STORE": address[0], "HEDGEROW_TOKEN": address[1]}
+    refused = CliRunner().invoke(main, ["sql", n.main, "select who from samples"], env=environment)
+    assert refused.exit_code == 1 and "differ only in case" in refused.output
+
+
+def test_types_that_duckdb_or_polars_lacks(store, n):
+    half, wide = pa.array(np.array([0.5, 0.9], np.float16)), Decimal(10**45)
+    columns = {
+        "half": (half, 0.5),
+        "vector": (pa.FixedSizeListArray.from_arrays(half, 1), (0.5,)),
+        "tensor": (pa.FixedShapeTensorArray.from_numpy_ndarray(half.to_numpy().reshape(2, 1, 1)), (0.5,)),
+        "deep": (
+            pa.ListArray.from_arrays([0, 1, 2], pa.StructArray.from_arrays([half], ["h"])),
+            [{"h": 0.5}],
+        ),
+        "mapped": (pa.MapArray.from_arrays([0, 1, 2], ["k", "k"], half), {"k": 0.5}),
+        "roomy": (pa.array([1, 2], pa.decimal256(20, 2)), 1),
+        "hundreds": (pa.array([Decimal(100), None], pa.decimal128(3, -2)), 100),
+        "wide": (pa.array([wide, None], pa.decimal256(50)), str(wide)),
+    }
+    table = {name: array for name, (array, _) in columns.items()}
+    table["gap"] = pa.array([(1, 2, 3000), None], pa.month_day_nano_interval())
+    table["at"] = pa.array([0, 1], pa.timestamp("s", "+05:30"))
+    store.create_branch(n.main).import_rows({"id": ["a", "b"], **table})
+    snapshot, sql = store.snapshot(n.main), duckdb.connect()
+    sql.register("samples", snapshot.to_dataset())
+    sql.execute("create table plain as from samples")
+    found = sql.sql(f"select {', '.join(columns)} from samples where half < 0.6 and roomy = 1").fetchall()
+    assert found == [tuple(first for _, first in columns.values())]
+    for test in "half = 0.9", "half < 0.9", f"wide = '{wide}'", "hundreds < 101", "gap > interval 1 day":
+        pushed, plain = (
+            sql.sql(f"select id from {each} where {test}").fetchall() for each in ("samples", "plain")
+        )
+        assert pushed == plain, test
+    frame = snapshot.to_polars().filter(pl.col("half") < 0.6).collect()
+    assert frame.select("id", "roomy", "hundreds", "wide").rows() == [("a", 1, 100, str(wide))]
 
 
 def test_a_dataset_reads_as_arrows_own_do(pin):

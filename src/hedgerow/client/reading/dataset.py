@@ -1,6 +1,7 @@
 """A snapshot as an Arrow dataset, to which DuckDB hands the columns and the filter of each query."""
 
 from collections.abc import Iterator
+from operator import methodcaller
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -8,6 +9,8 @@ import pyarrow.compute as pc
 import pyarrow.dataset as ds
 from pyarrow.fs import LocalFileSystem
 
+from hedgerow import values
+from hedgerow.client.reading.dialects import DUCKDB
 from hedgerow.filters import parse
 
 if TYPE_CHECKING:
@@ -15,6 +18,11 @@ if TYPE_CHECKING:
 
 _FIRST_ROWS = 32
 _NO_FILE = "/dev/null/a snapshot has no files: read it by scanner(), to_table() or to_batches()"
+
+
+def stored_names(snapshot: "Snapshot") -> dict[str, str]:
+    """The snapshot's name for each column of its dataset."""
+    return dict(zip(DUCKDB.names(names := snapshot.schema.names), names, strict=True))
 
 
 class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
@@ -25,14 +33,17 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
 
     def __init__(self, snapshot: "Snapshot", where: pc.Expression | None = None) -> None:
         format = ds.IpcFileFormat()
-        super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], snapshot.schema, format)
+        schema = pa.schema(zip(stored_names(snapshot), map(DUCKDB.type, snapshot.schema.types), strict=True))
+        super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], schema, format)
         self._snapshot, self._where = snapshot, where
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Dataset, (self._snapshot, self._where)
+        if self._where is None:
+            return methodcaller("to_dataset"), (self._snapshot,)
+        return methodcaller("filter", self._where), (Dataset(self._snapshot),)
 
     def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> "Scanner":
-        return Scanner(self._snapshot, columns, self._and(filter), options.get("batch_size"))
+        return Scanner(self._snapshot, self.schema, columns, self._and(filter), options.get("batch_size"))
 
     def filter(self, expression: pc.Expression) -> "Dataset":
         return Dataset(self._snapshot, self._and(expression))
@@ -50,15 +61,22 @@ class Scanner:
     """
 
     def __init__(
-        self, snapshot: "Snapshot", columns: Any, where: pc.Expression | None, batch_size: int | None
+        self,
+        snapshot: "Snapshot",
+        schema: pa.Schema,
+        columns: Any,
+        where: pc.Expression | None,
+        batch_size: int | None,
     ) -> None:
-        self._snapshot, self._where, self._batch_size = snapshot, where, batch_size
-        self._columns = snapshot.schema.names if columns is None else columns
+        self._snapshot, self._batch_size, self.dataset_schema = snapshot, batch_size, schema
+        self._stored = stored_names(snapshot)
+        self._where = None if where is None else parse(where).with_columns(self._as_stored)
+        self._columns = schema.names if columns is None else columns
         used = self._columns
         if isinstance(used, dict):
             used = [name for expression in used.values() for name in parse(expression).columns]
-        self._read = list(dict.fromkeys(used)) or ["id"]
-        self.dataset_schema = snapshot.schema
+        self._used = list(dict.fromkeys(used)) or schema.names[:1]
+        self._read = [self._stored.get(name, name) for name in self._used]
         self.projected_schema = self._project(snapshot.take([], self._read)).schema
 
     def to_reader(self) -> pa.RecordBatchReader:
@@ -84,7 +102,18 @@ class Scanner:
     def count_rows(self) -> int:
         return self._snapshot.count(where=self._where)
 
+    def _as_stored(self, path: list[str]) -> pc.Expression:
+        """What gives a field of the dataset, in its type there: DuckDB must get the same rows as by its own test."""
+        found, shown, stored = [], self.dataset_schema, self._snapshot.schema
+        for name in path:
+            if not isinstance(shown, pa.Schema | pa.StructType) or (at := shown.get_field_index(name)) < 0:
+                return pc.field(*path)
+            found.append(stored.field(at).name)
+            shown, stored = (values.storage_type(each.field(at).type) for each in (shown, stored))
+        return pc.field(*found) if shown == stored or shown.num_fields else pc.field(*found).cast(shown)
+
     def _project(self, table: pa.Table) -> pa.Table:
+        table = DUCKDB.table(table, self._used)
         if isinstance(self._columns, dict):
             return ds.InMemoryDataset(table).to_table(columns=self._columns)
         return table.select(self._columns)

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from polars.io.plugins import register_io_source
 
 from hedgerow.client.reading import scans
+from hedgerow.client.reading.dialects import POLARS
 from hedgerow.client.reading.filters import Stretch
 from hedgerow.filters.bits import SPAN_ROWS
 
@@ -28,7 +29,11 @@ def lazy_frame(snapshot: "Snapshot") -> pl.LazyFrame:
         names = snapshot.schema.names if columns is None else columns or ["id"]
         return _read(snapshot, names, predicate, limit)
 
-    return register_io_source(frames, schema=pl.DataFrame(snapshot.take([])).schema, is_pure=True)
+    return register_io_source(frames, schema=_frame(snapshot.take([])).schema, is_pure=True)
+
+
+def _frame(rows: pa.RecordBatch | pa.Table) -> pl.DataFrame:
+    return pl.DataFrame(POLARS.table(rows, rows.column_names))
 
 
 def _read(
@@ -37,7 +42,7 @@ def _read(
     """`limit` counts rows before the filter."""
     source, stop = snapshot._source, snapshot.count() if limit is None else min(limit, snapshot.count())
     if predicate is None:
-        return map(pl.DataFrame, source.between(0, stop, names))
+        return map(_frame, source.between(0, stop, names))
     tested = list(dict.fromkeys(predicate.meta.root_names())) or ["id"]
     if limit is None and (ids := _possible_ids(predicate)) is not None:
         batches = snapshot.scan(list(dict.fromkeys(names + tested)), where=pc.field("id").isin(ids))
@@ -45,16 +50,14 @@ def _read(
         batches = source.between(0, stop, tested)
     else:
         stretches = _stretches(source.between(0, stop, tested), predicate)
-        return map(pl.DataFrame, scans.filtered(source, snapshot._select(names), stretches))
-    return (
-        pl.DataFrame(batch).filter(predicate).select(map(pl.selectors.by_name, names)) for batch in batches
-    )
+        return map(_frame, scans.filtered(source, snapshot._select(names), stretches))
+    return (_frame(batch).filter(predicate).select(map(pl.selectors.by_name, names)) for batch in batches)
 
 
 def _stretches(batches: Iterator[pa.RecordBatch], predicate: pl.Expr) -> Iterator[Stretch]:
     start = 0
     for batch in batches:
-        passes = pl.DataFrame(batch).with_columns(predicate.alias("\t"))["\t"].fill_null(False).to_numpy()
+        passes = _frame(batch).with_columns(predicate.alias("\t"))["\t"].fill_null(False).to_numpy()
         yield from (Stretch(start + at, passes[at:][:SPAN_ROWS]) for at in range(0, len(passes), SPAN_ROWS))
         start += len(passes)
 
