@@ -186,7 +186,7 @@ class Front:
             return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)], None
         kind = REQUESTS.get(name)
         if kind is None or size is None:
-            raise InvalidInput(f"{path!r:.80} is not a request, or came without its length")
+            raise wire.no_such_request(path)
         if issubclass(kind, messages.Operation):
             caller.require("write")  # Before an upload is read.
         if size > limits.MAX_WRITE_BYTES:
