@@ -1,6 +1,8 @@
 """Removing, detaching, correcting and reverting, one rule at a time. `tests/model` has their combinations."""
 
+import pyarrow as pa
 import pytest
+from lab import places, refused
 
 from hedgerow import Conflict, InvalidInput, NotFound
 
@@ -178,26 +180,112 @@ def test_what_cannot_be_undone_is_named(store, n, trunk):
     assert counts(trunk.remove(["a", "a"]))[2] == 2
 
 
-def test_a_replacement_wins_although_a_rival_came_while_its_row_was_removed(store, n):
+def test_a_rival_is_refused_and_a_replacement_wins_while_their_row_is_removed(store, n):
     main = store.create_branch(n.main)
     main.import_rows({"id": ["a"]})
     store.create_branch(n.rival, source=n.main).attach("p", {"id": ["a"], "k": [2]})
     main.attach("p", {"id": ["a"], "k": [1]})
     store.create_branch(n.fix, source=n.main).attach("p", {"id": ["a"], "k": [3]}, replace=True)
     removal = main.remove(["a"])
-    assert [store.merge(name, n.main).suppressed for name in (n.rival, n.fix)] == [1, 1]
+    assert places(refused(store, n.rival, n.main)) == {("a", "p", "k")}
+    assert counts(store.merge(n.fix, n.main)) == (0, 0, 0, 1)
     store.revert(removal.id, n.main)
     assert store.snapshot(n.main).get(["a"])["p/k"].to_pylist() == [3]
 
 
+@pytest.mark.parametrize(("prefer", "kept"), [("into", "x"), ("source", "y")])
 @pytest.mark.parametrize("removers", [["x"], ["y"], ["x", "y"]])
-def test_a_value_that_loses_to_a_rival_out_of_sight_is_counted(store, n, removers):
+def test_rivals_out_of_sight_are_refused_until_a_side_is_preferred(store, n, removers, prefer, kept):
     store.create_branch(n.main).import_rows({"id": ["a"]})
     for name in "xy":
         branch = store.create_branch(n[name], source=n.main)
         branch.attach("p", {"id": ["a"], "k": [name]})
         if name in removers:
             branch.remove(["a"])
-    assert store.merge(n.y, n.x).suppressed == 1
+    assert places(refused(store, n.y, n.x)) == places(refused(store, n.x, n.y)) == {("a", "p", "k")}
+    store.merge(n.y, n.x, prefer=prefer)
     store.branch(n.x).import_rows({"id": ["a"]}, replace=True)
-    assert values(store, n.x) == {"a": "x"}
+    assert values(store, n.x) == {"a": kept}
+
+
+@pytest.mark.parametrize("ids", [None, ["a"]])
+def test_a_detach_takes_the_values_of_removed_rows_and_of_earlier_payloads(store, n, trunk, ids):
+    trunk.import_rows({"id": ["a"], "payload": [b"second"]}, replace=True)
+    trunk.attach("p", {"id": ["a"], "k": ["y"]})
+    trunk.remove(["a"])
+    detach = trunk.detach("p", ids=ids)
+    assert counts(detach) == (0, 0, 2 if ids else 3, 0)
+    for payload in b"A", b"second":
+        assert counts(trunk.import_rows({"id": ["a"], "payload": [payload]}, replace=True)) == (1, 0, 0, 0)
+    assert store.revert(detach.id, n.main).added == detach.removed
+    assert values(store, n.main) == {"a": "y", "b": "x"}
+
+
+def test_a_merge_counts_a_hidden_value_that_it_takes_away(store, n, trunk):
+    store.create_branch(n.job, n.main).detach("p", ids=["a"])
+    trunk.remove(["a"])
+    assert counts(store.merge(n.job, n.main)) == (0, 0, 1, 0)
+
+
+def test_a_revert_takes_back_the_keys_that_came_with_a_row(store, n, trunk):
+    for name, lang in (n.bad, "wrong"), (n.good, "cy"):
+        store.create_branch(name, n.main).import_rows({"id": ["c"], "payload": [b"C"], "lang": [lang]})
+    store.branch(n.bad).attach("p", {"id": ["c"], "k": ["garbage"]})
+    assert counts(store.revert(store.merge(n.bad, n.main).id, n.main)) == (0, 0, 2, 0)
+    assert counts(store.merge(n.good, n.main)) == (1, 0, 0, 0)
+    assert values(store, n.main)["c"] is None
+
+
+@pytest.mark.parametrize("of_rows", [False, True])
+@pytest.mark.parametrize("prefer", ["into", "source"])
+def test_a_removal_does_not_take_later_work_unasked(store, n, trunk, of_rows, prefer):
+    def write(name):
+        branch = store.create_branch(name)
+        branch.import_rows({"id": ["a"], "payload": [b"A"]})
+        branch.attach("p", {"id": ["a"], "k": ["x"]})
+
+    write(n.earlier)
+    trunk.remove(["a"]) if of_rows else trunk.detach("p", ids=["a"])
+    write(n.later)
+    write(n.rerun)
+    cell = ("a", None, None) if of_rows else ("a", "p", "k")
+    assert places(refused(store, n.later, n.main)) == places(refused(store, n.main, n.later)) == {cell}
+    assert store.merge(n.earlier, n.main).suppressed == 1 + of_rows
+    store.merge(n.later, n.earlier)
+    assert places(refused(store, n.earlier, n.main)) == {cell}
+    store.merge(n.later, n.main, prefer=prefer)
+    assert store.merge(n.rerun, n.main).suppressed == (1 + of_rows) * (prefer == "into")
+    assert values(store, n.main).get("a") == ("x" if prefer == "source" else None)
+
+
+@pytest.mark.parametrize(
+    ("removed", "other"),
+    [(0, 0.0), ("a", b"a"), ([0], [0.0]), ({"u": 1}, {"v": 1}), ([None, 0], [None, 0.0])],
+)
+def test_a_removal_keeps_out_no_value_of_another_type(store, n, trunk, removed, other):
+    store.create_branch(n.job, n.main).attach("q", {"id": ["a"], "k": [other]})
+    trunk.attach("q", {"id": ["a"], "k": [removed]})
+    trunk.detach("q")
+    assert counts(store.merge(n.job, n.main)) == (1, 0, 0, 0)
+    trunk.remove(["b"])
+    for value in removed, other:
+        assert trunk.import_rows({"id": ["c"], "column": [value]}).added == 1
+        trunk.remove(["c"])
+
+
+def test_nulls_of_clashing_types_are_refused_both_ways(store, n, trunk):
+    job = store.create_branch(n.job, n.main)
+    trunk.attach("q", pa.table({"id": ["a"], "k": pa.array([None], pa.int64())}))
+    job.attach("q", {"id": ["a", "b"], "k": [None, 0.5]})
+    for pair in (n.job, n.main), (n.main, n.job):
+        assert "clash of types" in str(refused(store, *pair))
+    store.merge(n.job, n.main, prefer="source")
+    assert store.snapshot(n.main).schema.field("q/k").type == pa.float64()
+
+
+def test_prefer_lets_no_row_that_never_had_a_payload_displace_one(store, n, trunk):
+    store.create_branch(n.fix).import_rows({"id": ["a"], "text": ["hello"]})
+    assert refused(store, n.fix, n.main, prefer="source").total == 1
+    assert refused(store, n.main, n.fix, prefer="into").total == 1
+    store.merge(n.fix, n.main, prefer="into")
+    assert values(store, n.main, "payload") == {"a": b"A", "b": b"B"}

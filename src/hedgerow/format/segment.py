@@ -22,6 +22,8 @@ MAX_ROWS = 1 << POSITION_BITS
 TARGET_BYTES = 32 << 20
 PAGE_BYTES = 64 << 10
 _HASH_BYTES = 16
+CELL = "\tcell"
+"""It ends the name of each column of puts, removals and pasts. No key can have a tab in its name."""
 
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
 _SLOTS = struct.Struct(f"<{2 * SLOTS}I")
@@ -53,6 +55,12 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     plain_bytes: int = 0
     """Format 1 has 0. See `data_bytes`."""
     words_checksum: int = 0
+    has_cells: bool = False
+    """Whether it has a column of puts, removals and pasts."""
+
+    @property
+    def may_remove(self) -> bool:
+        return self.is_removal or self.has_cells
 
     @property
     def data_bytes(self) -> int:
@@ -219,6 +227,7 @@ def encode(
         is_removal=is_removal,
         plain_bytes=sum(column.plain_bytes for column in described.values()),
         words_checksum=_sum(words) if words else 0,
+        has_cells=producer is not None and any(name.endswith(CELL) for name in columns),
     )
     return Encoded(segment, data, packed)
 

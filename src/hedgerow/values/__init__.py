@@ -7,7 +7,15 @@ from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
 from hedgerow.values.frames import without_index
-from hedgerow.values.hashing import Hasher, table_hash, value_names
+from hedgerow.values.hashing import (
+    Hasher,
+    content_names,
+    former_names,
+    table_hash,
+    type_marks,
+    value_names,
+    with_marks,
+)
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
 from hedgerow.values.light import Paged, light_pages, read_light_page
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
@@ -23,10 +31,12 @@ __all__ = [
     "assemble",
     "bare_type",
     "canonical",
+    "content_names",
     "differ",
     "equal",
     "expanded_bytes",
     "fixed_bytes",
+    "former_names",
     "is_flat",
     "light_pages",
     "logical_type",
@@ -38,9 +48,11 @@ __all__ = [
     "storage_type",
     "table_hash",
     "thin",
+    "type_marks",
     "unify",
     "value_names",
     "varies",
+    "with_marks",
     "without_extensions",
     "without_index",
 ]

@@ -11,8 +11,8 @@ from blake3 import blake3
 from numpy.typing import NDArray
 from pyarrow import types
 
-from hedgerow.values.layout import Ints, Parts, plain_buffers, split, stride
-from hedgerow.values.logical import logical_type, sorted_type
+from hedgerow.values.layout import Ints, Mask, Parts, plain_buffers, split, stride
+from hedgerow.values.logical import bare_type, logical_type, sorted_type, unify
 
 NAME_BYTES = 16
 
@@ -144,26 +144,56 @@ def _spelling(t: pa.DataType) -> str:
     return f"struct({''.join(_field(field.name, field.type) for field in t)})"
 
 
-def value_names(array: pa.Array | pa.ChunkedArray, recorded: Sequence[pa.Array] = ()) -> pa.Array:
-    """A 16-byte name for each value. Values of one type share a name exactly when they are equal.
-
-    The type is left out of the name, so that a name survives the widening of a null type.
-
-    Format 1 named a struct by its fields in their stored order. A value keeps that name if an array of `recorded`,
-    which hold joined names, has it at the same position.
-    """
-    stored = logical_type(array.type)
-    names = _names(split(array, sorted_type(stored)))
-    if sorted_type(stored) != stored and any(each.null_count < len(each) for each in recorded):
-        sets = zip(*(each.fill_null(b"").to_pylist() for each in recorded), strict=True)
-        former = zip(names, _names(split(array)), sets, strict=True)
-        names = [old if old in b"".join(known) else new for new, old, known in former]
-    return pa.Array.from_buffers(pa.binary(NAME_BYTES), len(array), [None, pa.py_buffer(b"".join(names))])
+def content_names(array: pa.Array) -> pa.Array:
+    """Each value's name and its type's mark: 24 bytes that are the same exactly for values that are equal."""
+    return with_marks(value_names(array), type_marks(array))
 
 
-def _names(parts: Parts) -> list[bytes]:
+def value_names(array: pa.Array | pa.ChunkedArray) -> pa.Array:
+    """A 16-byte name for each value. Values of one type share a name exactly when they are equal."""
+    return _names(split(array, sorted_type(logical_type(array.type))))
+
+
+def former_names(array: pa.Array, like: pa.DataType) -> pa.Array | None:
+    """The names that format 1 gave, with a struct's fields in the order of another type, if those are other names."""
+    stored = None if types.is_null(array.type) else unify(like, array.type)
+    return None if stored is None or sorted_type(stored) == stored else _names(split(array, stored))
+
+
+def type_marks(array: pa.Array, path: str = "") -> NDArray[np.uint64]:
+    """A hash of as much of its type as each value has a use for. So widening a null type changes no mark."""
+    marks = np.zeros(len(array), np.uint64)
+    for label, is_used in _used_types(split(array, sorted_type(bare_type(logical_type(array.type)))), path):
+        marks[is_used] ^= np.frombuffer(blake3(label.encode()).digest(8), "<u8")[0]
+    return marks
+
+
+def with_marks(names: pa.Array, marks: NDArray[np.uint64]) -> pa.Array:
+    joined = np.empty((len(marks), 3), "<u8")
+    joined[:, :2] = np.frombuffer(names.buffers()[1], "<u8").reshape(-1, 2)
+    joined[:, 2] = marks
+    return pa.Array.from_buffers(pa.binary(24), len(marks), [None, pa.py_buffer(joined)]).cast(pa.binary())
+
+
+def _used_types(parts: Parts, path: str) -> Iterator[tuple[str, Mask]]:
+    """Each type within a type, and which values have something of it that is not null."""
+    t = parts.type
+    if types.is_struct(t):
+        label = f"struct({''.join(map(_counted, t.names))})"
+    elif types.is_fixed_size_list(t):
+        label = f"vector({t.list_size})"
+    else:
+        label = "map" if types.is_map(t) else "list" if types.is_list(t) else _spelling(t)
+    yield f"{path}={label}", parts.present()
+    for place, child in enumerate(parts.children):
+        for inner, is_used in _used_types(child, f"{path}/{place}"):
+            yield inner, parts.total(is_used) > 0
+
+
+def _names(parts: Parts) -> pa.Array:
     # Arrow has no hash kernel, so this is the one step that is done value by value.
-    return [blake3(value).digest(NAME_BYTES) for value in _encoded(parts).to_pylist()]
+    names = b"".join([blake3(value).digest(NAME_BYTES) for value in _encoded(parts).to_pylist()])
+    return pa.Array.from_buffers(pa.binary(NAME_BYTES), parts.length, [None, pa.py_buffer(names)])
 
 
 def _encoded(parts: Parts) -> pa.Array:

@@ -1,235 +1,196 @@
-"""The merge rules: the one place that says which of two revisions of a row, or of an attached value, stands.
+"""The rules of merging and undoing. This is their one home, and docs/reference/promises.md has the laws they obey.
 
-A *cell* is an id's row, or one key of a row. A revision of it is some content, or none, and three sets of names:
+A *cell* is an id's row, or one key of an id and a payload. It holds three sets that only grow, so a merge is their
+union, needs no base, and ends the same in any order:
 
-- its **names**. A first revision is named by its content, so equal work done twice is one revision. One that
-  replaces another gets a new name.
-- its **removals**. Each is named after the content that it took away, and keeps that content out whatever name it
-  arrives under. It does not oppose other content, and stays in force beside it until that very content is restored.
-- its **past**: every name and removal that it supersedes.
+- **puts**, each of which gives the cell some content,
+- **removals**, each of which keeps some content out,
+- the **past**: the names of the puts that were superseded.
 
-Joining two revisions forgets nothing: whatever either knew is among the result's names, removals or past. So joining
-an ancestor changes nothing, a merge needs no base, and the orders of merging that succeed agree.
+| what | rule | law |
+| --- | --- | --- |
+| A put is live | unless it is in the past. | 2 |
+| A removal is in force | unless a live put restores it. | 3, 6 |
+| Content stands | if it has a live put, and no removal of it is in force. | 2 |
+| A put | supersedes what stands, and restores every removal of its content that it knows. | 2 |
+| Its name | comes from its content and from what it supersedes and restores. | 4 |
+| A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
+| A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
+| A merge | is refused in the three cases of `_objection`, unless it prefers a side. | 3, 8 |
 
-Names are 16 bytes, and a set of them is one binary value. Nothing here knows where revisions are stored.
+Content is known by its name, which covers its type (law 7). No rule asks whether the cell shows (law 1), or where
+it is stored. Formats 1 and 2 named content without its type, and ended a removal by putting it in the past.
 """
 
-import os
+from collections.abc import Iterable, Mapping
 from typing import Literal, NamedTuple, TypeAlias
 
-import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
-from numpy.typing import NDArray
-
-from hedgerow.format.claims import I64, Mask
+from blake3 import blake3
 
 Policy: TypeAlias = Literal["attach", "replace", "fill", "undo", "merge", "into", "source"]
-"""How to treat offered content that differs from what is there.
-
-| policy | other content is there | it was removed |
-| `attach` | refuse | refuse |
-| `replace` | supersede | restore |
-| `fill` | drop the offer | restore |
-| `undo` | supersede and remove it; the offer may be absent | restore |
-| `merge` | keep the side that supersedes the other, or else refuse | suppress the offer |
-| `into`, `source` | as `merge`, but that side supersedes both in place of a refusal | suppress the offer |
-"""
+Refusal: TypeAlias = Literal["differs", "removed", "late", "returns"]
 MERGES = ("merge", "into", "source")
-
 NAME_BYTES = 16
-_CONTENT_BYTES = 10
-"""A removal's name starts with this much of the name of its content. The rest is random."""
-_MEMBER = np.dtype([("cell", ">u4"), ("name", f"V{NAME_BYTES}")])
-(
-    _OUR_NAMES,
-    _OUR_REMOVALS,
-    _OUR_PAST,
-    _THEIR_NAMES,
-    _THEIR_REMOVALS,
-    _THEIR_PAST,
-    _MINTED,
-    _UNDONE,
-    _REMOVAL,
-) = (1 << bit for bit in range(9))
-_OURS = _OUR_NAMES | _OUR_REMOVALS | _OUR_PAST
-_THEIRS = _THEIR_NAMES | _THEIR_REMOVALS | _THEIR_PAST
+"""Those of a name that is not a content's, and of a content's without its type."""
+
+_WRITES: dict[Policy, tuple[str, str]] = {
+    # If other content stands, and if a removal keeps the offered content out.
+    "attach": ("refuse", "refuse"),
+    "replace": ("put", "put"),
+    "fill": ("leave", "put"),
+    "undo": ("remove", "put"),
+}
 
 
-class Lineage(NamedTuple):
-    """A revision of each of some cells. A null is an empty set."""
+class Put(NamedTuple):
+    content: bytes
+    time: int
+    """The place in the log of the latest import or attach that made it, or 0."""
+    restores: tuple[bytes, ...] = ()
 
-    content: pa.Array
-    """The name of its content, or null if it has none."""
-    names: pa.Array
-    removals: pa.Array
-    past: pa.Array
-    """It may repeat the other two."""
+
+class Removal(NamedTuple):
+    content: bytes
+    time: int
+
+
+class Cell:
+    __slots__ = ("in_force", "past", "puts", "removals", "standing")
+
+    def __init__(
+        self, puts: Mapping[bytes, Put], removals: Mapping[bytes, Removal], past: frozenset[bytes]
+    ) -> None:
+        self.puts, self.removals, self.past = puts, removals, past
+        live = [(name, put) for name, put in puts.items() if not self.has_superseded(name)]
+        self.in_force = removals
+        if removals:
+            ended = past.union(*(put.restores for _, put in live))
+            self.in_force = {name: each for name, each in removals.items() if name not in ended}
+        self.standing: dict[bytes, list[bytes]] = {}
+        """The live names of each content that stands. Only a refused union has more than one."""
+        for name, put in live:
+            if not (self.in_force and self.keeping_out(put.content)):
+                self.standing.setdefault(put.content, []).append(name)
 
     @classmethod
-    def first(cls, content: pa.Array) -> "Lineage":
-        nothing = pa.nulls(len(content), pa.binary())
-        return cls(content, content, nothing, nothing)
+    def first(cls, content: bytes | None, time: int) -> "Cell":
+        """What a write makes of an empty cell. Its put has the name of its content."""
+        return cls({content: Put(content, time)}, EMPTY.removals, EMPTY.past) if content else EMPTY
 
     @property
-    def present(self) -> Mask:
-        found: Mask = self.content.is_valid().to_numpy(zero_copy_only=False)
-        return found
+    def content(self) -> bytes | None:
+        return next(iter(self.standing), None)
+
+    def has_superseded(self, name: bytes) -> bool:
+        return name in self.past or name[:NAME_BYTES] in self.past
+
+    def keeping_out(self, content: bytes) -> list[Removal]:
+        return [each for each in self.in_force.values() if content.startswith(each.content)]
+
+    def __eq__(self, other: object) -> bool:
+        return (
+            isinstance(other, Cell)
+            and self.past == other.past
+            and self.puts == other.puts
+            and self.removals == other.removals
+        )
+
+    def __or__(self, other: "Cell") -> "Cell":
+        puts, removals = {**self.puts, **other.puts}, {**self.removals, **other.removals}
+        for name in self.puts.keys() & other.puts.keys():
+            puts[name] = max(self.puts[name], other.puts[name])
+        for name in self.removals.keys() & other.removals.keys():
+            removals[name] = min(self.removals[name], other.removals[name])
+        return Cell(puts, removals, self.past | other.past)
 
 
-class Ruling(NamedTuple):
-    """For each cell. Where it is `refused`, the rest means nothing."""
-
-    refused: Mask
-    keeps_ours: Mask
-    takes_theirs: Mask
-    """If neither, the cell is absent. Equal content counts as ours."""
-    suppressed: Mask
-    """Whether a removal kept their content out."""
-    overruled: Mask
-    """Whether their content lost to a rival of ours, because the ruling was lenient."""
-    restores: Mask
-    """Whether their content stands, though one of our removals had kept it out."""
-    is_ours: Mask
-    """Whether the result is just our revision, so that nothing need be stored."""
-    is_theirs: Mask
-    names: pa.Array
-    removals: pa.Array
-    past: pa.Array
-    new_past: pa.Array
-    """The part of the past that our revision did not know."""
+EMPTY = Cell({}, {}, frozenset())
 
 
-def join(ours: Lineage, theirs: Lineage, equal: Mask, policy: Policy, lenient: Mask | bool = False) -> Ruling:
-    """Join their revisions into ours. Where `lenient`, ours wins in place of a refusal."""
-    count, we_have, they_have = len(equal), ours.present, theirs.present
-    equal = equal & we_have & they_have
-    minted = pa.repeat(pa.scalar(os.urandom(NAME_BYTES)), count)
-    undone = [ours.content, _removals_of(ours.content)] if policy == "undo" else []
-    known = _Members([*ours[1:], *theirs[1:], minted, *undone])
+class Occasion(NamedTuple):
+    """An operation's place in the log, and bytes that no other operation has."""
 
-    dead = known.among(_OUR_PAST | _THEIR_PAST)
-    removals = known.among(_OUR_REMOVALS | _THEIR_REMOVALS) & ~dead
-    of_theirs = removals & known.start_as(theirs.content)
-    we_are_struck, they_are_struck = known.any(removals & known.start_as(ours.content)), known.any(of_theirs)
-    was_kept_out = known.any(known.among(_OUR_REMOVALS) & known.start_as(theirs.content))
-    mints = refused = overruled = np.zeros(count, bool)
+    time: int
+    salt: bytes
 
+
+def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
+    """What our cell becomes. A write offers just the content of `theirs`, and an undo may offer none."""
     if policy in MERGES:
-        are_rivals = we_have & they_have & ~equal & ~(we_are_struck | they_are_struck)
-        is_removed = ~equal & known.any(removals)
+        return _merge(ours, theirs, policy, now)
+    return write(ours, theirs.content, policy, now)
 
-        def loses(side: int) -> Mask:
-            """Content yields to a rival that supersedes any of its names, but to absence only once it has none left."""
-            names = known.among(side)
-            return np.where(are_rivals, known.any(names & dead), is_removed & ~known.any(names & ~dead))
 
-        we_lose, they_lose = we_are_struck | loses(_OUR_NAMES), they_are_struck | loses(_THEIR_NAMES)
-        mints = are_rivals & (we_lose == they_lose)
-        refused = mints & (policy == "merge") & ~np.asarray(lenient)
-        keeps_ours = np.where(mints, policy != "source", we_have & ~we_lose)
-        takes_theirs = ~keeps_ours & they_have & (mints | ~they_lose)
-        # Nobody chose ours, so it keeps its names, and whatever replaced it still does.
-        if policy == "merge":
-            mints, overruled = refused, mints & ~refused
-    elif policy == "attach":
-        refused = ~equal & (we_have | they_are_struck)
-        keeps_ours, takes_theirs = equal, ~equal
-    else:
-        keeps_ours = we_have if policy == "fill" else equal
-        takes_theirs = mints = ~keeps_ours & they_have
-        removals &= ~(of_theirs & takes_theirs[known.cells])
-        removals |= known.among(_REMOVAL) & ~equal[known.cells]
+def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> Cell | Refusal:
+    if (other := cell.content) == content:
+        return cell
+    if_other, if_removed = _WRITES[policy]
+    if other and if_other == "refuse":
+        return "differs"
+    if other and if_other == "leave":
+        return cell
+    if other and if_other == "remove":
+        cell = _remove(cell, other, now)
+    if content is None:
+        return cell
+    if if_removed == "refuse" and cell.keeping_out(content):
+        return "removed"
+    return _put(cell, content, 0 if policy == "undo" else now.time, is_plain=policy == "attach")
 
-    # A revert offers no first revision, so content that it finds in place gains no name.
-    pools = keeps_ours & equal & (policy != "undo")
-    # A superseded name stays dead. Revived, it would let the revision's own ancestors supersede it.
-    sides = keeps_ours * _OUR_NAMES | (takes_theirs | pools) * _THEIR_NAMES
-    names = known.among((sides * ~mints)[known.cells]) & ~dead
-    names |= known.among(_MINTED) & ((keeps_ours | takes_theirs) & ~known.any(names))[known.cells]
-    # What a write offers is known only if it is taken as it is.
-    knows = _OURS | (_THEIRS if policy in MERGES else 0) | _UNDONE * ~equal
-    past = known.among(knows[known.cells]) & ~names & ~removals
 
-    def is_just(its_names: int, its_removals: int, its_past: int) -> Mask:
-        differs = (names != known.among(its_names)) | (removals != known.among(its_removals))
-        return ~known.any(differs | (past != known.among(its_past)))
+def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
+    both = ours | theirs
+    if not (objection := _objection(ours, theirs, both)):
+        return both
+    if policy == "merge":
+        return objection
+    preferred = (ours if policy == "into" else theirs).content
+    if preferred and list(both.standing) != [preferred]:
+        return _put(both, preferred, 0, is_plain=False)
+    for content in both.standing.keys() - {ours.content, theirs.content}:
+        both = _remove(both, content, now)
+    return both
 
-    return Ruling(
-        refused=refused,
-        keeps_ours=keeps_ours,
-        takes_theirs=takes_theirs,
-        suppressed=they_are_struck | (they_have & ~keeps_ours & ~takes_theirs),
-        overruled=overruled,
-        restores=takes_theirs & was_kept_out,
-        is_ours=is_just(_OUR_NAMES, _OUR_REMOVALS, _OUR_PAST),
-        is_theirs=is_just(_THEIR_NAMES, _THEIR_REMOVALS, _THEIR_PAST),
-        names=known.joined(names),
-        removals=known.joined(removals),
-        past=known.joined(past),
-        new_past=known.joined(past & ~known.among(_OURS)),
+
+def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
+    if not both.standing.keys() <= {ours.content, theirs.content}:
+        return "returns"  # Each side has restored what only the other's removal kept out.
+    if len(both.standing) > 1:
+        return "differs"
+    if both.in_force and (_loses_late_work(ours, theirs, both) or _loses_late_work(theirs, ours, both)):
+        return "late"
+    return None
+
+
+def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
+    """Whether an earlier removal takes what a side wrote, and the other side has not left that work out before."""
+    return any(
+        (other.puts[name].time if name in other.puts else 0) < removal.time < side.puts[name].time
+        for content, names in side.standing.items()
+        for removal in both.keeping_out(content)
+        for name in names
     )
 
 
-def _removals_of(content: pa.Array) -> pa.Array:
-    starts = pc.binary_slice(content, 0, _CONTENT_BYTES)
-    return pc.binary_join_element_wise(starts, os.urandom(NAME_BYTES - _CONTENT_BYTES), b"")
+def _put(cell: Cell, content: bytes, time: int, is_plain: bool) -> Cell:
+    over = {name for name, put in cell.puts.items() if put.content == content}.union(*cell.standing.values())
+    restores = tuple(sorted(n for n, each in cell.removals.items() if content.startswith(each.content)))
+    is_first = not (over or restores or cell.has_superseded(content)) and (is_plain or cell == EMPTY)
+    name = content if is_first else _name([content, *sorted(over), *restores])
+    return Cell({**cell.puts, name: Put(content, time, restores)}, cell.removals, cell.past | over)
 
 
-class _Members:
-    """Each distinct name of each cell, in order, and which of several sets hold it. Set `i` has the bit `1 << i`."""
-
-    def __init__(self, sets: list[pa.Array]) -> None:
-        self._cell_count = len(sets[0])
-        parts = [_members(joined) for joined in sets]
-        members = np.concatenate([part.view(f"S{_MEMBER.itemsize}") for part in parts])
-        bits = np.repeat(1 << np.arange(len(sets)), [len(part) for part in parts])
-        order = np.argsort(members, kind="stable")  # Most parts are in order, so this only merges them.
-        members = members[order]
-        starts = np.flatnonzero(np.append(True, members[1:] != members[:-1])[: len(members)])
-        self._bits = np.bitwise_or.reduceat(bits[order], starts)
-        for alive, past in (
-            (_OUR_NAMES | _OUR_REMOVALS, _OUR_PAST),
-            (_THEIR_NAMES | _THEIR_REMOVALS, _THEIR_PAST),
-        ):
-            self._bits[self.among(alive)] &= ~past
-        distinct = members[starts].view(_MEMBER)
-        self.cells, self._names = distinct["cell"].astype(np.int64), np.ascontiguousarray(distinct["name"])
-
-    def among(self, sets: int | I64) -> Mask:
-        found: Mask = self._bits & sets != 0
-        return found
-
-    def start_as(self, content: pa.Array) -> Mask:
-        """Which members start as their cell's content does."""
-        given = _members(content)
-        starts = np.zeros(self._cell_count, f"V{_CONTENT_BYTES}")
-        starts[given["cell"]] = given["name"].astype(starts.dtype)
-        found: Mask = self._names.astype(starts.dtype) == starts[self.cells]
-        return found
-
-    def any(self, chosen: Mask) -> Mask:
-        """For each cell, whether one of its names is chosen."""
-        return self._counts(chosen) > 0
-
-    def joined(self, chosen: Mask) -> pa.Array:
-        """For each cell, its chosen names as they are stored."""
-        offsets = np.append(0, np.cumsum(self._counts(chosen)) * NAME_BYTES)
-        buffers = [None, pa.py_buffer(offsets), pa.py_buffer(self._names[chosen].tobytes())]
-        return pa.Array.from_buffers(pa.large_binary(), self._cell_count, buffers).cast(pa.binary())
-
-    def _counts(self, chosen: Mask) -> I64:
-        return np.bincount(self.cells[chosen], minlength=self._cell_count)
+def _remove(cell: Cell, content: bytes, now: Occasion) -> Cell:
+    removals = {**cell.removals, _name([content, now.salt]): Removal(content, now.time)}
+    return Cell(cell.puts, removals, cell.past.union(cell.standing[content]))
 
 
-def _members(joined: pa.Array) -> NDArray[np.void]:
-    """Each name after its cell's number, so that they sort by both."""
-    if joined.null_count == len(joined):
-        return np.empty(0, _MEMBER)
-    joined = joined.fill_null(b"")
-    _, offsets, data = joined.buffers()
-    bounds = np.frombuffer(offsets, np.int32, len(joined) + 1, joined.offset * 4)
-    members = np.empty((bounds[-1] - bounds[0]) // NAME_BYTES, _MEMBER)
-    members["cell"] = np.repeat(np.arange(len(joined)), np.diff(bounds) // NAME_BYTES)
-    members["name"] = np.frombuffer(data or b"", _MEMBER["name"], len(members), bounds[0])
-    return members
+def _name(parts: Iterable[bytes]) -> bytes:
+    return blake3(b"".join(parts)).digest(NAME_BYTES)
+
+
+def supersedes(old: Cell, new: Cell) -> bool:
+    """Whether a change takes the right to replace: it displaces content, restores some, or brings a removal (law 5)."""
+    content = new.content
+    is_overruled = old.content != content and bool(old.standing or (content and old.keeping_out(content)))
+    return is_overruled or not new.in_force.keys() <= old.in_force.keys()

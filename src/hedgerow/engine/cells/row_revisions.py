@@ -13,49 +13,63 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup
+from hedgerow.engine.cells import lookup, stored_cells
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Lineage, Ruling
+from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell
+from hedgerow.engine.cells.rulings import WORK_BYTES
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
+from hedgerow.util.tasks import offload
 
 Anchors: TypeAlias = dict[bytes, int]
 """By the name of the payload."""
-_COLUMNS = dict.fromkeys(("names", "removals", "past", "anchors"), pa.binary())
+_COLUMNS = dict.fromkeys((CELL, "names", "removals", "past"), pa.binary())
+"""Format 2 wrote the last three in place of the first."""
+NO_PAYLOAD: bytes = values.value_names(pa.nulls(1))[0].as_py()
 _ANCHOR_BYTES = NAME_BYTES + 8
 
 
 class RowRevisions(NamedTuple):
-    lineage: Lineage
+    cells: list[Cell]
     payloads: list[bytes | None]
     """The name of each row's payload."""
     anchors: list[Anchors]
 
 
 async def read(segments: Segments, found: Found) -> RowRevisions:
-    content, payloads = await names_at(segments, found.rows)
+    contents, payloads = await names_at(segments, found.rows)
     stored = await segments.take(found.revisions, _COLUMNS)
-    lineage = Lineage(content, pc.coalesce(stored["names"], content), stored["removals"], stored["past"])
-    named = payloads.to_pylist()
-    anchors = [
-        _decode(encoded) if encoded else {payload: row} if row else {}
-        for encoded, payload, row in zip(
-            stored["anchors"].to_pylist(), named, found.rows.tolist(), strict=True
-        )
-    ]
-    return RowRevisions(lineage, named, anchors)
+    cells = await offload(len(contents) * WORK_BYTES, _cells, found, contents, stored)
+    return RowRevisions(cells, payloads.to_pylist(), await _anchors(segments, found, payloads))
 
 
-def columns(ruling: Ruling, anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
-    encoded = [
-        b"".join(name + row.to_bytes(8, "little") for name, row in anchors[i].items()) for i in at.tolist()
+def _cells(found: Found, contents: pa.Array, stored: Mapping[str, pa.Array]) -> list[Cell]:
+    numbers = [side >> POSITION_BITS for side in found]
+    fields = [each.tolist() for each in (*numbers, contents, *stored.values())]
+    return [
+        stored_cells.decode(encoded, number)
+        if encoded
+        else stored_cells.from_names(content, names, removals, past, number)
+        if number
+        else Cell.first(content, written)
+        for written, number, content, encoded, names, removals, past in zip(*fields, strict=True)
     ]
-    sets = [each.take(at) for each in (ruling.names, ruling.removals, ruling.past)]
-    return dict(zip(_COLUMNS, map(values.canonical, [*sets, pa.array(encoded, pa.binary())]), strict=True))
+
+
+def columns(cells: list[Cell], anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
+    encoded = {
+        CELL: [stored_cells.encode(cells[i]) for i in at.tolist()],
+        "anchors": [
+            b"".join(name + row.to_bytes(8, "little") for name, row in anchors[i].items())
+            for i in at.tolist()
+        ],
+    }
+    return {name: values.canonical(pa.array(column, pa.binary())) for name, column in encoded.items()}
 
 
 async def names_at(segments: Segments, rows: I64) -> tuple[pa.Array, pa.Array]:
@@ -75,10 +89,11 @@ def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
         pc.if_else(columns[name].is_valid(), pc.binary_join_element_wise(name.encode(), named, b"\0"), b"")
         for name, named in names.items()
     ]
-    content = values.value_names(pc.binary_join_element_wise(*labelled, b"")).cast(pa.binary())
+    marks = np.bitwise_xor.reduce([values.type_marks(column, name) for name, column in columns.items()])
+    content = values.with_marks(values.value_names(pc.binary_join_element_wise(*labelled, b"")), marks)
     if "payload" in names:
         return content, names["payload"]
-    return content, values.value_names(pa.nulls(len(content))).cast(pa.binary())
+    return content, pa.repeat(pa.scalar(NO_PAYLOAD), len(content))
 
 
 async def translate(
@@ -108,7 +123,16 @@ async def translate(
 
 async def anchors_of(segments: Segments, found: Found) -> list[Anchors]:
     """A row that has its revision stored need not be read."""
-    return (await read(segments, Found(found.rows * (found.revisions == 0), found.revisions))).anchors
+    _, payloads = await names_at(segments, found.rows * (found.revisions == 0))
+    return await _anchors(segments, found, payloads)
+
+
+async def _anchors(segments: Segments, found: Found, payloads: pa.Array) -> list[Anchors]:
+    stored = (await segments.take(found.revisions, {"anchors": pa.binary()}))["anchors"]
+    return [
+        _decode(encoded) if encoded else {payload: row} if row else {}
+        for encoded, payload, row in zip(stored.tolist(), payloads.tolist(), found.rows.tolist(), strict=True)
+    ]
 
 
 def _decode(encoded: bytes) -> Anchors:

@@ -1,28 +1,33 @@
-"""The stored revisions of attached values. A revision links to the one before it, and does not repeat its past.
+"""The stored revisions of attached values. A revision links to the one before it, and holds only what it adds.
 
-| its link | its names | it is |
-| none | none | a first revision, named by its value |
-| an address | none | a replacement of the revision there, which has no removals, named after its segment |
-| minus an address | none | the very revision that is stored there, with the value copied |
-| an address, or none | given | any other. Its past is the given one, and all that the linked revision knew |
+| its link | its `cell` | it is |
+| none | none | a first revision |
+| an address | none | a replacement of the revision there, or a removal if its segment is one |
+| minus an address | none | a copy: the very revision that is stored there |
+| an address, or none | given | the linked revision, with these puts, removals and past besides |
 """
 
 from collections.abc import AsyncIterator, Sequence
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Lineage
+from hedgerow.engine.cells import merge_rules, stored_cells
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Occasion
+from hedgerow.engine.cells.rulings import WORK_BYTES
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
-from hedgerow.format.claims import I64, POSITION_BITS, Mask
-from hedgerow.format.segment import Segment
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.segment import CELL, Segment
+from hedgerow.util.tasks import offload
 
-LINK, NAMES, REMOVALS, PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
-"""These follow a key's name in those of its other columns. No key can have a tab in its name."""
+LINK, _NAMES, _REMOVALS, _PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
+"""These and `CELL` follow a key's name in those of its other columns. Formats 1 and 2 wrote the last three."""
+_OF_FIRST = 1 << 62
+"""Added to the address in a copy's link, it says that the revision there is a first one."""
 
 
 class Revisions(NamedTuple):
@@ -35,7 +40,7 @@ class Revisions(NamedTuple):
     links: I64
     is_first: Mask
     is_plain: Mask
-    """Whether it is a first revision or a bare replacement, neither of which has any removals."""
+    """Whether it is a first revision, or came from one by replacements alone. Its cell then has no removals."""
 
     @classmethod
     def first(cls, array: pa.Array, present: bool = True) -> "Revisions":
@@ -49,14 +54,19 @@ class Revisions(NamedTuple):
 
     def origins(self) -> I64:
         """Where each was first stored."""
-        return np.where(self.links < 0, -self.links, self.stored)
+        return np.where(self.links < 0, _linked(self.links), self.stored)
+
+    def links_of_copies(self) -> I64:
+        origins = self.origins()
+        found: I64 = -(origins + _OF_FIRST * (self.is_first & (origins != 0)))
+        return found
 
 
 async def read(
     segments: Segments, keys: Sequence[str], stored: I64
 ) -> AsyncIterator[tuple[I64, dict[str, Revisions]]]:
     """The revisions of keys that are stored together, in groups of ascending indexes into `stored`."""
-    names = [key + suffix for key in keys for suffix in ("", LINK, NAMES)]
+    names = [key + suffix for key in keys for suffix in ("", LINK, CELL, _NAMES)]
     async for at, columns in layouts.read(segments, stored, names):
         yield at, _revisions(keys, columns, stored[at], await segments.have_values(stored[at]))
 
@@ -64,10 +74,16 @@ async def read(
 async def read_from(segments: Segments, segment: Segment, stored: I64) -> dict[str, Revisions]:
     """The revisions of all of one segment's keys, at some of its addresses."""
     types = {
-        name: t for name, t in (await segments.types(segment)).items() if not name.endswith((REMOVALS, PAST))
+        name: t
+        for name, t in (await segments.types(segment)).items()
+        if not name.endswith((_REMOVALS, _PAST))
     }
     present = np.full(len(stored), not segment.is_removal)
     return _revisions(segment.keys, await segments.take(stored, types), stored, present)
+
+
+async def are_all_first(segments: Segments, segment: Segment) -> bool:
+    return not segment.is_removal and len((await segments.header(segment)).columns) == len(segment.keys)
 
 
 def _revisions(
@@ -76,60 +92,102 @@ def _revisions(
     found, nothing = {}, Revisions.first(pa.nulls(len(stored)))
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
-        is_plain = (links >= 0) & (~_valid(columns[key + NAMES]) if key + NAMES in columns else True)
+        is_first = (links == 0) | (links <= -_OF_FIRST)
+        is_plain = is_first | ((links > 0) & present)
+        for name in columns.keys() & {key + CELL, key + _NAMES}:
+            is_plain &= columns[name].is_null().to_numpy(zero_copy_only=False)
         array = columns.get(key, nothing.values)
-        found[key] = Revisions(array, present, stored, links, is_plain & (links == 0), is_plain)
+        found[key] = Revisions(array, present, stored, links, is_first & is_plain, is_plain)
     return found
 
 
-async def lineages(segments: Segments, key: str, *sides: Revisions) -> list[Lineage]:
-    """Each side's names, removals and whole past, for the same cells."""
-    followed = [await _follow(segments, key, side.stored * ~side.is_first) for side in sides]
-    recorded = [each for _, names, _, past in followed for each in (names, past)]
+async def cells(segments: Segments, key: str, *sides: Revisions) -> list[list[Cell]]:
+    """Each side's cells, for the same rows."""
     found = []
-    for side, (is_first, names, removals, past) in zip(sides, followed, strict=True):
-        named = values.value_names(side.values, recorded).cast(pa.binary())
-        content = pc.if_else(side.present, named, None)
-        found.append(Lineage(content, pc.if_else(side.is_first | is_first, content, names), removals, past))
+    for side in sides:
+        followed = await _follow(segments, key, side.origins() * ~side.is_first)
+        found.append(await offload(len(followed) * WORK_BYTES, _with_firsts, side, followed))
+    for side, type in product(sides, {side.values.type for side in sides}):
+        if (former := values.former_names(side.values, type)) is not None:
+            for each in found:
+                each[:] = map(_renamed, each, former.to_pylist(), values.value_names(side.values).to_pylist())
     return found
+
+
+def _with_firsts(side: Revisions, found: list[Cell]) -> list[Cell]:
+    if len(at := np.flatnonzero(side.is_first & side.present)):
+        firsts = side.take(at)
+        contents, times = values.content_names(firsts.values), firsts.origins() >> POSITION_BITS
+        for index, content, time in zip(at.tolist(), contents.to_pylist(), times.tolist(), strict=True):
+            found[index] = Cell.first(content, time)
+    return found
+
+
+def _renamed(cell: Cell, former: bytes, name: bytes) -> Cell:
+    """What was superseded under the name that format 1 gave it, is superseded under today's."""
+    return Cell(cell.puts, cell.removals, cell.past | {name}) if former in cell.past else cell
 
 
 async def names_at(segments: Segments, key: str, stored: I64) -> pa.Array:
-    """The name of the value at each address. A removal, and address 0, have none."""
+    """The name of the content at each address. A removal, and address 0, have none."""
     present = np.flatnonzero(await segments.have_values(stored))
     parts = [
-        (present[at], values.value_names(columns[key]).cast(pa.binary()))
+        (present[at], values.content_names(columns[key]))
         async for at, columns in layouts.read(segments, stored[present], [key])
     ]
     return layouts.scattered(parts, len(stored))
 
 
-async def _follow(segments: Segments, key: str, stored: I64) -> tuple[Mask, pa.Array, pa.Array, pa.Array]:
-    """Follow the links. Returns which are copies of first revisions, and the names, removals and past of the rest."""
-    types = {key + LINK: pa.int64()} | dict.fromkeys((key + NAMES, key + REMOVALS, key + PAST), pa.binary())
-    nothing = pa.nulls(len(stored), pa.binary())
-    names, removals, pasts = nothing, nothing, [nothing]
-    is_own, is_copied_first = np.ones(len(stored), bool), np.zeros(len(stored), bool)
+class _Step(NamedTuple):
+    """One link of the chains of some cells."""
+
+    at: I64
+    numbers: I64
+    links: I64
+    contents: pa.Array
+    columns: list[pa.Array]
+    segments: dict[int, tuple[int, bytes]]
+    """The format of each, and the end of its object's name."""
+
+
+async def _follow(segments: Segments, key: str, stored: I64) -> list[Cell]:
+    """Follow the links back to their start, and build the cells from there."""
+    types = {key + LINK: pa.int64()} | {key + end: pa.binary() for end in (CELL, _NAMES, _REMOVALS, _PAST)}
+    found, steps, at = [EMPTY] * len(stored), [], np.arange(len(stored))
     while stored.any():
-        link, given, removed, past = (await segments.take(stored, types)).values()
-        links, is_unnamed = link.fill_null(0).to_numpy(), ~_valid(given) & (stored != 0)
-        is_copied_first |= is_own & is_unnamed & (links == 0)
-        by_value = await names_at(segments, key, stored * (~is_own & is_unnamed & (links == 0)))
-        named = pc.coalesce(given, await _minted(segments, stored * (is_unnamed & (links > 0))), by_value)
-        names, removals = pc.if_else(is_own, named, names), pc.if_else(is_own, removed, removals)
-        pasts += [each for each in (past, named, removed) if each.null_count < len(each)]
-        stored, is_own = np.abs(links), is_own & (links < 0)
-    return is_copied_first, names, removals, pc.binary_join_element_wise(*pasts, b"", null_handling="replace")
+        at, stored = at[stored != 0], stored[stored != 0]
+        link, *columns = (await segments.take(stored, types)).values()
+        links, numbers = link.fill_null(0).to_numpy(), stored >> POSITION_BITS
+        is_named = (links >= 0) & columns[0].is_null().to_numpy(zero_copy_only=False)
+        described = {
+            number: ((await segments.header(entry)).version, bytes.fromhex(entry.object)[-NAME_BYTES:])
+            for number, entry in (await segments.entries(distinct(numbers).tolist())).items()
+        }
+        contents = await names_at(segments, key, stored * is_named)
+        steps.append(_Step(at, numbers, links, contents, columns, described))
+        stored = _linked(links)
+    for step in reversed(steps):
+        await offload(len(step.at) * WORK_BYTES, _apply, step, found)
+    return found
 
 
-async def _minted(segments: Segments, stored: I64) -> pa.Array:
-    """The names of replacements: part of the hash of their segment, which no other shares. Address 0 has none."""
-    numbers, inverse = np.unique(stored >> POSITION_BITS, return_inverse=True)
-    entries = await segments.entries(numbers[numbers > 0].tolist())
-    minted = [bytes.fromhex(entries[n].object)[-NAME_BYTES:] if n else None for n in numbers.tolist()]
-    return pa.array(minted, pa.binary()).take(inverse)
+def _apply(step: _Step, found: list[Cell]) -> None:
+    fields = [each.tolist() for each in (step.at, step.numbers, step.links, step.contents, *step.columns)]
+    for at, number, link, content, encoded, names, removals, past in zip(*fields, strict=True):
+        version, salt = step.segments[number]
+        if encoded:
+            found[at] = stored_cells.decode(encoded, number, found[at])
+        elif names is not None or (link > 0 and version < 3):
+            names = salt if names is None else names
+            found[at] = stored_cells.from_names(content, names, removals, past, number, found[at])
+        elif link >= 0:
+            cell = merge_rules.write(
+                found[at], content, "replace" if content else "undo", Occasion(number, salt)
+            )
+            assert isinstance(cell, Cell)
+            found[at] = cell
 
 
-def _valid(array: pa.Array) -> Mask:
-    found: Mask = array.is_valid().to_numpy(zero_copy_only=False)
+def _linked(links: I64) -> I64:
+    found: I64 = np.abs(links) % _OF_FIRST
     return found

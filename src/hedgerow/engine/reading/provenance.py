@@ -79,7 +79,7 @@ class _Sample:
                     payloads[row] = (await row_revisions.names_at(segments, np.array([row])))[1][0].as_py()
                 for key, each in (await value_revisions.read_from(segments, segment, at)).items():
                     value = values.canonical(each.values) if each.present[0] else None
-                    write = _Write(stored, row, commit, value, max(0, -int(each.links[0])))
+                    write = _Write(stored, row, commit, value, int(each.origins()[0]))
                     yield _Cell(segment.producer, key, payloads[row]), write
 
     async def origins(

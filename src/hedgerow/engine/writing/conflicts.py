@@ -9,6 +9,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, producer_and_key
 from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells.merge_rules import Refusal
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.operation import writers
 from hedgerow.errors import Conflict
@@ -31,7 +32,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
-    cause: Literal["differs", "removed", "changed"] = "differs"
+    cause: Refusal | Literal["changed"] = "differs"
 
 
 class Conflicts:
@@ -79,6 +80,8 @@ class Conflicts:
         why = {
             "differs": f"is {ours} on that branch, and {theirs} is offered",
             "removed": "was removed from that branch on purpose; replace=True restores it",
+            "late": "was removed on one side, and written on the other since; `prefer` keeps that side's state",
+            "returns": "would get back what both sides keep out; `prefer` keeps that side's state",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -27,6 +27,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
+from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
 from hedgerow.format import segment as segments
 from hedgerow.format.change import Change, Counts, Plan, Premises
@@ -88,8 +89,10 @@ class Draft:
         self.fence = fence or attempt.fence
         self.conflicts = Conflicts()
         self.counts = Counts()
-        self.renamed = 0
-        """How many rows and values it stores again, only because they have gained names."""
+        self.replaced = 0
+        """How many of those added take the place of a row or value that showed."""
+        self.hidden = 0
+        """How many of those added do not show, less how many of those removed did not."""
         self.gained: Counter[str] = Counter()
         self.lost: Counter[str] = Counter()
         """How many rows gain and lose each column. One whose value is replaced does both."""
@@ -98,6 +101,7 @@ class Draft:
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
         self.supersedes = False
+        """Whether it takes the right to replace. On a branch that is not protected, a merge may miss a removal."""
         self.revises_rows = False
         self.rests_on_all_values = self.rests_on_all_rows = False
         self.reverts: dict[str, str] = {}
@@ -113,6 +117,10 @@ class Draft:
         ref, _ = attempt.branch(branch)
         return cls(attempt, branch, await attempt.engine.commits.version(ref.head), fence)
 
+    @property
+    def is_protected(self) -> bool:
+        return self.attempt.branch(self.branch)[0].protected
+
     def part(self) -> "Draft":
         """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
         part = Draft(self.attempt, self.branch, self.target, self.fence)
@@ -122,6 +130,8 @@ class Draft:
     def include(self, part: "Draft") -> None:
         for name in Counts.__struct_fields__:
             setattr(self.counts, name, getattr(self.counts, name) + getattr(part.counts, name))
+        self.replaced += part.replaced
+        self.hidden += part.hidden
         self.gained.update(part.gained)
         self.lost.update(part.lost)
         for column, type in part.types.items():
@@ -245,6 +255,7 @@ class Draft:
             raise type_conflict(action, self.clashes, self.attempt.branch(self.branch)[0].head, origin)
         if self.conflicts.total:
             raise await self.conflicts.refusal(self.engine, action)
+        await self._check_counts(change, action)
         change.changes_values = any(not edit.segment.claims_ids for edit in self._edits)
         change.shadows = list(self._shadows)
         change.supersedes, change.reverts = self.supersedes, self.reverts
@@ -255,7 +266,7 @@ class Draft:
         plan = await self.finish(action, origin)
         named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
         is_kept = not origin and named <= _MOST_REPLAYED_SEGMENTS
-        replay = Counts(self.counts.added, self.renamed, self.counts.removed) if is_kept else None
+        replay = Counts(self.counts.added, 0, self.counts.removed) if is_kept else None
         return await propose(self.attempt, self.branch, self.fence, plan, source, self.written, replay)
 
     async def _holdings(self) -> Change:
@@ -278,6 +289,21 @@ class Draft:
                 state |= check_of(segment.object) << CHECK_SHIFT
             change.states[number] = state
         return change
+
+    async def _check_counts(self, change: Change, action: str) -> None:
+        """The counts must account for the change in the rows held, and in the values that the schema counts."""
+        before = await self.target.states(change.states)
+        rows = sum(state & ROWS for state in change.states.values()) - sum((before & ROWS).tolist())
+        keys = {column: more for column, more in change.counts.items() if is_key_column(column)}
+        counted = self.counts.added - self.counts.removed - self.replaced - self.hidden
+        most = self.target.manifest.rows + rows
+        if counted != rows + sum(keys.values()) or not all(
+            0 <= self.target.count(column) + more <= most for column, more in keys.items()
+        ):
+            raise HedgerowError(
+                f"{action} was not made, because of a fault in hedgerow: its {self.counts} do not account for "
+                f"a change of {rows} rows and {sum(keys.values())} values"
+            )
 
     async def _count_columns(self, change: Change) -> None:
         counts = Counter(self.gained)

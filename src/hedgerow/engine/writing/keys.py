@@ -1,4 +1,7 @@
-"""Joining attached values into a draft. It settles the usual cases at once, and puts the others to `revisions`."""
+"""Joining attached values into a draft.
+
+`_Join._take_short_cuts` settles the usual cases as arrays, and tests/rules holds it equal to the merge rules.
+"""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -9,28 +12,46 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import merge_rules as revisions
-from hedgerow.engine.cells import value_revisions
-from hedgerow.engine.cells.merge_rules import MERGES, Policy
-from hedgerow.engine.cells.value_revisions import LINK, NAMES, PAST, REMOVALS, Revisions
+from hedgerow.engine.cells import lookup, rulings, stored_cells, value_revisions
+from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
+from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import patches
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, Matches, distinct
+from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
 from hedgerow.util.tasks import offload
 
 T = TypeVar("T")
 U = TypeVar("U")
 
-HELD, RETURNING, SUPPRESSED, DORMANT = range(4)
-"""What becomes of a row. The keys of one that returns are counted once all are joined. One that is not held keeps its
-keys out of sight, and they count as suppressed if the source held it, or if a rival overrules them."""
 _MOST_PATCHES = 8
 """If a write's keys change for more different sets of rows than this, all are stored for all of those rows."""
+
+
+class Sight(NamedTuple):
+    """Where each of some rows shows. It decides how their values are counted, and never which of them stand."""
+
+    before: Mask
+    after: Mask
+    in_source: Mask
+
+    def take(self, which: I64) -> "Sight":
+        return Sight(*(mask[which] for mask in self))
+
+
+class Source(NamedTuple):
+    """Where a merge's offer comes from."""
+
+    version: Version
+    matches: Matches
+    """Those of the segment in which it is stored."""
+    in_place: Mask
+    """The rows for which that segment could be held."""
 
 
 class Offer(NamedTuple):
@@ -42,11 +63,9 @@ class Offer(NamedTuple):
     revisions: Mapping[str, Revisions]
     offered: Mapping[str, Mask] | None = None
     """For which rows each key is meant, if not for all."""
-    fates: I64 | None = None
-    """Those of the rows, if not all are held."""
-    source: Version | None = None
-    in_place: Mask | None = None
-    """The rows for which the segment where the offer is stored could be held."""
+    sight: Sight | None = None
+    """That of the rows, if not all show."""
+    source: Source | None = None
 
 
 async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Policy) -> Mask:
@@ -66,8 +85,8 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
         for each in joins:
             changes[each.at] |= each.is_changed
             differs[each.at] |= ~(each.is_theirs & (each.ours.stored < each.theirs.stored))
-        if offer.in_place is not None:
-            held |= offer.in_place & changes & ~differs
+        if offer.source:
+            held |= offer.source.in_place & changes & ~differs
         for each in joins:
             each.count()
         kept = np.concatenate([each.ours.stored[~each.is_changed & each.is_offered] for each in joins])
@@ -81,7 +100,7 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
                 changes[part] = True
             wanted = (changes[each.at] if pads else each.is_changed & ~held[each.at] for each in joins)
             made = [p for each, which in zip(joins, wanted, strict=True) for p in each.patches(which)]
-            lacks_rows = offer.fates is not None and bool((offer.fates[part] >= SUPPRESSED).any())
+            lacks_rows = offer.sight is not None and not offer.sight.after[part].all()
             await patches.store(draft, offer.producer, made, lacks_rows)
     return held
 
@@ -114,66 +133,49 @@ class _Join:
         offer, count = self.offer, len(self.at)
         self.theirs = offer.revisions[self.key].take(self.at)
         self.is_offered = np.ones(count, bool) if offer.offered is None else offer.offered[self.key][self.at]
-        self.fates = np.full(count, HELD) if offer.fates is None else offer.fates[self.at]
+        self.sight = offer.sight.take(self.at) if offer.sight else Sight(*np.ones((3, count), bool))
         self.type = values.unify(self.ours.values.type, self.theirs.values.type)
         """None if the two clash."""
         self.equal, self.takes_theirs, self.suppressed, self.is_changed, self.is_theirs = np.zeros(
             (5, count), bool
         )
         self.keeps_ours = self.ours.present.copy()
-        self.links = -self.ours.origins()
+        self.links = self.ours.links_of_copies()
         """Those of the results. Until one changes, it is a copy of ours."""
-        self.ruled: tuple[I64, revisions.Ruling] | None = None
+        self.encoded: dict[int, bytes] = {}
+        """What the results that the rules have made add to the revisions that they link to."""
 
     async def decide(self) -> None:
-        ours, theirs, policy = self.ours, self.theirs, self.policy
+        ours, theirs = self.ours, self.theirs
         differ = await offload(ours.values.nbytes, values.differ, ours.values, theirs.values)
-        self.equal = ours.present & theirs.present & ~differ
-        is_new = self.is_offered & (ours.stored == 0) & (policy != "undo")
-        if self.offer.source:
-            is_new |= await self._use_ancestry(self.offer.source)
-        self._take(is_new, np.where(theirs.is_first, 0, -theirs.origins()))
-        self.is_theirs |= is_new
-        left = self.is_offered & ~is_new
-        are_same = left & self.equal & ours.is_first & theirs.is_first
-        self.is_theirs |= are_same
-        left &= ~are_same
-        if policy in ("replace", "fill"):
-            replaces = left & ~(self.equal if policy == "replace" else ours.present)
-            self._take(replaces & ours.is_plain, ours.stored)
-            left &= np.where(replaces, ~ours.is_plain, policy == "replace")
-        refused = np.zeros(len(left), bool)
-        if policy == "attach":
-            refused = left & ours.present & ~self.equal
-        elif policy == "merge":
-            refused = left & ours.is_first & theirs.is_first & (self.fates < SUPPRESSED)
-        if len(ruled := np.flatnonzero(left & ~refused)):
-            refused[ruled] = await self._rule(ruled)
-        for is_removal in False, True:
-            self._refuse(np.flatnonzero(refused & (ours.present != is_removal)), is_removal)
+        self.equal = ours.present & theirs.present & ~differ & (self.type is not None)
+        if len(left := np.flatnonzero(await self._take_short_cuts())):
+            await self._rule(left)
 
     def count(self) -> None:
+        """The values of a row that comes or leaves are counted with it, by `moves`."""
         draft, column = self.draft, key_column(self.offer.producer, self.key)
-        is_held, brought = self.fates == HELD, self.is_offered & self.theirs.present
-        added = is_held & self.takes_theirs & ~self.equal
-        lost = is_held & self.ours.present & ~self.keeps_ours & ~self.equal
-        removed = lost & ~self.takes_theirs
+        before, after, in_source = self.sight
+        shows, brought = before & after, self.is_offered & self.theirs.present
+        arrives = self.takes_theirs & ~self.equal
+        yields = self.ours.present & ~self.keeps_ours & ~self.equal
+        added, lost, removed = shows & arrives, shows & yields, yields & ~arrives
         offered = self.is_offered & ~removed if self.policy == "undo" else brought & ~self.suppressed
-        draft.counts.added += _count(added)
-        draft.counts.removed += _count(removed)
-        draft.counts.unchanged += _count(is_held & offered & ~added)
+        hidden_added, hidden_removed = _count(arrives & ~after), _count(removed & ~before)
         if self.policy in MERGES:
-            kept_out = (self.suppressed & is_held) | (self.fates == SUPPRESSED)
-            if self.ruled:
-                kept_out[self.ruled[0]] |= self.ruled[1].overruled
-            draft.counts.suppressed += _count(brought & kept_out)
-        draft.renamed += _count(is_held & self.is_changed & self.equal)
-        draft.supersedes |= bool(lost.any()) or bool(self.ruled and self.ruled[1].restores.any())
+            draft.counts.suppressed += _count(brought & (self.suppressed | ~after & (in_source | arrives)))
+            hidden_added = 0
+        draft.counts.added += _count(added) + hidden_added
+        draft.counts.removed += _count(removed & shows) + hidden_removed
+        draft.counts.unchanged += _count(shows & offered & ~added)
+        draft.replaced += _count(added & lost)
+        draft.hidden += hidden_added - hidden_removed
+        draft.supersedes |= bool(yields.any())
         if lost.any():
             draft.lost[column] += _count(lost)
         draft.take_type(column, None)
         brings_type = self.takes_theirs | (brought & self.keeps_ours & (self.type is not None))
-        if (is_held & brings_type).any():
+        if (shows & brings_type).any():
             draft.gain(column, self.theirs.values.type if self.type is None else self.type, _count(added))
 
     def patches(self, wanted: Mask) -> list[Patch]:
@@ -191,18 +193,55 @@ class _Join:
         found = [self._patch(np.flatnonzero(wanted & which), array) for which, array in sides]
         return [*found, self._patch(np.flatnonzero(wanted & ~self.keeps_ours & ~takes), None)]
 
-    async def _use_ancestry(self, source: Version) -> Mask:
-        """Drop what the target knows to be old. Returns where the source knows our revision, and so has the result."""
-        ours, theirs = self.ours, self.theirs
-        origins = theirs.origins()
+    async def _take_short_cuts(self) -> Mask:
+        """Settle the cells for which the ruling is known without their pasts. Returns the others."""
+        ours, theirs, policy = self.ours, self.theirs, self.policy
+        left = self.is_offered
+        if self.offer.source:
+            return await self._take_short_cuts_of_merge(self.offer.source)
+        if policy == "undo":
+            settled = ~theirs.present
+            self._take(left & settled & ours.present, ours.stored)
+        else:
+            settled = self.equal | (ours.present & (policy != "replace"))
+            if policy == "attach":
+                self._refuse(np.flatnonzero(left & settled & ~self.equal), "differs")
+            is_bare = ~settled & ((ours.stored == 0) | (ours.is_plain & ours.present))
+            self._take(left & is_bare, ours.stored)
+            settled |= is_bare
+        return left & ~settled
+
+    async def _take_short_cuts_of_merge(self, source: Source) -> Mask:
+        draft, ours, theirs = self.draft, self.ours, self.theirs
+        here, there = ours.origins() >> POSITION_BITS, theirs.origins() >> POSITION_BITS
+        # A copy of what the target has seen is no news.
         is_old = (theirs.links < 0) & (ours.stored != 0)
-        is_old[is_old] = await self.draft.target.states(origins[is_old] >> POSITION_BITS) & SEEN != 0
-        self.is_theirs |= self.is_offered & is_old & (origins == ours.origins())
-        self.is_offered = self.is_offered & ~is_old
-        # What follows a removal is left to the rules, which tell whether it restores anything.
-        is_known: Mask = self.is_offered & ours.present & ~(self.equal & ours.is_first & theirs.is_first)
-        is_known[is_known] = await source.states(ours.origins()[is_known] >> POSITION_BITS) & SEEN != 0
-        return is_known
+        is_old[is_old] = await draft.target.states(there[is_old]) & SEEN != 0
+        self.is_theirs |= self.is_offered & is_old & (ours.origins() == theirs.origins())
+        left = self.is_offered = self.is_offered & ~is_old
+        # Equal work done twice is one put. Which was done later matters only if a removal was made between them.
+        are_first = ours.is_first & theirs.is_first & ours.present & theirs.present
+        are_same = (
+            left & self.equal & (are_first | ours.is_plain & theirs.is_plain & (ours.links == theirs.links))
+        )
+        if (are_same & (here < there)).any():
+            span = int(here[are_same].min()), int(there[are_same].max())
+            removals = await lookup.removals_among(draft.engine, draft.target, source.matches, *span)
+            are_same &= removals.searchsorted(here) >= removals.searchsorted(there)
+        self.is_theirs |= are_same & (here <= there)
+        left = left & ~are_same
+        # If the source knows all of our cell, its own is the union.
+        is_known = left & ours.present & (self.type is not None)
+        is_known[is_known] = await source.version.states(here[is_known]) & SEEN != 0
+        is_theirs = left & (is_known | (ours.stored == 0))
+        if draft.is_protected:
+            is_theirs &= theirs.is_plain | (is_known & ~self.equal)
+        self._take(is_theirs, theirs.links_of_copies())
+        self.is_theirs |= is_theirs
+        are_rivals = left & ~is_theirs & are_first & ~self.equal & (self.policy == "merge")
+        self._refuse(np.flatnonzero(are_rivals), "differs")
+        found: Mask = left & ~is_theirs & ~are_rivals
+        return found
 
     def _take(self, which: Mask, links: I64) -> None:
         self.is_changed |= which
@@ -210,26 +249,40 @@ class _Join:
         self.takes_theirs |= which & self.theirs.present
         self.links = np.where(which, links, self.links)
 
-    async def _rule(self, at: I64) -> Mask:
-        sides = [self.ours.take(at), self.theirs.take(at)]
-        if self.type is not None and pa.null() not in (self.ours.values.type, self.theirs.values.type):
-            sides = [side._replace(values=values.canonical(side.values, self.type)) for side in sides]
-        ours, theirs = await value_revisions.lineages(self.draft.engine.segments, self.key, *sides)
-        args = ours, theirs, self.equal[at], self.policy, self.fates[at] >= SUPPRESSED
-        ruling = await offload(len(at) << 9, revisions.join, *args)
-        changes = ~ruling.is_ours & ~ruling.refused
-        self.keeps_ours[at], self.takes_theirs[at] = ruling.keeps_ours, ruling.takes_theirs
-        self.suppressed[at], self.is_theirs[at], self.is_changed[at] = (
-            ruling.suppressed,
-            ruling.is_theirs,
-            changes,
+    async def _rule(self, at: I64) -> None:
+        sides = self.ours.take(at), self.theirs.take(at)
+        ours, theirs = await value_revisions.cells(self.draft.engine.segments, self.key, *sides)
+        ruled = await offload(
+            len(at) * rulings.WORK_BYTES, rulings.rule, ours, theirs, [self.policy] * len(at)
         )
-        self.links[at[changes]] = self.ours.stored[at[changes]]
-        self.ruled = at, ruling
-        refused: Mask = ruling.refused
-        return refused
+        for why, refused in ruled.refusals.items():
+            self._refuse(at[refused], why)
+        self.keeps_ours[at], self.takes_theirs[at] = ruled.keeps_ours, ruled.takes_theirs
+        self.suppressed[at], self.is_changed[at] = ruled.suppressed, ~ruled.is_ours
+        self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
+        self.draft.supersedes |= bool(ruled.supersedes.any())
+        if self.type is None and self.policy in MERGES:
+            for index in np.flatnonzero(ruled.keeps_ours).tolist():
+                self._settle_type(at[index], ours[index], theirs[index], ruled.cells[index])
+        is_changed, is_theirs = self.is_changed[at], self.is_theirs[at]
+        self.links[at[is_changed]] = np.where(is_theirs, sides[1].links_of_copies(), sides[0].stored)[
+            is_changed
+        ]
+        for index in np.flatnonzero(is_changed & ~is_theirs).tolist():
+            self.encoded[int(at[index])] = stored_cells.encode(ruled.cells[index], ours[index])
 
-    def _refuse(self, at: I64, is_removal: bool) -> None:
+    def _settle_type(self, at: int, ours: Cell, theirs: Cell, result: Cell) -> None:
+        """Nulls are one content whatever their types. If those clash, and both sides' puts stand, they are rivals."""
+        [names] = result.standing.values()
+        we_stand, they_stand = (any(name in side.puts for name in names) for side in (ours, theirs))
+        if theirs.content != result.content or not they_stand:
+            return
+        if we_stand and self.policy == "merge":
+            self._refuse(np.array([at]), "differs")
+        elif not we_stand or self.policy == "source":
+            self.keeps_ours[at], self.takes_theirs[at], self.is_changed[at] = False, True, True
+
+    def _refuse(self, at: I64, why: Refusal) -> None:
         draft, ours, theirs = self.draft, self.ours, self.theirs
         if not len(at):
             return
@@ -239,8 +292,9 @@ class _Join:
         listed = at[: draft.conflicts.room]
         here, there = (values.canonical(side.values.take(listed), self.type) for side in (ours, theirs))
         where = self.offer.producer, self.key, self.offer.rows[self.at[listed]]
-        clash = Clash(*where, here, there, ours.stored[listed], theirs.stored[listed])
-        draft.conflicts.add(len(at), clash._replace(cause="removed") if is_removal else clash)
+        draft.conflicts.add(
+            len(at), Clash(*where, here, there, ours.stored[listed], theirs.stored[listed], why)
+        )
 
     def _patch(self, at: I64, array: pa.Array | None) -> Patch:
         key = self.key
@@ -249,14 +303,8 @@ class _Join:
         }
         if self.links[at].any():
             columns[key + LINK] = pa.array(self.links[at])
-        if self.ruled and len(at):
-            ruled, ruling = self.ruled
-            places = np.full(len(self.at), -1)
-            places[ruled] = np.where(self.is_changed[ruled], np.arange(len(ruled)), -1)
-            if (places[at] >= 0).any():
-                picks = pa.array(places[at], mask=places[at] < 0)
-                sets = {NAMES: ruling.names, REMOVALS: ruling.removals, PAST: ruling.new_past}
-                columns |= {key + suffix: names.take(picks) for suffix, names in sets.items()}
+        if self.encoded and any(encoded := list(map(self.encoded.get, at.tolist()))):
+            columns[key + CELL] = pa.array(encoded, pa.binary())
         return Patch(key, self.offer.rows[self.at[at]], columns, array is None, self.ours.stored[at])
 
 

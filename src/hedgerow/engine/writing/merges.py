@@ -67,8 +67,8 @@ class Merge:
         self._source, self._into, self._policy = source, into, policy
         self._action = f"the merge of {source!r} into {into!r}"
         self._parts: dict[int, _Part] = {}
-        self._planned: tuple[Pointer, str, Fence] | None = None
-        """The source, the target's line and the fence with which those were planned."""
+        self._planned: tuple[tuple[Pointer, str, bool], Fence] | None = None
+        """The source, the target's line and protection, and the fence with which those were planned."""
 
     async def attempt(self, attempt: Attempt) -> Commit:
         ref, _ = attempt.branch(self._into)
@@ -97,7 +97,7 @@ class Merge:
 
     async def _plan(self, attempt: Attempt, source_id: Pointer) -> Draft:
         engine, (ref, _) = attempt.engine, attempt.branch(self._into)
-        fence = await self._fence(attempt, source_id, ref.line)
+        fence = await self._fence(attempt, (source_id, ref.line, ref.protected))
         draft, source = await asyncio.gather(
             Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
         )
@@ -108,13 +108,13 @@ class Merge:
         await _Planner(draft, source, self._policy, self._parts).plan()
         return draft
 
-    async def _fence(self, attempt: Attempt, source_id: Pointer, line: str) -> Fence:
+    async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:
         """That of the earlier attempts, if what they stored can still be published."""
-        if self._planned and self._planned[:2] == (source_id, line):
-            fence = self._planned[2]
+        if self._planned and self._planned[0] == sides:
+            fence = self._planned[1]
             if fence == attempt.fence or (await attempt.engine.refs.get(*fence.guard()))[0]:
                 return fence
-        self._parts, self._planned = {}, (source_id, line, attempt.fence)
+        self._parts, self._planned = {}, (sides, attempt.fence)
         return attempt.fence
 
 
@@ -165,7 +165,8 @@ class _Planner:
         """Returns the segments that had no part from an earlier attempt."""
         lacking, parts = [], {}
         for number, segment in segments.items():
-            if not self._is_contested(number) and (segment.producer is None or self._rows_are_in_place):
+            is_in_place = segment.producer is None or self._rows_are_in_place
+            if is_in_place and not self._is_contested(number) and await self._may_go_unread(segment):
                 await self._hold_whole(self._draft, number, segment)
                 self._see(self._draft, number)
             elif number in self._parts:
@@ -192,6 +193,12 @@ class _Planner:
     def _is_contested(self, number: int) -> bool:
         ours, theirs = self._states[number]
         return bool((ours | theirs) & (CONTESTED | MASKED) or theirs & LIVE)
+
+    async def _may_go_unread(self, segment: Segment) -> bool:
+        """A protected branch must know whether it brings a removal."""
+        if segment.producer is None or not self._draft.is_protected:
+            return True
+        return await value_revisions.are_all_first(self._engine.segments, segment)
 
     def _see(self, draft: Draft, number: int) -> None:
         if self._states[number][0] & SEEN:
@@ -237,8 +244,9 @@ class _Planner:
         part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
         anchors = await row_revisions.translate(engine, theirs, source, after, are_joined=True)
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
-        fates = moves.fates(self._draft, anchors, await after.holds(anchors), is_shown)
-        is_plain = (anchors == theirs) & (fates == keys.HELD) & is_shown
+        sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
+        is_plain = (anchors == theirs) & sight.before & sight.after & is_shown
+        is_plain &= await self._may_go_unread(segment)
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         matches, stored = await self._probe(claims), addresses_of(number, segment)
@@ -260,13 +268,18 @@ class _Planner:
             offered = await value_revisions.read_from(engine.segments, segment, stored[at])
             stands = keys.for_each(stands, itemgetter(at))
             offer = keys.Offer(
-                segment.producer, anchors[at], offered, stands, fates[at], source, in_place[at]
+                segment.producer,
+                anchors[at],
+                offered,
+                stands,
+                sight.take(at),
+                keys.Source(source, matches, in_place[at]),
             )
             held[at] = await keys.join(draft, offer, ours, self._policy)
         if held.any():
             met = lookup.met(matches.take(matches.details & _bits(theirs, held)[matches.queries] != 0))
-            rivals, hides = await draft.rivals(number, segment, met), fates[held].max() >= keys.SUPPRESSED
-            await draft.hold(number, segment, np.flatnonzero(held), rivals, overlaid[:, held], bool(hides))
+            rivals, hides = await draft.rivals(number, segment, met), not sight.after[held].all()
+            await draft.hold(number, segment, np.flatnonzero(held), rivals, overlaid[:, held], hides)
 
     async def _revisions(
         self, version: Version, segment: Segment, rows: I64, matches: Matches | None

@@ -12,6 +12,7 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import keys, patches
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.engine.writing.keys import Sight
 from hedgerow.engine.writing.patches import Patch
 from hedgerow.format.claims import I64, Mask
 from hedgerow.format.segment import MAX_ROWS
@@ -30,7 +31,7 @@ async def carry(draft: Draft) -> None:
                 for is_removal in False, True:
                     which = np.flatnonzero(each.present != is_removal)
                     copied = pa.nulls(len(which)) if is_removal else each.values.take(which)
-                    columns = {key: copied, key + LINK: pa.array(-each.origins()[which])}
+                    columns = {key: copied, key + LINK: pa.array(each.links_of_copies()[which])}
                     made.append(Patch(key, rows[part[at[which]]], columns, is_removal, None))
             await patches.store(draft, producer, made)
 
@@ -52,13 +53,10 @@ async def count(draft: Draft) -> None:
                 draft.gain(key_column(producer, key), types[key], len(at))
 
 
-def fates(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> I64:
+def sight(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> Sight:
     """For each of these anchors, given which the draft holds and which the source does."""
-    returns = np.isin(rows, draft.moves.came)
-    found: I64 = np.where(
-        is_held, returns * keys.RETURNING, np.where(is_brought, keys.SUPPRESSED, keys.DORMANT)
-    )
-    return found
+    before = np.where(is_held, ~np.isin(rows, draft.moves.came), np.isin(rows, draft.moves.left))
+    return Sight(before, is_held, is_brought)
 
 
 async def _find(

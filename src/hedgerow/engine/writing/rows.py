@@ -1,4 +1,7 @@
-"""Joining rows into a draft. A row that is new is held where it lies, and one that is there already is masked out."""
+"""Joining rows into a draft. A row that is new is held where it lies, and one that is there already is masked out.
+
+Rows that were never removed or replaced take a short cut past the merge rules, which tests/rules holds equal to them.
+"""
 
 from collections.abc import AsyncIterator
 from typing import NamedTuple
@@ -7,16 +10,18 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup, merge_rules, row_revisions
+from hedgerow.engine.cells import lookup, row_revisions, rulings
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import MERGES, Lineage, Policy, Ruling
-from hedgerow.engine.cells.row_revisions import Anchors
+from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
+from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
+from hedgerow.engine.cells.rulings import Rulings
 from hedgerow.engine.data import layouts
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
+from hedgerow.util.tasks import offload
 
 
 class Offer(NamedTuple):
@@ -42,7 +47,7 @@ async def join(
     """Join the offer, or the part of it at the indexes `among`. `matches` are those of all its claims."""
     ours = await lookup.find(draft.target, matches, len(offer.claims.keys))
     at = np.arange(len(ours.rows)) if among is None else among
-    is_plain = ((ours.revisions | offer.stored.revisions) == 0) & offer.present() & (policy != "undo")
+    is_plain = await _are_plain(draft, offer, ours, policy, matches)
     plain, ruled = at[is_plain[at]], at[~is_plain[at]]
     new, known = plain[ours.rows[plain] == 0], plain[ours.rows[plain] != 0]
     refuses = policy in ("attach", "merge")
@@ -53,13 +58,26 @@ async def join(
     taken, decision = new, None
     if len(ruled):
         decision = await _decide(draft, offer.take(ruled), ours.take(ruled), policy)
-        taken = np.union1d(new, ruled[decision.ruling.takes_theirs])
+        taken = np.union1d(new, ruled[decision.ruled.takes_theirs])
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, "undo"):
         return
     addresses = await _hold(draft, offer, taken, matches)
     if decision:
         await _revise(draft, offer.claims.take(ruled), ours.rows[ruled], addresses[ruled], decision)
+
+
+async def _are_plain(draft: Draft, offer: Offer, ours: Found, policy: Policy, matches: Matches) -> Mask:
+    """Where both sides have a first revision at most, and it cannot matter which was written later."""
+    theirs = offer.stored.rows
+    is_plain: Mask = ((ours.revisions | offer.stored.revisions) == 0) & offer.present() & (policy != "undo")
+    if policy in MERGES and (is_later := is_plain & (ours.rows != 0) & (ours.rows < theirs)).any():
+        span = int(ours.rows[is_later].min()) >> POSITION_BITS, int(theirs.max()) >> POSITION_BITS
+        if len(removals := await lookup.removals_among(draft.engine, draft.target, matches, *span)):
+            matches = matches.spread()
+            removed = matches.queries[np.isin(matches.numbers(), removals)]
+            is_plain[removed[is_later[removed]]] = False
+    return is_plain
 
 
 async def _compare(draft: Draft, offer: Offer, ours: I64, at: I64, refuses: bool) -> Mask:
@@ -123,7 +141,7 @@ def _refuse(
 
 
 class _Decision(NamedTuple):
-    ruling: Ruling
+    ruled: Rulings
     anchors: list[Anchors]
     is_changed: Mask
     payloads: list[bytes | None]
@@ -138,33 +156,50 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     if offer.table is None:
         there = await row_revisions.read(segments, offer.stored)
     else:
-        content, payloads = row_revisions.name_rows(arrays(offer.table))
-        there = row_revisions.RowRevisions(Lineage.first(content), payloads.to_pylist(), [])
-    equal = values.equal(here.lineage.content, there.lineage.content)
-    ruling = merge_rules.join(here.lineage, there.lineage, equal, policy)
-    if ruling.refused.any():
-        await _compare(draft, offer, ours.rows, np.flatnonzero(ruling.refused & (ours.rows != 0)), True)
-        removed = np.flatnonzero(ruling.refused & (ours.rows == 0))
-        listed = removed[: draft.conflicts.room]
-        rows = np.array([min(here.anchors[at].values()) for at in listed.tolist()], np.int64)
-        nothing = pa.nulls(len(listed))
-        clash = Clash(
-            None, None, rows, nothing, nothing, ours.revisions[listed], np.zeros_like(rows), "removed"
-        )
-        draft.conflicts.add(len(removed), clash)
-        ruling = ruling._replace(takes_theirs=ruling.takes_theirs & ~ruling.refused)
+        contents, payloads = (each.to_pylist() for each in row_revisions.name_rows(arrays(offer.table)))
+        there = RowRevisions([Cell.first(content, 0) for content in contents], payloads, [])
+    work_bytes = len(known) * rulings.WORK_BYTES
+    ruled = await offload(work_bytes, rulings.rule, here.cells, there.cells, _policies(policy, here, there))
+    is_refused = np.zeros(len(known), bool)
+    for why, at in ruled.refusals.items():
+        is_refused[at] = True
+        if why == "differs":
+            await _compare(draft, offer, ours.rows, at, True)
+        else:
+            _refuse_whole(draft, why, known[at], ours.take(at), offer.stored.take(at))
     anchors = here.anchors
     if policy in MERGES:
         anchors = [others | mine for mine, others in zip(here.anchors, there.anchors, strict=True)]
-    is_changed = ~ruling.is_ours | np.array(
+    is_changed = ~ruled.is_ours | np.array(
         [len(a) > len(b) for a, b in zip(anchors, here.anchors, strict=True)]
     )
-    offered = np.ones(len(equal), bool) if policy == "undo" else offer.present() & ~ruling.suppressed
-    is_kept = ruling.keeps_ours | (ours.rows == 0)
-    draft.counts.suppressed += int(np.count_nonzero(ruling.suppressed)) * (policy in MERGES)
-    draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruling.takes_theirs))
-    draft.renamed += int(np.count_nonzero(is_changed & ruling.keeps_ours))
-    return _Decision(ruling, anchors, is_changed & ~ruling.refused, there.payloads)
+    offered = np.ones(len(known), bool) if policy == "undo" else offer.present() & ~ruled.suppressed
+    is_kept = ruled.keeps_ours | (ours.rows == 0)
+    draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed)) * (policy in MERGES)
+    draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
+    return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
+
+
+def _policies(policy: Policy, here: RowRevisions, there: RowRevisions) -> list[Policy]:
+    """`prefer` does not speak for a row that never had a payload, against one that has."""
+    if policy not in ("into", "source"):
+        return [policy] * len(here.cells)
+    preferred, other = (here, there) if policy == "into" else (there, here)
+    return [
+        "merge"
+        if cell.standing and anchors.keys() == {NO_PAYLOAD} and payload not in (None, NO_PAYLOAD)
+        else policy
+        for cell, anchors, payload in zip(preferred.cells, preferred.anchors, other.payloads, strict=True)
+    ]
+
+
+def _refuse_whole(draft: Draft, why: Refusal, rows: I64, ours: Found, theirs: Found) -> None:
+    """Conflicts that lie in no column."""
+    listed = slice(draft.conflicts.room)
+    here, there = (np.where(side.revisions, side.revisions, side.rows)[listed] for side in (ours, theirs))
+    nothing = pa.nulls(len(here))
+    clash = Clash(None, None, rows[listed], nothing, nothing, here, there * (why != "removed"), why)
+    draft.conflicts.add(len(rows), clash)
 
 
 async def _hold(draft: Draft, offer: Offer, taken: I64, matches: Matches) -> I64:
@@ -215,7 +250,8 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
     draft.moves.left += ours[leaves & ~keeps_payload].tolist()
     draft.moves.came += theirs[ruling.takes_theirs & ~keeps_payload].tolist()
     draft.counts.removed += int(np.count_nonzero(leaves & ~ruling.takes_theirs))
-    draft.supersedes |= bool(leaves.any()) or bool(ruling.restores.any())
+    draft.replaced += int(np.count_nonzero(leaves & ruling.takes_theirs))
+    draft.supersedes |= bool(ruling.supersedes.any())
     draft.revises_rows = True
     groups = dict(grouped(ours[leaves] >> POSITION_BITS))
     for number, segment in (await draft.engine.segments.entries(list(groups))).items():
@@ -223,7 +259,7 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
         draft.lost.update(
             dict.fromkeys(await draft.engine.segments.row_columns(segment), len(groups[number]))
         )
-    columns = row_revisions.columns(ruling, anchors, changed)
+    columns = row_revisions.columns(ruling.cells, anchors, changed)
     await draft.keep(await draft.stage(ROW_PRODUCER, columns, columns, claims.take(changed)))
 
 

@@ -43,7 +43,7 @@ async def remove(attempt: Attempt, branch: str, intake: Intake) -> Commit:
 async def detach(
     attempt: Attempt, branch: str, producer: str, names: Sequence[str] | None, intake: Intake | None
 ) -> Commit:
-    """Detach these keys, or all of the producer's, from these rows, or from all."""
+    """Detach these keys, or all of the producer's, from these ids or from all, whether or not they show."""
     draft, engine = await Draft.begin(attempt, branch), attempt.engine
     if not (known := draft.target.keys_by_producer().get(producer)):
         raise NotFound(f"no sample has a key of the producer {producer!r}")
@@ -51,11 +51,9 @@ async def detach(
         raise NotFound(f"there is no column {key_column(producer, key)!r}")
     wanted = known if names is None else sorted(set(names))
     if intake:
-        addresses = np.sort(
-            await lookup.require_rows(engine, draft.target, intake.table["id"], intake.claims)
-        )
+        addresses = await _anchors_of(draft, intake)
     else:
-        addresses = await _rows_with(draft, producer, wanted)
+        addresses = await _anchors_with(draft, producer, wanted)
         draft.rests_on_all_values = True
 
     async def detach_from(start: int) -> None:
@@ -64,14 +62,27 @@ async def detach(
         offered = {key: stored != 0 for key, stored in ours.items()}
         nothing = dict.fromkeys(wanted, Revisions.first(pa.nulls(len(where)), present=False))
         draft.rests_on_all_values |= not all(mask.all() for mask in offered.values())
-        await keys.join(draft, keys.Offer(producer, where, nothing, offered), ours, "undo")
+        sight = moves.sight(draft, where, await draft.target.holds(where), np.zeros(len(where), bool))
+        await keys.join(draft, keys.Offer(producer, where, nothing, offered, sight), ours, "undo")
 
     await map_limited(detach_from, range(0, len(addresses) if wanted else 0, MAX_ROWS), _SEGMENTS_AT_ONCE)
     return await draft.land(f"the detach from {branch!r}")
 
 
-async def _rows_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
-    """The rows that a live segment gives one of these keys."""
+async def _anchors_of(draft: Draft, intake: Intake) -> I64:
+    """Those of every payload that these ids have or had, in order."""
+    matches = await lookup.probe(draft.engine, draft.target, intake.claims)
+    found = await lookup.find(draft.target, matches, len(intake.table))
+    lookup.require(intake.table["id"], found.rows | found.revisions)
+    revised = await row_revisions.anchors_of(
+        draft.engine.segments, found.take(np.flatnonzero(found.revisions))
+    )
+    others = np.array([row for anchors in revised for row in anchors.values()], np.int64)
+    return np.sort(np.append(found.rows[found.revisions == 0], others))
+
+
+async def _anchors_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
+    """The anchors that a live segment gives one of these keys."""
     segments, found = draft.engine.segments, [np.zeros(0, np.int64)]
 
     async def claimed(segment: Segment) -> I64:
@@ -89,7 +100,14 @@ async def _rows_with(draft: Draft, producer: str, names: Sequence[str]) -> I64:
             claimed, (await segments.entries(numbers[np.isin(kinds, wanted)].tolist())).values()
         )
     addresses = distinct(np.concatenate(found))
-    return addresses[await draft.target.holds(addresses)]
+    is_anchor = await draft.target.holds(addresses)
+    others = np.flatnonzero(~is_anchor)
+    for start in range(0, len(others), MAX_ROWS):
+        at = others[start : start + MAX_ROWS]
+        is_anchor[at] = (
+            await row_revisions.translate(draft.engine, addresses[at], draft.target, draft.target) != 0
+        )
+    return addresses[is_anchor]
 
 
 async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
@@ -183,10 +201,9 @@ class _Revert:
         earlier, anchors = [
             await row_revisions.translate(engine, changed, self._after, v) for v in (self._before, now)
         ]
-        # The keys of a row that the commit was the first to bring just leave with it.
-        at = np.flatnonzero((earlier != 0) & (anchors != 0))
+        at = np.flatnonzero(anchors)
         stored, anchors = addresses_of(number, segment)[gained][at], anchors[at]
-        fates = moves.fates(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
+        sight = moves.sight(draft, anchors, await now.holds(anchors), np.zeros(len(at), bool))
         before, after, ours = [
             await lookup.find_values(engine, version, producer, segment.keys, where, with_removals=True)
             for version, where in ((self._before, earlier[at]), (self._after, changed[at]), (now, anchors))
@@ -197,14 +214,12 @@ class _Revert:
                 for side in (before, after, ours)
             ]
             undone, refused = (mask & (after[key] == stored) for mask in _sort_out(*names))
-            await self._refuse(
-                producer, key, anchors, ours[key], before[key], refused & (fates < keys.SUPPRESSED)
-            )
+            await self._refuse(producer, key, anchors, ours[key], before[key], refused)
             which = np.flatnonzero(undone)
             async for group, found in value_revisions.read(engine.segments, [key], before[key][which]):
                 restored = Revisions.first(found[key].values)._replace(present=found[key].present)
                 offer = keys.Offer(
-                    producer, anchors[which[group]], {key: restored}, fates=fates[which[group]]
+                    producer, anchors[which[group]], {key: restored}, sight=sight.take(which[group])
                 )
                 await keys.join(draft, offer, {key: ours[key][which[group]]}, "undo")
 
