@@ -13,7 +13,7 @@ from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_ids, distinct
-from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
+from hedgerow.format.states import LIVE, MASKED, ROWS
 
 
 class Found(NamedTuple):
@@ -50,14 +50,6 @@ async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims])
 def met(matches: Matches) -> I64:
     """The segments that these matches lie in, in order."""
     return matches.segments()
-
-
-async def removals_among(engine: Engine, version: Version, matches: Matches, low: int, high: int) -> I64:
-    """The segments between two in the log, among these matches, that may have removals which a version lacks."""
-    numbers = met(matches)
-    numbers = numbers[(low < numbers) & (numbers < high)]
-    entries = await engine.log.get(numbers[await version.states(numbers) & SEEN == 0].tolist())
-    return np.array(sorted(number for number, entry in entries.items() if entry.may_remove), np.int64)
 
 
 async def _live(

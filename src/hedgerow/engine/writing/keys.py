@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import lookup, rulings, stored_cells, value_revisions
+from hedgerow.engine.cells import reruns, rulings, stored_cells, value_revisions
 from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
 from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
@@ -21,7 +21,7 @@ from hedgerow.engine.writing import patches
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, Matches, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
 from hedgerow.util.tasks import offload
@@ -48,10 +48,8 @@ class Source(NamedTuple):
     """Where a merge's offer comes from."""
 
     version: Version
-    matches: Matches
-    """Those of the segment in which it is stored."""
     in_place: Mask
-    """The rows for which that segment could be held."""
+    """The rows for which the segment where it is stored could be held."""
 
 
 class Offer(NamedTuple):
@@ -224,10 +222,9 @@ class _Join:
         are_same = (
             left & self.equal & (are_first | ours.is_plain & theirs.is_plain & (ours.links == theirs.links))
         )
-        if (are_same & (here < there)).any():
-            span = int(here[are_same].min()), int(there[are_same].max())
-            removals = await lookup.removals_among(draft.engine, draft.target, source.matches, *span)
-            are_same &= removals.searchsorted(here) >= removals.searchsorted(there)
+        if (is_later := are_same & (here < there)).any():
+            where = self.offer.producer, self.offer.rows[self.at[is_later]], here[is_later], there[is_later]
+            are_same[is_later] = ~await reruns.of_values_matter(draft.engine, draft.target, *where)
         self.is_theirs |= are_same & (here <= there)
         left = left & ~are_same
         # If the source knows all of our cell, its own is the union.

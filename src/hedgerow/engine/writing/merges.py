@@ -273,7 +273,7 @@ class _Planner:
                 offered,
                 stands,
                 sight.take(at),
-                keys.Source(source, matches, in_place[at]),
+                keys.Source(source, in_place[at]),
             )
             held[at] = await keys.join(draft, offer, ours, self._policy)
         if held.any():

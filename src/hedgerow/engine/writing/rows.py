@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup, row_revisions, rulings
+from hedgerow.engine.cells import lookup, reruns, row_revisions, rulings
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
 from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
@@ -72,11 +72,10 @@ async def _are_plain(draft: Draft, offer: Offer, ours: Found, policy: Policy, ma
     theirs = offer.stored.rows
     is_plain: Mask = ((ours.revisions | offer.stored.revisions) == 0) & offer.present() & (policy != "undo")
     if policy in MERGES and (is_later := is_plain & (ours.rows != 0) & (ours.rows < theirs)).any():
-        span = int(ours.rows[is_later].min()) >> POSITION_BITS, int(theirs.max()) >> POSITION_BITS
-        if len(removals := await lookup.removals_among(draft.engine, draft.target, matches, *span)):
-            matches = matches.spread()
-            removed = matches.queries[np.isin(matches.numbers(), removals)]
-            is_plain[removed[is_later[removed]]] = False
+        times = ours.rows[is_later] >> POSITION_BITS, theirs[is_later] >> POSITION_BITS
+        is_plain[is_later] = ~await reruns.of_rows_matter(
+            draft.engine, draft.target, matches, is_later, *times
+        )
     return is_plain
 
 
