@@ -58,6 +58,8 @@ else:
         """These names need NumPy and Arrow, so they are loaded on first use."""
         if name not in _MODULES:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        # The package first, or two threads could each hold a module that the other's import needs.
+        import_module(f"{__name__}.{_MODULES[name].partition('.')[0]}")
         return globals().setdefault(name, getattr(import_module(f"{__name__}.{_MODULES[name]}"), name))
 
     def __dir__() -> list[str]:
