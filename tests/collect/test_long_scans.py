@@ -1,12 +1,12 @@
-"""A scan in pages gives every key once."""
+"""A scan in pages gives every key once, and makes the ref store walk each only once."""
 
 import asyncio
 import random
-from bisect import bisect_left
 
 import pytest
 
 from hedgerow.collect import keys
+from hedgerow.metadata.key_map import KeyMap
 from hedgerow.storage.refs import Entry
 
 NAMES = {
@@ -16,24 +16,35 @@ NAMES = {
 }
 
 
-class SortedRefs:
+class WalkedRefs:
+    """The journal's own map, with a count of the calls and of the keys that they walk."""
+
     def __init__(self, names):
-        self.names = sorted(names)
+        self._table = KeyMap(dict.fromkeys(names, (b"", 1)))
+        self._irange, self._table._keys.irange = self._table._keys.irange, self._walk
+        self.calls = self.walked = 0
+
+    def _walk(self, *bounds, **options):
+        for key in self._irange(*bounds, **options):
+            self.walked += 1
+            yield key
 
     async def scan(self, start, end, limit):
         assert start.encode() < end.encode()
-        first, last = bisect_left(self.names, start), bisect_left(self.names, end)
-        return [(name, Entry(b"", 1)) for name in self.names[first : min(last, first + limit)]]
+        self.calls += 1
+        return [(name, Entry(*row)) for name, row in self._table.scan(start, end, limit)]
 
 
 @pytest.mark.parametrize("kind", NAMES)
-def test_a_long_scan_is_whole(kind, monkeypatch):
+def test_a_long_scan_is_whole_and_cheap(kind, monkeypatch):
     monkeypatch.setattr(keys, "_PAGE_KEYS", 100)
     rng = random.Random(0)
     wanted = sorted({"op/" + NAMES[kind](rng, number) for number in range(50_000)})
-    refs = SortedRefs([*wanted, "op", "op.", "op0", "open/1"])
+    refs = WalkedRefs([*wanted, "op", "op.", "op0", "open/1"])
 
     async def scan():
         return [name async for page in keys.pages(refs, "op/") for name, _ in page]
 
     assert asyncio.run(scan()) == wanted
+    assert refs.walked == len(wanted)
+    assert refs.calls <= len(wanted) / keys._PAGE_KEYS + 2

@@ -15,6 +15,8 @@ ROUNDS = int(os.environ.get("HEDGEROW_SOAK_ROUNDS", "2"))
 SEED = int(os.environ.get("HEDGEROW_SOAK_SEED", "0"))
 
 STEPS = ["load", "begin_checkpoint", "finish_checkpoint", "replace_all", "write", "mark_joined"]
+STEPS_OF_A_RESTART = ["load", "write", "mark_joined"]
+"""Those that a member makes even if it has kept its journal."""
 
 TRAPS = """
 import contextlib, pathlib, sys, time
@@ -61,12 +63,13 @@ class Trap:
         self._sprung.unlink(missing_ok=True)
 
 
-async def stop_while_catching_up(rig, choose, step):
-    """Restart a node with no journal, and kill some or all nodes at this step. Returns it, and those killed."""
+async def stop_while_catching_up(rig, choose, step, keeps_journal):
+    """Restart a node, and kill some or all nodes at this step. Returns it, and those killed."""
     newcomer = choose.choice(rig.names)
     others = [name for name in rig.names if name != newcomer]
     rig.kill(newcomer)
-    rig.spoil(newcomer, choose.choice(["empty", "pages"]))
+    if not keeps_journal:
+        rig.spoil(newcomer, choose.choice(["empty", "pages"]))
     trap = Trap(rig, newcomer, step)
     start(rig, newcomer)
     await eventually(trap.has_sprung)
@@ -102,7 +105,9 @@ async def interrupt_the_recovery(rig, choose, step, stopped):
     return victims, sprung
 
 
-async def soak(rig, seed):
+async def soak(rig, seed, keeps_journal):
+    """If the newcomer keeps its journal, the disks of any minority of the stopped nodes go bad."""
+
     async def keep_writing(refs):
         while True:
             await rig.write(refs=refs)
@@ -116,13 +121,15 @@ async def soak(rig, seed):
     for number in range(ROUNDS):
         choose = random.Random(f"{seed}/{number}")
         await rig.save_live_disk(choose.choice(rig.names))
-        step, later = choose.choice(STEPS), choose.choice(STEPS) if choose.random() < 0.35 else None
-        newcomer, stopped = await stop_while_catching_up(rig, choose, step)
-        # Until it has caught up, the newcomer's folder is one of the bad ones.
-        spare = [name for name in stopped if name != newcomer]
-        bad = choose.sample(spare, min(len(rig.names) // 2 - 1, len(spare))) + [newcomer] * (
-            newcomer in stopped
-        )
+        step = choose.choice(STEPS_OF_A_RESTART if keeps_journal else STEPS)
+        later = choose.choice(STEPS) if choose.random() < 0.35 else None
+        newcomer, stopped = await stop_while_catching_up(rig, choose, step, keeps_journal)
+        if keeps_journal:
+            bad = choose.sample(stopped, min(len(rig.names) // 2, len(stopped)))
+        else:  # Until it has caught up, the newcomer's folder is one of the bad ones.
+            spare = [name for name in stopped if name != newcomer]
+            bad = choose.sample(spare, min(len(rig.names) // 2 - 1, len(spare)))
+            bad += [newcomer] * (newcomer in stopped)
         disks = {name: choose.choice(["empty", "old", "unreadable", "log", "pages"]) for name in bad}
         print(f"round {number}: {step=} {stopped=} {disks=} {later=}", end=" ", flush=True)
         for name, disk in disks.items():
@@ -146,9 +153,19 @@ async def soak(rig, seed):
 
 @with_rig("abc")
 async def test_three_members_lose_nothing(rig):
-    await soak(rig, SEED)
+    await soak(rig, SEED, keeps_journal=False)
 
 
 @with_rig("abcde")
 async def test_five_members_lose_nothing(rig):
-    await soak(rig, SEED)
+    await soak(rig, SEED, keeps_journal=False)
+
+
+@with_rig("abc")
+async def test_three_members_lose_nothing_whichever_disk_goes_bad(rig):
+    await soak(rig, SEED, keeps_journal=True)
+
+
+@with_rig("abcde")
+async def test_five_members_lose_nothing_whichever_disks_go_bad(rig):
+    await soak(rig, SEED, keeps_journal=True)
