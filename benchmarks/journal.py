@@ -27,7 +27,10 @@ from hedgerow.cluster import journal, local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.homes import ClusterHomes
 from hedgerow.cluster.settings import config, setup
+from hedgerow.engine import identity
+from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
@@ -78,7 +81,8 @@ async def work(file, number, workers, begin, end):
     peers = Peers(cluster, me := cluster.nodes[number % 3])
     refs = journal.JournalRefs(cluster, peers, me)
     await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
-    homes, taken = ClusterHomes(refs, None), []
+    bound = BoundRefs(refs, (await identity.read(refs)).record)
+    homes, taken = ClusterHomes(refs, LocalHomes(bound, None)), []
 
     async def repeat():
         while (began := time.monotonic()) < end:

@@ -28,13 +28,29 @@ those writes or refuse for good. The folder is read-only instead, and restoring 
 backup's id as a wrong disk. The store takes only the secret. It notes a hash of the cut, so that it may go on with the same backup.
 The worst hazard was an old process of the empty store: its collector would archive op records under the old secret, where
 nobody would find them. So no epoch opens during a restore, and the archiver checks the secret after it has read its fence.
-Nothing but the once-a-second look stops a front that was paused through a whole restore with a write in hand.
+That left a writer that was paused through a whole restore, which [incarnations](incarnations.md) now stop. They replaced the archiver's check.
 
 **Values that hold revisions** (`collector/archived`, `collector/parked`) mean nothing in another ref store. They are left
 out, and one round does their work again.
 
 **Figures** are in [the manual](figures-by-feature.md#backups). In the folder, a later run took 0.14 s at 500 cycles and 0.48 s at 5,000, for the
 same 5 MB. The likely cause is the resident op records, which the next rounds archive. On the cluster there was no such difference.
+
+## What "whole" means
+
+A later run walked only what was new, and so called a backup whole whose older files had been deleted or cut short.
+
+| option | why not |
+| --- | --- |
+| Read everything each run | A nightly run would cost the whole store. It stays as `--verify`. |
+| Walk everything, and test that each file exists | It reads all op records, and the refs do not give every object's size. |
+| Read the files that changed since the last run began | The second run would read all of the first. |
+| A list of every file's size and time | It is as large as the backup's listing, and can itself be lost in part. |
+| **A sum for each epoch over names, sizes and times of change** | Kept. It is one key, and a run updates it as it writes and deletes. |
+
+So each run lists the backup and calls `stat` on every file. An epoch whose sum differs is read again, and the walk then covers the
+whole cut. The kernel's time of change moves with any write, even one that puts the time of modification back. It also moves when a backup is
+copied, which costs one full read, as does the first run on a backup of 0.4.0. Damage below the file system moves nothing, and the command's last line says what it did not read.
 
 ## Limits as built
 

@@ -128,7 +128,7 @@ def test_an_embedded_collection_survives_kill_9(tmp_path, changes, monkeypatch):
 def test_gc_removes_the_unfinished_file_of_a_killed_writer(tmp_path):
     store = hedgerow.connect(tmp_path)
     store.create_branch("main")
-    (unfinished := tmp_path / "objects" / "incoming" / "0123").write_bytes(b"half an object")
+    (unfinished := tmp_path / "objects" / "incoming" / ("0123" * 6)).write_bytes(b"half an object")
     store.gc()
     assert not unfinished.exists()
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +19,9 @@ from hedgerow.cluster import local
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings import ports, setup
 from hedgerow.cluster.settings.config import Cluster
+from hedgerow.format import records
+from hedgerow.metadata.files import Files
+from hedgerow.metadata.key_map import KeyMap
 from hedgerow.storage.object_logs import LoggedObjects
 
 sys.path.append(str(Path(__file__).parents[1] / "storage"))
@@ -85,6 +89,9 @@ class Lab:
     def held(self, node="node1"):
         disk = LoggedObjects(self.folder / node / "objects")
         return {name for epoch in disk.list_epochs() for name in disk.list_names(epoch)}
+
+    def held_anywhere(self):
+        return set().union(*(self.held(node.name) for node in self.folder.glob("node?")))
 
     def marks(self, node="node1"):
         return {mark.name for mark in self.folder.glob(f"{node}/objects/marks/*")}
@@ -228,11 +235,73 @@ def test_a_journal_is_restored_under_running_workers(lab, tmp_path):
     assert_goes_on_and_keeps(one, newer)
 
 
+def has_pin(node, name):
+    """Whether its journal has the batch, committed or not."""
+    journal = Files(node / "journal")
+    saved = journal.load()
+    journal.close()
+    table = KeyMap(saved.rows)
+    for batch in saved.chain.between(saved.chain.base, saved.chain.tail):
+        table.apply(batch)
+    return records.REF + name in table.rows
+
+
+def test_a_write_that_no_mark_shows_comes_back_with_the_newer_journal(lab, tmp_path):
+    (one := lab()).write("a")
+    one.down()
+    journal, marks = one.folder / "node1/journal", one.folder / "node1/objects/marks"
+    for part in journal, marks:
+        shutil.copytree(part, tmp_path / part.name)
+    one.write("last")
+    one.down()
+    journal.rename(tmp_path / "newer")
+    shutil.rmtree(marks)  # As if there had been no time for a stamp.
+    for part in journal, marks:
+        (tmp_path / part.name).rename(part)
+    store = one.up()
+    store.gc()
+    store.gc()
+    assert store.pins() == ["a"]
+    one.down()
+    shutil.rmtree(journal)
+    (tmp_path / "newer").rename(journal)
+    one.assert_reads("last")
+
+
+def test_a_front_that_is_paused_across_a_restore_spoils_nothing(lab, tmp_path):
+    (old := hedgerow.connect(tmp_path / "old")).create_branch("main").import_rows(rows("a"))
+    old.backup(tmp_path / "backup")
+    store = (three := lab(3)).up()
+    store.create_branch("used").import_rows(rows("dropped"))
+    store.delete_branch("used", force=True)
+    described = local._Local(three.folder)
+    urls = [setup.client_url([node]) for node in described.cluster.nodes]
+    children = psutil.Process(described.pids()["node1"]).children()
+    paused = [child for child in children if child.cmdline()[-1] in ("front", "index", "keeper")]
+    for process in paused:
+        process.suspend()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            hedgerow.restore(tmp_path / "backup", urls[1], three.token)
+            trunk = hedgerow.Branch(hedgerow.connect(urls[0], three.token), "main")
+            writing = pool.submit(
+                trunk.import_rows, {name: rows("a")[name] + rows("b")[name] for name in rows("a")}
+            )
+        finally:
+            for process in paused:
+                process.resume()
+        assert (writing.result().added, writing.result().unchanged) == (5, 5)
+    assert store.snapshot("main").get(rows("b")["id"]).to_pydict() == rows("b")
+    assert (store.snapshot("main").count(), store.check().findings) == (10, [])
+
+
 def test_a_salvage_needs_no_other_step(lab, tmp_path):
     (three := lab(3)).write("a")
     three.down()
-    older = set().union(*(three.held(f"node{number}") for number in (1, 2, 3)))
-    shutil.copytree(three.folder / "node1", tmp_path / "old")
+    older = three.held_anywhere()
+    # Only a majority must have the pin, so the journal that survives is one that does.
+    survivor = next(node for node in sorted(three.folder.glob("node?")) if has_pin(node, "a"))
+    shutil.copytree(survivor, tmp_path / "old")
     three.write("lost")
     eventually(lambda: len(three.held() - older) == 2)
     three.down()
@@ -240,7 +309,7 @@ def test_a_salvage_needs_no_other_step(lab, tmp_path):
     for part in three.folder.glob("node?/*"):
         if part.is_dir() and part.name not in ("objects", "index", "repair"):
             shutil.rmtree(part)
-            if part.parent.name == "node1":
+            if part.parent == survivor:
                 shutil.copytree(tmp_path / "old" / part.name, part)
 
     described = local._Local(three.folder)

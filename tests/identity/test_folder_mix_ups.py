@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 from contextlib import closing
 
 import pytest
@@ -357,3 +358,42 @@ def test_check_finds_a_wrong_index_and_rebuilds_it(believed):
     assert (report.damaged, [finding.object for finding in report.findings]) == (1, ["the index"])
     assert store.check().findings == []
     assert_reads(believed, "ours", 6)
+
+
+@pytest.fixture
+def lacking_the_last_write(tmp_path, monkeypatch):
+    """No stamp lies between these refs and the newer ones. Gives the folder, and the objects of that write."""
+    monkeypatch.setattr(folders, "STAMP_SECONDS", 3600)
+    trunk = start(path := tmp_path / "store").create_branch("main")
+    before = objects(path)
+    with closing(sqlite3.connect(path / "refs.sqlite")) as db:
+        db.execute("VACUUM INTO ?", [str(tmp_path / "refs.sqlite")])
+    trunk.import_rows(rows("main", 0))
+    stop()
+    shutil.copytree(path, tmp_path / "newer")
+    put_refs(tmp_path, path)
+    return path, objects(path) - before
+
+
+def test_a_write_that_no_mark_shows_outlasts_collections(lacking_the_last_write, tmp_path):
+    path, _ = lacking_the_last_write
+    for _ in range(3):
+        (store := start(path)).gc()
+    assert (store.snapshot("main").count(), store.check().orphaned) == (0, 0)
+    put_refs(tmp_path / "newer", path)
+    accept(path)
+    start(path).gc()
+    assert_reads(path, "main")
+
+
+@pytest.mark.parametrize("ending", ["accepted", "a week later"])
+def test_a_write_that_no_mark_shows_is_not_kept_for_ever(lacking_the_last_write, monkeypatch, ending):
+    path, lost = lacking_the_last_write
+    start(path).gc()
+    assert lost <= objects(path)
+    if ending == "accepted":
+        accept(path)
+    else:
+        monkeypatch.setattr(time, "time", lambda now=time.time: now() + 8 * 86400)
+    start(path).gc()
+    assert not lost & objects(path)

@@ -63,7 +63,7 @@ async def back_up(source, folder, runner=None):
         return [name for name in names if name not in folder.objects.stored]
 
     links = _Link(runner, folder.refs), _Link(runner, folder.objects)
-    return await saving.save(exchange(source), *links, absent, False, lambda _: None)
+    return await saving.save(exchange(source), *links, absent, lambda: asyncio.sleep(0, True), lambda _: None)
 
 
 async def restore(folder, target, fronts=None):

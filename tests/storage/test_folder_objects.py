@@ -74,12 +74,13 @@ def test_the_reserve_is_left_free(tmp_path, monkeypatch, kind):
 
 
 def test_files_of_crashed_writers_are_removed(tmp_path):
+    live, crashed = "1" * 24, "2" * 24
     (tmp_path / "incoming").mkdir()
-    (tmp_path / "incoming" / "live").touch()
-    (tmp_path / "incoming" / "crashed").touch()
-    os.utime(tmp_path / "incoming" / "crashed", (0, 0))
+    (tmp_path / "incoming" / live).touch()
+    (tmp_path / "incoming" / crashed).touch()
+    os.utime(tmp_path / "incoming" / crashed, (0, 0))
     store(FolderObjects(tmp_path), 1, b"data")
-    assert os.listdir(tmp_path / "incoming") == ["live"]
+    assert os.listdir(tmp_path / "incoming") == [live]
 
 
 def test_forked_children_share_the_folder(tmp_path):

@@ -7,6 +7,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from hedgerow.collect import full, keys
+from hedgerow.engine.identity import SPARED
 from hedgerow.errors import InvalidInput
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY, History, Mark
@@ -17,11 +18,14 @@ Values: TypeAlias = Mapping[str, bytes]
 
 UNTIDY = "untidy"
 """In a backup, from the start of a run until the objects that it no longer needs are deleted."""
+CHECKED = "checked"
+"""In a backup, the sums by which `checked` tells which files have changed since the last whole run."""
 RESTORED = "restored"
 """In a restored store, the fingerprint of the cut that filled it."""
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
+    *(CHECKED, SPARED),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.
 )

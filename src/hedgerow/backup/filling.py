@@ -1,6 +1,7 @@
 """A restore, as the store that is filled sees it.
 
 From `begin` to `finish` no epoch is open, so nothing else can be published, and the record `ROLE` guards every step.
+Each of the two starts an incarnation, so no process that opened the store earlier can change it.
 The store keeps its own id, marks and tokens, and takes the secret with which the backup's ids were hashed.
 """
 
@@ -12,14 +13,14 @@ from msgspec.structs import replace
 
 from hedgerow.backup.cut import RESTORED
 from hedgerow.collect import epochs, keys
-from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
+from hedgerow.engine.incarnation import Incarnation
 from hedgerow.engine.operations import directory
 from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavailable, WrongStore
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY
-from hedgerow.format.records import Epoch, Store, decode, encode
+from hedgerow.format.records import Epoch, decode, encode
 from hedgerow.storage.audit import audit
 from hedgerow.storage.objects import Bytes, passes
 from hedgerow.storage.refs import BULK_KEYS, prefix_end
@@ -59,8 +60,7 @@ async def begin(engine: Engine, nonce: str, cut: bytes) -> bool:
             await _require_empty(engine)
             await keys.delete_paced(refs, [records.OPEN + each for each in await _open(engine)], guards)
             await _require_empty(engine)  # Now nothing can land, until `EPOCH` changes.
-            # A collector that is at work finds its guards broken.
-            changes |= {keys.SWEPT: encode(Swept()), keys.LOG_MOVED: encode(0)}
+            changes[records.STORE] = encode(engine.store.next())
         if await refs.commit(guards, changes):
             return True
 
@@ -94,7 +94,7 @@ async def load(engine: Engine, nonce: str, changes: Mapping[str, bytes | None]) 
 
 async def finish(engine: Engine, nonce: str, cut: bytes, store: bytes, epoch: bytes) -> None:
     try:
-        theirs, newest = decode(store, type=Store), decode(epoch, type=Epoch).number
+        theirs, newest = decode(store, type=Incarnation), decode(epoch, type=Epoch).number
     except DecodeError as error:
         raise InvalidInput(f"these are not the records of a store: {error}") from None
     check_version(theirs.version)
@@ -105,7 +105,7 @@ async def finish(engine: Engine, nonce: str, cut: bytes, store: bytes, epoch: by
     # In a new history, every index is made again from the log.
     await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, salvaged=True)
     changes = {
-        records.STORE: encode(replace(theirs, id=engine.store.id)),
+        records.STORE: encode(replace(theirs, id=engine.store.id).next()),
         records.EPOCH: epoch,
         records.open_key(newest): b"",
         RESTORED: cut,

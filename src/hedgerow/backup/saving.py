@@ -4,15 +4,14 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from hedgerow.api.outcomes import Copied
 from hedgerow.backup import contents
-from hedgerow.backup.cut import UNTIDY, Cut, Values, changes_between, read_all
+from hedgerow.backup.cut import CHECKED, UNTIDY, Cut, Values, changes_between, read_all
 from hedgerow.backup.passes import Copier, Progress
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect import keys
 from hedgerow.collect.ledger import Names
 from hedgerow.engine import identity
 from hedgerow.errors import InvalidInput, WrongStore
-from hedgerow.format import records
-from hedgerow.storage.audit import audit
+from hedgerow.format import marks, records
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import Refs
 
@@ -20,23 +19,31 @@ Lacking = Callable[[Sequence[str]], Awaitable[list[str]]]
 
 
 async def save(
-    source: Exchange, refs: Refs, objects: Objects, absent: Lacking, verify: bool, progress: Progress
+    source: Exchange,
+    refs: Refs,
+    objects: Objects,
+    lacking: Lacking,
+    inspect: Callable[[], Awaitable[bool]],
+    progress: Progress,
 ) -> Copied:
-    """`refs` must take a transaction of any size, as a folder's do, and nobody else may write to them meanwhile."""
+    """`refs` must take a transaction of any size, as a folder's do, and nobody else may write to them meanwhile.
 
-    async def unsound(names: Sequence[str]) -> list[str]:
-        return [name for name, copies in (await audit(objects, names)).items() if not copies.good]
+    `inspect` is called once they are known to be a backup's, and says whether its objects are unchanged.
+    """
+    is_unchanged = False
 
     def base_for(cut: Cut) -> Cut | None:
         if base and not cut.follows(base):
             raise _refusal(cut, base)
-        return base if base and cut.shares_history(base) and not verify else None
+        return base if base and cut.shares_history(base) and is_unchanged else None
 
-    copier = Copier(source, unsound if verify else absent, objects.put, objects, progress)
+    copier = Copier(source, lacking, objects.put, objects, progress)
     cut, held = await copier.take_cut(), await read_all(refs)
+    held.pop(CHECKED, None)
     base = Cut(held) if held.get(records.ROLE) == records.BACKUP else None
     base_for(cut)
     before = await _begin(refs, objects, held, cut)
+    is_unchanged = await inspect()
     cut = await copier.copy(cut, base_for)
     if base and not await contents.logs_agree(cut, base, objects):
         raise _refusal(cut, base)
@@ -54,7 +61,7 @@ async def promote(refs: Refs, objects: Objects) -> None:
     """Make a backup a store of its own, in a new history."""
     if (found := await identity.read(refs)) and found.role == records.BACKUP:
         await identity.stamp(refs, objects, found.store, accept=True, salvaged=True)
-        await refs.commit({}, {records.ROLE: None, UNTIDY: None})
+        await refs.commit({}, {records.ROLE: None, UNTIDY: None, CHECKED: None})
 
 
 async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> Values:
@@ -77,7 +84,7 @@ async def _publish(refs: Refs, objects: Objects, held: Values, cut: Cut) -> None
     await objects.put_mark(mark)
     wanted = cut.values | {records.ROLE: records.BACKUP, UNTIDY: b""}
     await refs.commit({}, changes_between(held, wanted))
-    await objects.delete_marks([name for name in await objects.marks() if name != mark])
+    await objects.delete_marks([it.name for it in marks.parse(await objects.marks()) if it.name != mark])
 
 
 def _has_collected(base: Cut, cut: Cut) -> bool:

@@ -36,7 +36,8 @@ from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
-from hedgerow.engine.identity import open_store, stamp
+from hedgerow.engine.identity import Identity, open_store, stamp
+from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
 
 _BUNDLERS = 8
@@ -57,7 +58,7 @@ async def run_front(
     share = _INDEX_NODE_CACHE_SHARE if me.index and not me.storage else _FRONT_CACHE_SHARE
     await when_available(watcher.check_disk, front.refuse)
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
-    engine = await open_engine(cluster, me, peers, refs, cache_bytes, front.refuse)
+    engine = await open_engine(cluster, me, peers, refs, watcher, cache_bytes, front.refuse)
     engine.answers.board = ClusterBoard(cluster, peers)
     front.start(engine)
 
@@ -75,9 +76,12 @@ async def run_index(
     objects = open_objects(cluster, me, peers)
     await when_available(watcher.check_disk)
     identity = await when_available(partial(open_store, refs, objects))
-    server = ShardServer(cluster, me, peers, identity, Log(refs, objects, 0, partial(log_entries, refs)))
+    watcher.opened(identity)
+    log = Log(BoundRefs(refs, identity.record), objects, 0, partial(log_entries, refs))
+    server = ShardServer(cluster, me, peers, identity, log)
     await serve(cluster, me, "index", server.handlers(), server.hints())
-    await server.follow()
+    if not identity.role:  # The process starts again when the restore ends.
+        await server.follow()
 
 
 async def run_home(
@@ -116,7 +120,7 @@ async def run_keeper(
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
     async def collect() -> None:
-        engine = await open_engine(cluster, me, peers, refs, _SMALL_CACHE_BYTES)
+        engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
         if engine.role:  # The process starts again when the restore ends.
             return
         bundling = [Bundler(engine, me.name, slack).run()] if me in bundlers else []
@@ -140,13 +144,19 @@ async def open_engine(
     me: Node,
     peers: Peers,
     refs: JournalRefs,
+    watcher: IdentityWatch,
     cache_bytes: int,
     refused: Callable[[str], None] = lambda _: None,
 ) -> Engine:
     objects = open_objects(cluster, me, peers)
-    index, homes = ClusterIndex(cluster, me, peers), partial(ClusterHomes, refs)
+    homes = partial(ClusterHomes, refs)
+
+    def index(identity: Identity, _: Log) -> ClusterIndex:
+        watcher.opened(identity)
+        return ClusterIndex(cluster, me, peers, identity.store.name)
+
     return await when_available(
-        partial(Engine.open, refs, objects, cache_bytes, lambda *_: index, homes, partial(log_entries, refs)),
+        partial(Engine.open, refs, objects, cache_bytes, index, homes, partial(log_entries, refs)),
         refused,
     )
 

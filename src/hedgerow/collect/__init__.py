@@ -14,5 +14,6 @@ overlap, pause or crash.
 3. A published commit that no ref reaches could still be pinned by its id. So a full collection first condemns it, which
    stops new operations from naming it, and closes the epochs of those that began earlier. It then marks again, and
    deletes only what is still unmarked.
-4. Objects are deleted only while they bear this store's mark and no other's (`deletion`).
+4. Objects are deleted only while they bear this store's mark and no other's (`deletion`). Refs that went back too
+   little for a mark to show it have had a cold start, and what was unpublished then waits a week (`sparing`).
 """

@@ -5,7 +5,6 @@ import pyarrow as pa
 
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.sweep import Swept
-from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
@@ -82,7 +81,6 @@ class Archiver:
         columns = {"key": names, "value": pa.array(list(self._waiting.values()), pa.binary())}
         claims = claim_ids(engine.store.archive_secret, names)
         fence = await epochs.current(engine.refs)
-        await identity.require_in_service(engine.refs, engine.store)  # A restore changes the secret.
         args = fence.epoch, "", records.ARCHIVE_PRODUCER, tuple(columns), columns, claims
         stored, data, _ = await offload(self._waiting_bytes, segment.encode, *args)
         await engine.objects.put(stored.object, data)

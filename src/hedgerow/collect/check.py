@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import deletion, epochs, keys, logparts, mark
+from hedgerow.collect import deletion, epochs, keys, logparts, mark, sparing
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
@@ -46,13 +46,14 @@ class _Check:
         await self._follow_log()
         upkeep = await self._upkeep()
         self._kept.update(upkeep)
+        spared = await sparing.spared(engine)
         for epoch in sorted(
             {*self._kept.epochs(), *self._mark.packs.epochs(), *await engine.objects.epochs()}
         ):
             names = self._kept.of(epoch) | self._mark.packs.of(epoch)
             await self._verify(sorted(names), upkeep)
             if epoch < closed and self._is_complete:
-                self._report.orphaned += sum(name not in names for name in await engine.objects.names(epoch))
+                self._report.orphaned += len(set(await engine.objects.names(epoch)) - names - spared)
         await self._test_index()
         if kept := await deletion.why_kept(engine):
             self._report.kept = identity.advice(kept)

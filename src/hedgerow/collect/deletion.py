@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from hedgerow.collect import sparing
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 
@@ -18,7 +19,9 @@ async def delete(engine: Engine, names: Sequence[str]) -> int:
     found = await identity.survey(engine.refs, engine.objects, engine.store)
     if found.kept or found.identity.role:
         return 0
-    await engine.objects.delete(names)
+    spared = await sparing.spared(engine)
+    if names := [name for name in names if name not in spared]:
+        await engine.objects.delete(names)
     return len(names)
 
 

@@ -15,7 +15,6 @@ from hedgerow.collect import deletion, epochs, full, keys, ledger, logparts
 from hedgerow.collect.archive import Archived, Archiver
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
-from hedgerow.engine import identity
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
@@ -62,10 +61,9 @@ class Collector:
         clock = asyncio.get_running_loop().time
         timeout = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
         seen, seen_at, leading = 0, clock(), rank == 0
-        while wanted():
+        while wanted() and not self._engine.role:
             began = clock()
             with _logging_failure():
-                await identity.require_in_service(self._engine.refs, self._engine.store)
                 turn, revision = await keys.load(self._engine.refs, keys.TURN, Turn())
                 if revision != seen:
                     seen, seen_at = revision, clock()

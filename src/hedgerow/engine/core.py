@@ -18,16 +18,17 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.identity import Identity, open_store
+from hedgerow.engine.incarnation import BoundRefs, Incarnation
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
-from hedgerow.format.records import Epoch, Store, decode
+from hedgerow.format.records import Epoch, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Objects
-from hedgerow.storage.refs import BULK_KEYS, Entry, Refs
+from hedgerow.storage.refs import BULK_KEYS, Entry, OnDisk, Refs
 from hedgerow.util.tasks import Cache
 
 _MERGES_REMEMBERED = 256
@@ -44,7 +45,8 @@ class Homes(Protocol):
 class LocalHomes:
     """The homes of this process."""
 
-    def __init__(self, refs: Refs, commits: Commits) -> None:
+    def __init__(self, refs: BoundRefs, commits: Commits) -> None:
+        self.incarnation = refs.name
         self.sequencer = Sequencer(refs)
         self.queues = Queues(refs, commits)
 
@@ -61,8 +63,9 @@ async def _own_clock() -> datetime:
 
 @dataclass(frozen=True)
 class Engine:
-    store: Store
+    store: Incarnation
     refs: Refs
+    """They are bound to `store`."""
     objects: Objects
     log: Log
     index: Index
@@ -80,6 +83,8 @@ class Engine:
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
     turns: Turns = field(default_factory=Turns)
+    uptime: Callable[[], Awaitable[float]] | None = None
+    """`OnDisk.uptime`, if the refs have it."""
 
     @classmethod
     async def open(
@@ -92,6 +97,8 @@ class Engine:
         upstream: Upstream | None = None,
     ) -> "Engine":
         identity = await open_store(refs, objects)
+        uptime = refs.uptime if isinstance(refs, OnDisk) else None
+        refs = BoundRefs(refs, identity.record)
         log = Log(refs, objects, cache_bytes // 8, upstream)
         commits = Commits(objects, cache_bytes // 8)
         segments = Segments(log, objects, cache_bytes * 5 // 8)
@@ -110,6 +117,7 @@ class Engine:
             Cache(_MERGES_REMEMBERED),
             Answers(MemoryBoard(0), cache_bytes // 32),
             role=identity.role,
+            uptime=uptime,
         )
 
     async def read(

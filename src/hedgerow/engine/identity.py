@@ -8,8 +8,10 @@ import os
 import time
 from dataclasses import dataclass
 
+import msgspec
 from msgspec.structs import replace
 
+from hedgerow.engine.incarnation import Incarnation
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import VERSION, check_version, marks, pack, records
 from hedgerow.format.marks import HISTORY, History, Mark
@@ -18,27 +20,41 @@ from hedgerow.storage.objects import Objects, epoch_of
 from hedgerow.storage.refs import REIGN, Refs, prefix_end
 
 UNFINISHED = "this is a backup that was never finished: run `hedgerow backup` again"
+SPARED = "collector/spared"
 _WITNESSES = 8
 _NONCES_KEPT = 32
 _SALVAGED = "the refs were salvaged, and may lack the last writes"
+
+
+class Spared(msgspec.Struct, frozen=True, array_like=True):
+    """What may belong to lost writes, though no mark says so. See `collect.sparing`."""
+
+    accepted: float = 0
+    """When an operator last gave up all such writes."""
+    looked: float = 0
+    """When they were last looked for."""
+    until: dict[str, float] = {}
+    """For each such object, the time from which it is garbage."""
 
 
 @dataclass(frozen=True)
 class Identity:
     """What the refs say of themselves, at one instant."""
 
-    store: Store
+    store: Incarnation
     history: History
     revision: int
     """That of the history's record, or 0 if the store has never been stamped."""
     progress: tuple[int, int]
     role: bytes = b""
     """Empty, `records.BACKUP` or `records.RESTORING`."""
+    record: bytes = b""
+    """`store`, as it is stored."""
 
     def continues(self, earlier: "Identity") -> bool:
         """Whether what a process has remembered since `earlier` still holds."""
         old, new = earlier.history.mark, self.history.mark
-        if (old.store, old.history, earlier.role) != (new.store, new.history, self.role):
+        if (earlier.store.name, old.history, earlier.role) != (self.store.name, new.history, self.role):
             return False
         has_kept_up = all(now >= then for now, then in zip(self.progress, earlier.progress, strict=True))
         return has_kept_up and (not earlier.revision or self.history.includes(old))
@@ -70,18 +86,13 @@ async def read(refs: Refs, may_be_stale: bool = False) -> Identity | None:
         return None
     check_version(decode(stored.value)[0])
     assert epoch
-    store = decode(stored.value, type=Store)
+    store = decode(stored.value, type=Incarnation)
     progress = decode(epoch.value, type=Epoch).number, decode(end.value, type=int) if end else 0
     if history is None:
-        return Identity(store, History(Mark(store.id, store.id, 0, "")), 0, progress, role)
-    return Identity(store, decode(history.value, type=History), history.revision, progress, role)
-
-
-async def require_in_service(refs: Refs, store: Store) -> None:
-    """For work in the background, which must not go on into a restore, or past one."""
-    found = await read(refs)
-    if found is None or found.role or found.store.secret != store.secret:
-        raise Unavailable("the store is being restored, or has been replaced")
+        return Identity(store, History(Mark(store.id, store.id, 0, "")), 0, progress, role, stored.value)
+    return Identity(
+        store, decode(history.value, type=History), history.revision, progress, role, stored.value
+    )
 
 
 async def open_store(refs: Refs, objects: Objects) -> Identity:
@@ -158,6 +169,11 @@ async def stamp(
         changes = {HISTORY: encode(history)}
         if found.identity.store.version < VERSION:  # From now on, older releases refuse the store.
             changes[records.STORE] = encode(replace(found.identity.store, version=VERSION))
+        if accept:
+            changes[SPARED] = encode(Spared(time.time()))
+        has_forked = history.mark.history != found.identity.history.mark.history
+        if has_forked and found.identity.role != records.RESTORING:  # A restore's last step does this.
+            changes[records.STORE] = encode(replace(found.identity.store.next(), version=VERSION))
         if await refs.commit({HISTORY: found.identity.revision}, changes):
             if history.mark.stamps:
                 await objects.put_mark(history.mark.name)

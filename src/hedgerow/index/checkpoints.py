@@ -11,11 +11,12 @@ from contextlib import suppress
 from pathlib import Path
 
 from hedgerow.format.segment import Segment
+from hedgerow.storage import own_files
 
 CHECKPOINTS_KEPT = 8
 """The newest say nothing once their segments have been collected."""
 
-_NAME = re.compile(r"([0-9]+)-([0-9a-f]+)\.anchor")
+NAME = re.compile(r"([0-9]+)-([0-9a-f]+)\.anchor")
 
 logger = logging.getLogger(__name__)
 
@@ -55,5 +56,5 @@ class Checkpoints:
                     path.unlink()
 
     def _list(self) -> list[tuple[int, str, Path]]:
-        paths = self._folder.glob("*.anchor")
-        return sorted((int(it[1]), it[2], path) for path in paths if (it := _NAME.fullmatch(path.name)))
+        paths = own_files.files(self._folder, NAME)
+        return sorted((int(it[1]), it[2], path) for path in paths if (it := NAME.fullmatch(path.name)))

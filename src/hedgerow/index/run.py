@@ -13,7 +13,8 @@ SUFFIX = ".run3"
 """Each layout has its own."""
 OLD_SUFFIXES = ".run", ".run2"
 
-_NAME = re.compile(rf"([0-9]{{1,14}})-([0-9]{{1,14}})-([0-9a-f]{{8}}){SUFFIX}")
+OLD_NAME = re.compile(rf"[0-9a-f-]+({'|'.join(map(re.escape, OLD_SUFFIXES))})")
+NAME = re.compile(rf"([0-9]{{1,14}})-([0-9]{{1,14}})-([0-9a-f]{{8}}){SUFFIX}")
 
 
 class Extent(NamedTuple):
@@ -26,7 +27,7 @@ class Extent(NamedTuple):
     @classmethod
     def of(cls, name: str) -> "Extent":
         """It covers nothing if that is no such name."""
-        named = _NAME.fullmatch(name)
+        named = NAME.fullmatch(name)
         return cls(int(named[1]), int(named[2]), int(named[3], 16)) if named else cls(0, 0, 0)
 
     def name(self) -> str:

@@ -24,6 +24,7 @@ from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Memtable
 from hedgerow.index.twins import Families, signature
+from hedgerow.storage import own_files
 from hedgerow.util.tasks import Cache, spawn
 
 _WAITING_TABLES = 2
@@ -71,7 +72,7 @@ class Shard(Index):
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
         folder.mkdir(parents=True, exist_ok=True)
-        for outdated in [path for suffix in run.OLD_SUFFIXES for path in folder.glob(f"*{suffix}")]:
+        for outdated in own_files.files(folder, run.OLD_NAME):
             self._unlink(outdated)
         if self._is_tied:
             self._adopt_files()
@@ -262,7 +263,7 @@ class Shard(Index):
             return NO_SEGMENTS
 
     def _files(self) -> set[Path]:
-        return set(self._folder.glob(f"*{run.SUFFIX}")) - self._unremovable
+        return set(own_files.files(self._folder, run.NAME)) - self._unremovable
 
     def _adopt_files(self, *written: Run) -> None:
         """Use the folder's files, and delete those that others make redundant."""

@@ -9,7 +9,7 @@ overwritten: a batch whose parent is not the last one cuts off the fork.
 """
 
 import os
-import shutil
+import re
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -26,10 +26,12 @@ from hedgerow.metadata.frames import frame, unframe
 from hedgerow.metadata.key_map import Rows
 from hedgerow.metadata.member import Saved, store_id
 from hedgerow.metadata.messages import Standing, Write
+from hedgerow.storage import own_files
 from hedgerow.storage.refs import Entry
 from hedgerow.storage.syncing import sync_folder
 
 _CHECKPOINT, _BATCHES, _ASIDE = "checkpoint-", "batches-", "set-aside"
+_FILES = re.compile(rf"({_CHECKPOINT}|{_BATCHES})[0-9]{{8}}(\.new)?")
 _PAGE_ROWS = 1000
 _REPLACE_ATTEMPTS = 5
 _SYNCED = os.O_WRONLY | os.O_DSYNC
@@ -78,10 +80,12 @@ def found(folder: Path, entries: Iterable[tuple[str, Entry]] = (), revision: int
     position = Position(0, max([revision, *(written for _, written in rows.values())]), digest.digest(16))
     draft = folder.with_name(folder.name + ".new")
     for leftover in (draft, folder):
-        shutil.rmtree(leftover, ignore_errors=True)
+        own_files.remove(leftover, _FILES)
     files = Files(draft)
     files.replace_all(Standing(0, True, store_id(rows)), position, rows, [])
     files.close()
+    for stray in folder.iterdir() if folder.exists() else ():  # Only an empty folder can be replaced.
+        stray.rename(draft / stray.name)
     draft.rename(folder)
     sync_folder(folder.parent)
 
@@ -184,7 +188,7 @@ class Files:
         aside = self._folder / _ASIDE / str(generation)
         with self._finishing:
             self.checkpoint_bytes = _publish(self._path(_CHECKPOINT, generation), frames())
-            for path in self._folder.glob("*-[0-9]*"):
+            for path in own_files.files(self._folder, _FILES):
                 if int(path.stem.rpartition("-")[2]) >= generation:
                     continue
                 if keep:
@@ -258,7 +262,8 @@ class _Damage(Exception):
 
 
 def _generations(folder: Path, kind: str) -> list[int]:
-    return sorted(int(path.name.removeprefix(kind)) for path in folder.glob(kind + "[0-9]" * 8))
+    paths = own_files.files(folder, re.compile(kind + "[0-9]{8}"))
+    return sorted(int(path.name.removeprefix(kind)) for path in paths)
 
 
 def _publish(path: Path, pieces: Iterable[bytes]) -> int:

@@ -8,6 +8,7 @@ import asyncio
 import errno
 import fcntl
 import os
+import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,6 +19,7 @@ from typing import TypeVar
 import pyarrow as pa
 
 from hedgerow.errors import Unavailable
+from hedgerow.storage import own_files
 from hedgerow.storage.mounts import refresh
 from hedgerow.storage.objects import (
     EPOCH,
@@ -45,6 +47,7 @@ INLINE_READ_BYTES = 1 << 20
 ABANDONED_SECONDS = 300
 """The age at which an unfinished file is removed. If its writer was only paused, its put fails."""
 
+_UNFINISHED = re.compile(r"[0-9a-f]{24}")
 _POOLED_BYTES = 128 << 10
 _NO_WAIT: int | None = getattr(os, "RWF_NOWAIT", None)
 
@@ -161,10 +164,10 @@ class FolderObjects(Local):
     def tidy(self) -> None:
         """Remove the unfinished files of crashed writers."""
         self._next_tidy = time.monotonic() + ABANDONED_SECONDS
-        for entry in _list(str(self._incoming)):
-            with suppress(FileNotFoundError):
-                if _is_abandoned(self._incoming / entry):
-                    (self._incoming / entry).unlink()
+        for path in own_files.files(self._incoming, _UNFINISHED):
+            with suppress(OSError):  # One that stays only takes room.
+                if _is_abandoned(path):
+                    path.unlink()
 
     async def _in_thread(self, purpose: str, work: Callable[[], T]) -> T:
         try:
@@ -254,7 +257,7 @@ def _is_abandoned(path: Path) -> bool:
         status = os.fstat(file.fileno())
         if status.st_size:
             with suppress(BlockingIOError):
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # NFS gives a reader no other kind.
                 return True
         return abs(time.time() - status.st_mtime) > ABANDONED_SECONDS
 

@@ -9,6 +9,7 @@ No file is taken from a holder for being slow, since it may be paused with write
 import errno
 import hashlib
 import os
+import re
 import shutil
 import socket
 import time
@@ -30,6 +31,7 @@ _LOCAL_VIEW = "local"
 """Only one kernel has a local disk at a time, so whoever sees the folder on one has the same view."""
 _SECOND_NS = 10**9
 _ATTEMPTS = 20
+_NONCE = re.compile(r"[0-9a-f]{8}")
 
 
 class _Holder(NamedTuple):
@@ -124,17 +126,26 @@ class HostLock:
         """Remove the files of holders that are gone, and return the others."""
         left = []
         for view in _entries(self._lock):
+            if view.is_file():
+                self._set_aside(view)
             for file in _entries(view):
                 fields = file.name.split(",")
                 holder = _Holder(*fields) if len(fields) == len(me) else None
                 with suppress(FileNotFoundError):
-                    if holder and not self._is_gone(file, holder, me):
+                    if not (holder and holder.pid.isdecimal() and _NONCE.fullmatch(holder.nonce)):
+                        self._set_aside(file)
+                    elif not self._is_gone(file, holder, me):
                         left.append((file, holder))
                     else:
                         file.unlink()
             with suppress(OSError):  # It fails unless the view is empty.
                 view.rmdir()
         return left
+
+    def _set_aside(self, stray: Path) -> None:
+        """It is not ours to delete, but the lock passes on only when it is empty."""
+        with suppress(OSError):
+            stray.rename(self._root / f"{stray.name[:200]}.{os.urandom(4).hex()}")
 
     def _is_gone(self, file: Path, holder: _Holder, me: _Holder) -> bool:
         if holder.boot == me.boot:

@@ -1,7 +1,7 @@
 """Refs: a small linearizable map with compare-and-swap over several keys."""
 
 from collections.abc import Mapping
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias, runtime_checkable
 
 BULK_KEYS = 1000
 """A call may have any number of keys. Bulk work sends this many at a time, so that other calls do not wait long."""
@@ -43,6 +43,14 @@ class Refs(Protocol):
         Returns the new revision of the changed keys once they are durable, or None if a guard failed and
         nothing changed. After `Unavailable`, the changes may or may not be applied, now or later.
         """
+
+
+@runtime_checkable
+class OnDisk(Protocol):
+    """Refs whose files can be put back to an earlier time while they are stopped."""
+
+    async def uptime(self) -> float:
+        """For how many seconds that certainly has not happened."""
 
 
 def reign_guard(reign: int) -> dict[str, int]:

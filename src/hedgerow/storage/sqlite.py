@@ -52,6 +52,7 @@ class SqliteRefs:
         self._copy = SqliteCopy(path, _REVISION)
         self._is_busy = False
         self._has_existed = False
+        self._opened_at = time.monotonic()
         _all.add(self)
 
     async def get(self, *keys: str) -> list[Entry | None]:
@@ -65,6 +66,9 @@ class SqliteRefs:
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         return await self._commits.submit(sqlite_commits.spell(guards, changes))
+
+    async def uptime(self) -> float:
+        return time.monotonic() - self._opened_at
 
     async def close(self) -> None:
         """`disconnect`, for a caller whose process may be using SQLite in other threads."""

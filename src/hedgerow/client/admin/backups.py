@@ -3,8 +3,8 @@
 import asyncio
 import fcntl
 import os
-import shutil
-from collections.abc import Coroutine, Iterator, Sequence
+import stat
+from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -14,6 +14,7 @@ import pyarrow as pa
 from hedgerow.api.outcomes import Copied
 from hedgerow.api.request import Request
 from hedgerow.backup import passes, restoring, saving
+from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
 from hedgerow.client.local.embedded import event_loop
@@ -21,9 +22,9 @@ from hedgerow.client.local.folder import BACKUP_LOCK
 from hedgerow.client.session import Session
 from hedgerow.engine import identity
 from hedgerow.errors import InvalidInput, NotFound, WrongStore
+from hedgerow.index import histories
 from hedgerow.service import messages
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.util.threads import Pool
 
@@ -35,27 +36,24 @@ _NOTICE_SECONDS = 2.5
 
 def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
-    found_there = (
-        set(os.listdir(folder)) - {BACKUP_LOCK, "lost+found", "writer"} if folder.is_dir() else set()
-    )
+    found_there = {path.name for path in folder.glob("[!.]*")} - {BACKUP_LOCK, "lost+found", "writer"}
     if found_there and "refs.sqlite" not in found_there:
         raise InvalidInput(
             f"{folder} holds other files, such as {min(found_there)!r}; give the backup a new folder"
         )
     with _alone_in(folder) as (refs, objects), _exchanging(session) as source:
 
-        async def absent(names: Sequence[str]) -> list[str]:
-            held = await asyncio.to_thread(lambda: set(filter(objects.holds, names)))
-            for epoch in set(map(epoch_of, held)):  # A run that was killed may not have synced them.
-                await objects.sync(epoch)
-            return [name for name in names if name not in held]
+        async def inspect() -> bool:
+            _keep_private(folder, stat.S_IRWXU if session.is_remote else os.stat(session.target).st_mode)
+            return await objects.inspect(refs, reads_all=verify)
 
         try:
-            copied = _run(saving.save(source, refs, objects, absent, verify, progress))
+            copied = _run(saving.save(source, refs, objects, objects.lacking, inspect, progress))
+            _run(objects.record(refs))
         except (InvalidInput, WrongStore) as error:
             raise type(error)(f"cannot back up to {folder}: {error}") from None
         found = _run(identity.read(refs))
-        _remove_indexes(folder, but=found.history.mark.history if found else "")
+        histories.remove_all(folder / "index", but=found.history.mark.history if found else "")
         return copied
 
 
@@ -65,14 +63,15 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
         with _alone_in(folder) as (refs, objects):
             _run(saving.promote(refs, objects))
-        _remove_indexes(folder)
+        histories.remove_all(folder / "index")
         return Copied()
 
     async def reopen() -> None:
         if target.is_remote:
             await asyncio.sleep(_NOTICE_SECONDS)
         else:
-            _remove_indexes(Path(target.target))
+            _keep_private(Path(target.target), folder.stat().st_mode)
+            histories.remove_all(Path(target.target, "index"))
 
     with _exchanging(Session(str(folder), None, None, target.timeout)) as source, _exchanging(target) as send:
         copied = _run(restoring.restore(source, FolderObjects(folder / "objects"), send, reopen, progress))
@@ -80,15 +79,22 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
     return copied
 
 
-def _remove_indexes(folder: Path, but: str = "") -> None:
-    """Every process that has one of them open then opens the folder again."""
-    for index in folder.glob("index/*"):
-        if index.name != but:
-            shutil.rmtree(index, ignore_errors=True)
+def _keep_private(copy: Path, source_mode: int) -> None:
+    """Shut out of a copy's folder whoever may not enter its source: the group, all others, or both."""
+    classes = (stat.S_IXGRP, stat.S_IRWXG), (stat.S_IXOTH, stat.S_IRWXO)
+    denied = sum(rights for entering, rights in classes if not source_mode & entering)
+    if (mode := stat.S_IMODE(copy.stat().st_mode)) & denied:
+        try:
+            copy.chmod(mode & ~denied)
+        except OSError as error:
+            raise InvalidInput(
+                f"{copy} is open to more users than what is copied, and cannot be closed: {error.strerror}. "
+                "Use a folder that you own"
+            ) from None
 
 
 @contextmanager
-def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, FolderObjects]]:
+def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
     try:
         folder.mkdir(parents=True, exist_ok=True)
         lock = (folder / BACKUP_LOCK).open("a")
@@ -101,7 +107,7 @@ def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, FolderObjects]]:
             raise InvalidInput(f"another backup to {folder} is running") from None
         refs = SqliteRefs(folder / "refs.sqlite")
         try:
-            yield refs, FolderObjects(folder / "objects")
+            yield refs, CheckedObjects(folder / "objects")
         finally:
             _run(refs.close())
             fcntl.flock(lock, fcntl.LOCK_UN)  # A child that was forked meanwhile shares the lock.

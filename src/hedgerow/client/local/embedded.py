@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+import weakref
 from pathlib import Path
 from typing import Any
 
@@ -13,11 +14,15 @@ from hedgerow.api.access import OWNER
 from hedgerow.api.request import Request
 from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.local.folder import OpenFolder
+from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.messages import AcceptRefs, Collect, DeleteBranches, Operation
 from hedgerow.service.registry import serve
 from hedgerow.storage.mounts import may_write
 from hedgerow.util.threads import Pool
+
+KEPT_OPEN = 2
+"""Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
 
 _Write = Operation | DeleteBranches
 
@@ -27,6 +32,12 @@ class Embedded:
         self._path = Path(folder)
         self._open: OpenFolder | None = None
         self._opening = asyncio.Lock()
+        self._users: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictionary()
+        self._serving = 0
+
+    def keep_open_for(self, user: object) -> None:
+        """For as long as that object lives."""
+        self._users[id(user)] = user
 
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
@@ -34,6 +45,28 @@ class Embedded:
         return asyncio.run_coroutine_threadsafe(self._serve(request, data), event_loop(os.getpid())).result()
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+        used = _used.setdefault(os.getpid(), {})
+        is_new = not used.pop(self, False)
+        used[self] = True
+        self._serving += 1
+        try:
+            if is_new:
+                await self._close_unused(used)
+            return await self._answer(request, data)
+        finally:
+            self._serving -= 1
+
+    @staticmethod
+    async def _close_unused(used: dict["Embedded", bool]) -> None:
+        folders = []
+        for unused in [each for each in used if not (each._users or each._serving)][:-KEPT_OPEN]:
+            folders.append(unused._open)
+            unused._open = None
+            del used[unused]
+        for folder in filter(None, folders):
+            await folder.close()
+
+    async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
         async with self._opening:
@@ -43,6 +76,9 @@ class Embedded:
             folder.start_collector()
         try:
             return await serve(folder.engine, folder.coordinator, OWNER, request, data)
+        except Replaced:
+            folder.outdate()
+            raise
         except Unavailable:
             folder.start_collector()
             raise
@@ -69,3 +105,5 @@ def event_loop(pid: int) -> asyncio.AbstractEventLoop:
 
 
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
+_used: dict[int, dict[Embedded, bool]] = {}
+"""For each process, the folders that it may have open, with the last used at the end."""

@@ -1,6 +1,6 @@
 """Opening a store's folder, and noticing when it is no longer what was opened."""
 
-import shutil
+import asyncio
 from pathlib import Path
 from time import monotonic
 
@@ -11,10 +11,12 @@ from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.identity import Identity
+from hedgerow.engine.incarnation import Replaced
 from hedgerow.engine.reading.bundler import Bundler
 from hedgerow.enrich.folder import FolderCoordinator
 from hedgerow.errors import InvalidInput, Unavailable, WrongStore
 from hedgerow.format import records
+from hedgerow.index import histories
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.storage.folder import FolderObjects
@@ -31,7 +33,7 @@ STAMP_SECONDS = 1.0
 class OpenFolder:
     """Stamps come before writes and never in the background, so that an idle folder stands still for a backup."""
 
-    def __init__(self, path: Path, engine: Engine, opened: Identity) -> None:
+    def __init__(self, path: Path, engine: Engine, refs: SqliteRefs, opened: Identity) -> None:
         self.engine = engine
         working = working_folder(path)
         self.coordinator = FolderCoordinator(working / "runs")
@@ -41,7 +43,9 @@ class OpenFolder:
         """They go when the folder is deleted, or when another process starts a new history in it."""
         self._seen = opened
         self._seen_at = monotonic()
-        self._has_stamped = self._is_collecting = self._is_outdated = False
+        self._has_stamped = self._is_outdated = False
+        self._collecting: asyncio.Task[None] | None = None
+        self._refs = refs
 
     @classmethod
     async def at(cls, path: Path, *, even_torn: bool = False) -> "OpenFolder":
@@ -76,7 +80,7 @@ class OpenFolder:
             raise Unavailable(f"{path} cannot be opened: {error}") from None
         if may_write(path) and not engine.role:
             engine.bundles.on_miss = Bundler(engine, "embedded").nudge
-        return cls(path, engine, opened[0])
+        return cls(path, engine, refs, opened[0])
 
     async def is_current(self, *, writes: bool) -> bool:
         """Whether the folder still holds the store, and the history, that were opened. It stamps if that is due."""
@@ -94,24 +98,37 @@ class OpenFolder:
         return self._is_there()
 
     def start_collector(self) -> None:
-        if not (self._is_collecting or self.engine.role) and may_write(self._path):
-            self._is_collecting = True
-            spawn(Collector(self.engine).run(wanted=self._is_there))
+        if not (self._collecting or self.engine.role) and may_write(self._path):
+            self._collecting = spawn(Collector(self.engine).run(wanted=self._is_there))
+
+    async def close(self) -> None:
+        """Let go of all that would keep its memory and its files."""
+        self.outdate()
+        if self._collecting:
+            self._collecting.cancel()
+        self._collecting = None
+        self.engine.bundles.on_miss = lambda: None
+        await self._refs.close()
+
+    def outdate(self) -> None:
+        self._is_outdated = True
 
     async def _look(self) -> None:
-        found = await identity.read(self.engine.refs)
+        try:
+            found = await identity.read(self.engine.refs)
+        except Replaced:
+            found = None
         if found and found.continues(self._seen):
             self._seen, self._seen_at = found, monotonic()
         else:
-            self._is_outdated = True
+            self.outdate()
 
     def _is_there(self) -> bool:
         return not self._is_outdated and all(map(Path.is_dir, self._signs))
 
     def _remove_other_indexes(self) -> None:
         for sign in self._signs:
-            for other in set(sign.parent.iterdir()) - {sign}:
-                shutil.rmtree(other, ignore_errors=True)
+            histories.remove_all(sign.parent, but=sign.name)
 
 
 async def open_folder(path: Path) -> Engine:

@@ -4,7 +4,7 @@ Nothing is synced, so all that is read is checked. A part's file is made empty t
 """
 
 import os
-import shutil
+import re
 import struct
 import time
 from contextlib import suppress
@@ -13,8 +13,10 @@ from pathlib import Path
 from xxhash import xxh3_64_digest
 
 from hedgerow.engine.coordination.answers import CLAIM_SECONDS, Part
+from hedgerow.storage import own_files
 
 KEPT_QUESTIONS = 64
+_QUESTION, _FILES = re.compile(r"[0-9a-f]{40}"), re.compile(r"tallies|[0-9]+")
 _TALLY = struct.Struct("<II")
 """A tally, and its complement."""
 _ALL = (1 << 32) - 1
@@ -64,5 +66,6 @@ class FolderBoard:
             path.write_bytes(xxh3_64_digest(body, number) + body)
 
     def _forget_oldest(self) -> None:
-        for old in sorted(self._folder.iterdir(), key=lambda path: path.stat().st_mtime)[:-KEPT_QUESTIONS]:
-            shutil.rmtree(old, ignore_errors=True)
+        questions = own_files.folders(self._folder, _QUESTION)
+        for old in sorted(questions, key=lambda path: path.stat().st_mtime)[:-KEPT_QUESTIONS]:
+            own_files.remove(old, _FILES)

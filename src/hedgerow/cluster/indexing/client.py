@@ -31,7 +31,8 @@ _PROBE_CLAIMS = 1 << 17
 
 
 class ClusterIndex(Index):
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, incarnation: str) -> None:
+        self._incarnation = incarnation.encode()
         self._peers = peers
         self._hedging: defaultdict[str, Hedging] = defaultdict(Hedging)
         zones = {zone: held for zone in cluster.zones() if (held := shares(cluster, zone))}
@@ -66,7 +67,7 @@ class ClusterIndex(Index):
 
         async def ask(share: Share) -> list[int]:
             async def by_entry() -> list[int]:
-                body = REQUEST.pack(upto, share.slots, claims.exact) + entry
+                body = REQUEST.pack(upto, share.slots, claims.exact, self._incarnation) + entry
                 return _NUMBERS.decode(await self._peers.call(share.node, "index", "overlapping", body))
 
             async def by_claims() -> list[int]:
@@ -102,7 +103,7 @@ class ClusterIndex(Index):
     async def _ask_share(self, share: Share, claims: Claims, upto: int, others: Sequence[Zone]) -> Matches:
         async def ask() -> Matches:
             halves = (np.ascontiguousarray(half).data for half in (claims.keys, claims.details))
-            body = b"".join([REQUEST.pack(upto, share.slots, claims.exact), *halves])
+            body = b"".join([REQUEST.pack(upto, share.slots, claims.exact, self._incarnation), *halves])
             return decode_matches(await self._peers.call(share.node, "index", "probe", body), claims)
 
         if not others:

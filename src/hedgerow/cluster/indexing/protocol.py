@@ -9,8 +9,8 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.format.claims import Claims, Matches
 from hedgerow.index.slots import Slots, deal
 
-REQUEST = struct.Struct("<QI?3x")
-"""How far the shard must have read, the slots that the caller believes it holds, and `Claims.exact`."""
+REQUEST = struct.Struct("<QI?3x32s")
+"""How far the shard must have read, the slots that it is thought to hold, `Claims.exact`, and the incarnation."""
 _COUNTS = struct.Struct("<II")
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import shutil
 from collections.abc import Awaitable, Mapping, Sequence
 from pathlib import Path
 from time import monotonic
@@ -18,10 +17,12 @@ from hedgerow.cluster.indexing.protocol import REQUEST, encode_matches, shares
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.data.segment_log import BLOCK, Log
 from hedgerow.engine.identity import Identity
+from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import Claims
 from hedgerow.format.records import encode
 from hedgerow.format.segment import CLAIM, Segment
+from hedgerow.index import histories
 from hedgerow.index.feed import Feed, Slicer
 from hedgerow.index.shard import Shard
 from hedgerow.index.slots import Slots
@@ -96,8 +97,8 @@ class ShardServer:
         self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
         self._copier = Copier(cluster, me, peers, self._shard, folder)
         self._furthest = 0
-        for other in set(folder.parent.iterdir()) - {folder}:
-            shutil.rmtree(other, ignore_errors=True)
+        self._incarnation = identity.store.name.encode()
+        histories.remove_all(folder.parent, but=folder.name)
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
@@ -154,7 +155,9 @@ class ShardServer:
         return encode(await self._in_time(self._shard.overlapping(segment, claims, upto), upto))
 
     def _admit(self, body: bytes) -> tuple[int, bool]:
-        upto, slots, exact = REQUEST.unpack_from(body)
+        upto, slots, exact, incarnation = REQUEST.unpack_from(body)
+        if incarnation.rstrip(b"\0") != self._incarnation:
+            raise Replaced
         if slots & ~self._slots:
             raise Unavailable("this node's cluster file gives it other slots of the index")
         if upto - self._shard.position > _MAX_LAG:

@@ -59,6 +59,16 @@ class JournalRefs:
             self._route.see(revision)
         return revision
 
+    async def uptime(self) -> float:
+        """That of a majority, which has had every write since in memory. A silent member may have just started."""
+
+        async def ask(node: Node) -> float:
+            with suppress(Unavailable):
+                return (await ask_status(self._peers, node)).uptime
+            return 0
+
+        return sorted(await asyncio.gather(*map(ask, self._members)), reverse=True)[len(self._members) // 2]
+
     async def call(self, method: str, body: bytes, attempts: int = _ATTEMPTS) -> bytes:
         """Run a handler of the leader. An attempt that fails may have run."""
         if self._route and method in METHODS and (funnel := self._route.funnel()):

@@ -16,16 +16,18 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.data.segment_log import Fence, Log
 from hedgerow.engine.graph.commits import Commits
+from hedgerow.engine.incarnation import BoundRefs, Replaced
 from hedgerow.engine.landing.batch import Proposal
+from hedgerow.format import records
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Objects
 
 _CACHE_BYTES = 64 << 20
 
 _encode = msgspec.msgpack.encode
-_APPEND = msgspec.msgpack.Decoder(tuple[Segment, Fence])
+_APPEND = msgspec.msgpack.Decoder(tuple[str, Segment, Fence])
 _NUMBER = msgspec.msgpack.Decoder(int | None)
-_PROPOSAL = msgspec.msgpack.Decoder(Proposal)
+_PROPOSAL = msgspec.msgpack.Decoder(tuple[str, Proposal])
 _SEGMENTS = msgspec.msgpack.Decoder(list[Segment | None])
 _LANDED = msgspec.msgpack.Decoder(Commit | None)
 
@@ -41,14 +43,16 @@ class ClusterHomes:
         self._local = local
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
-        number: int | None = _NUMBER.decode(await self._refs.call("append", _encode((segment, fence))))
+        body = _encode((self._local.incarnation, segment, fence))
+        number: int | None = _NUMBER.decode(await self._refs.call("append", body))
         return number
 
     async def land(self, proposal: Proposal) -> Commit | None:
         """A branch with one writer needs no home. Its first merge, or lost swap, gives it one."""
         if not (proposal.ref.shared or proposal.source):
             return await self._local.land(proposal)
-        landed: Commit | None = _LANDED.decode(await self._refs.call("land", _encode(proposal)))
+        body = _encode((self._local.incarnation, proposal))
+        landed: Commit | None = _LANDED.decode(await self._refs.call("land", body))
         return landed
 
 
@@ -58,17 +62,25 @@ async def log_entries(refs: JournalRefs, first: int, _: int) -> list[Segment | N
 
 
 class _Reign:
-    """The homes for as long as one member leads. Nothing that they remember is used after that."""
+    """The homes for as long as one member leads one incarnation. Nothing that they remember is used after that."""
 
-    def __init__(self, refs: LeaderRefs, objects: Objects) -> None:
+    def __init__(self, refs: LeaderRefs, record: bytes, objects: Objects) -> None:
         self.refs = refs
-        self.homes = LocalHomes(refs, Commits(objects, _CACHE_BYTES))
+        self.record = record
+        self.homes = LocalHomes(BoundRefs(refs, record), Commits(objects, _CACHE_BYTES))
 
     async def append(self, body: bytes) -> bytes:
-        return _encode(await self.homes.append(*_APPEND.decode(body)))
+        incarnation, segment, fence = _APPEND.decode(body)
+        return _encode(await self._homes_of(incarnation).append(segment, fence))
 
     async def land(self, body: bytes) -> bytes:
-        return _encode(await self.homes.land(_PROPOSAL.decode(body)))
+        incarnation, proposal = _PROPOSAL.decode(body)
+        return _encode(await self._homes_of(incarnation).land(proposal))
+
+    def _homes_of(self, incarnation: str) -> LocalHomes:
+        if incarnation != self.homes.incarnation:
+            raise Replaced
+        return self.homes
 
 
 class LeaderHomes:
@@ -99,7 +111,9 @@ class LeaderHomes:
         return _encode(entries) if entries else NOT_LEADING
 
     def _current(self) -> _Reign | None:
-        if not (self._reign and self._reign.refs.is_current):
-            is_serving = self._runner.member.is_serving
-            self._reign = _Reign(LeaderRefs(self._runner), self._objects) if is_serving else None
+        member, reign = self._runner.member, self._reign
+        record, _ = member.table.rows.get(records.STORE, (b"", 0))
+        if not (reign and reign.refs.is_current and reign.record == record):
+            is_serving = member.is_serving and record
+            self._reign = _Reign(LeaderRefs(self._runner), record, self._objects) if is_serving else None
         return self._reign

@@ -28,6 +28,8 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str | None
     queues: dict[str, int] = {}
     """The merges that wait for each branch."""
+    uptime: float = 0
+    """The seconds since the member read its files."""
 
 
 def folder_of(node: Node) -> Path:

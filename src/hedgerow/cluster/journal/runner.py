@@ -57,6 +57,7 @@ class Runner:
         self._arbiter_failure: str | None = None
         self._said: tuple[object, ...] = ()
         self._seconds_waited = 0
+        self._started = self._loop.time()
 
     async def run(self) -> None:
         """Raises if a write fails."""
@@ -101,6 +102,7 @@ class Runner:
             store=replica.standing.store,
             waiting_for=self._waiting_for(),
             queues=queues,
+            uptime=self._loop.time() - self._started,
         )
 
     def _state(self) -> State:

@@ -8,6 +8,7 @@ of. That leaves the cluster without etcd for about half a second, which a journa
 
 import asyncio
 import logging
+import re
 import shutil
 from collections.abc import Coroutine
 from contextlib import suppress
@@ -21,6 +22,7 @@ from hedgerow.cluster.node.protocol import EtcdState, Generation, Supervisors
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage import own_files
 
 _FLAGS = (
     "--initial-cluster-state=new",
@@ -47,6 +49,8 @@ _LEFT_OUT_S = 10.0
 """For a running member that serves nothing while others do."""
 _MAX_BACKOFF_S = 30.0
 
+_GENERATION = re.compile(r"[0-9]+")
+
 logger = logging.getLogger(__name__)
 
 
@@ -61,7 +65,7 @@ class EtcdMember:
         self._root = Path(me.data, "arbiter")
         self._seats = tuple((node.zone, _peer_url(node)) for node in self._members)
         # A folder's name is all that is read from it: it says which generation not to join again.
-        used = [int(folder.name) for folder in self._root.glob("*") if folder.name.isdecimal()]
+        used = [int(folder.name) for folder in own_files.folders(self._root, _GENERATION)]
         self._newest = self._tried = Generation(max(used, default=0), self._seats)
         self._news = asyncio.Event()
         self._has_answered = False
@@ -155,7 +159,8 @@ class EtcdMember:
     async def _start(self, generation: Generation) -> None:
         self._has_answered = False
         await self._process.stop()
-        shutil.rmtree(self._root, ignore_errors=True)
+        for used in own_files.folders(self._root, _GENERATION):
+            shutil.rmtree(used, ignore_errors=True)
         try:
             program = await asyncio.to_thread(find_etcd)  # A system upgrade may have replaced it.
             folder = self._root / str(generation.number)

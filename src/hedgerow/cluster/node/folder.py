@@ -1,11 +1,15 @@
 """A node's data folder, and the mark in it that says whose it is. A mark is an empty file, which cannot be damaged."""
 
 import logging
+import re
 from pathlib import Path
 
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets, write_private
 from hedgerow.errors import InvalidInput
+from hedgerow.storage import own_files
+
+_MARK = re.compile(r"joined\..+-of-[0-9]+(\.upgrading-to-[0-9.]+|\.needs-[0-9.]+-or-later)?")
 
 logger = logging.getLogger(__name__)
 
@@ -22,7 +26,7 @@ class Folder:
 
     def take(self) -> None:
         """Refuse a folder that is another's, and bar 0.3.0 from one that it has used. Call it before all else."""
-        for other in self.root.glob("joined.*"):
+        for other in own_files.files(self.root, _MARK):
             if other not in (self._old, self._upgrading, self._joined):
                 raise InvalidInput(
                     f"{self.root} is marked {other.name}, but this node is {self._old.name}: the folder "

@@ -88,6 +88,10 @@ class IdentityWatch:
         """What waits for an operator, as of the last look."""
         return identity.advice(kept) if self._seen and (kept := self._seen.history.kept) else ""
 
+    def opened(self, found: identity.Identity) -> None:
+        """Watch from what the process has opened. The refs may have changed again before the first look."""
+        self._seen = found
+
     def _continues(self, found: identity.Identity | None) -> bool:
         return not self._seen or bool(found and found.continues(self._seen))
 

@@ -4,7 +4,6 @@ A scan lists only the epochs whose folders or logs have changed. Calls block, an
 """
 
 import os
-import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -14,7 +13,8 @@ from numpy.typing import NDArray
 
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, FeedWriter, Names, epochs_of, pack, slots_of, unpack
-from hedgerow.storage.objects import epoch_prefix
+from hedgerow.storage import own_files
+from hedgerow.storage.objects import EPOCH, epoch_prefix
 
 CACHED_EPOCHS = 8
 WEIGHED_AT_ONCE = 20_000
@@ -38,8 +38,8 @@ class Catalog:
         """For each epoch, how many of the names in its file have been weighed, and their bytes."""
         self._cache: dict[int, Names] = {}
         self._folder = disk.catalog
-        shutil.rmtree(self._folder, ignore_errors=True)
-        self._folder.mkdir(parents=True)
+        own_files.remove(self._folder, EPOCH)
+        self._folder.mkdir(parents=True, exist_ok=True)
         disk.objects.path.mkdir(exist_ok=True)
         self._inode = disk.objects.path.stat().st_ino
         self._feed = FeedWriter(disk, [])

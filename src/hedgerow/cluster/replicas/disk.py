@@ -25,8 +25,9 @@ import msgspec
 from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage import own_files
 from hedgerow.storage.object_logs import LoggedObjects
-from hedgerow.storage.objects import NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
+from hedgerow.storage.objects import EPOCH, NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
 
@@ -100,7 +101,7 @@ class Disk:
         (self._wanted / name).unlink(missing_ok=True)
 
     def wanted(self) -> list[str]:
-        return [path.name for path in self._wanted.glob("*") if NAME.fullmatch(path.name)]
+        return [path.name for path in own_files.files(self._wanted, NAME)]
 
     async def delete(self, names: Sequence[str]) -> None:
         """Note the names first, so that the keeper never takes their going for a loss."""
@@ -115,7 +116,7 @@ class Disk:
             return set()
 
     def forget_old_deletions(self) -> None:
-        for path in self._deleted.glob("*"):
+        for path in own_files.files(self._deleted, EPOCH):
             if time.time() - path.stat().st_mtime > DELETIONS_KEPT_SECONDS:
                 path.unlink()
 

@@ -1,0 +1,70 @@
+"""Sparing what was unpublished at a cold start.
+
+The refs may have been put back meanwhile to just before their last writes, which no mark shows yet. Those writes then
+look like a crashed writer's, and their objects are all that the newer refs need to bring them back.
+"""
+
+from collections.abc import Collection
+from contextlib import suppress
+
+from msgspec import DecodeError
+
+from hedgerow.collect import keys
+from hedgerow.engine import identity
+from hedgerow.engine.core import Engine
+from hedgerow.engine.identity import SPARED, Spared
+from hedgerow.errors import HedgerowError
+from hedgerow.format import pack
+from hedgerow.format.records import encode
+from hedgerow.storage.objects import Absent, Damaged
+
+SPARED_SECONDS = 7 * 86400
+
+
+async def spared(engine: Engine) -> set[str]:
+    record, _ = await keys.load(engine.refs, SPARED, Spared())
+    now = (await engine.now()).timestamp() if record.until else 0
+    return {name for name, until in record.until.items() if until > now}
+
+
+class Look:
+    """One look for lost writes. It must come before the first sweep after a cold start."""
+
+    def __init__(self, engine: Engine, start: float, now: float, last: Spared, revision: int) -> None:
+        self._engine = engine
+        self._start = start
+        self._now = now
+        self._last = last
+        self._revision = revision
+
+    @classmethod
+    async def if_due(cls, engine: Engine) -> "Look | None":
+        """None is due if these refs tell of one since they started, or while no object is deleted anyway."""
+        if engine.uptime is None:
+            return None
+        uptime = await engine.uptime()
+        now = (await engine.now()).timestamp()
+        last, revision = await keys.load(engine.refs, SPARED, Spared())
+        if now - uptime < last.looked <= now:
+            return None
+        if (await identity.survey(engine.refs, engine.objects, engine.store)).kept:
+            return None
+        return cls(engine, now - uptime, now, last, revision)
+
+    async def spare(self, unpublished: Collection[str], segments: Collection[str]) -> None:
+        """A write that was acknowledged has a pack. So without one from before the start, none of these is spared."""
+        until = {name: end for name, end in self._last.until.items() if end > self._now}
+        for name in unpublished:
+            if name not in segments and await self._is_earlier_pack(name):
+                until = dict.fromkeys(unpublished, self._now + SPARED_SECONDS) | until
+                break
+        record = encode(Spared(self._last.accepted, self._now, until))
+        await keys.swap(self._engine.refs, {SPARED: self._revision}, {SPARED: record})
+
+    async def _is_earlier_pack(self, name: str) -> bool:
+        with suppress(Absent, Damaged):
+            data = await self._engine.objects.get(name)
+            with suppress(DecodeError, HedgerowError):  # It is another kind of object.
+                times = (each.time.timestamp() for each in pack.decode(name, data).commits)
+                return any(self._last.accepted < time < self._start for time in times)
+        return False

@@ -1,0 +1,76 @@
+"""A run that succeeds leaves a backup that restores, and that no more users can read than could read the store."""
+
+import os
+import stat
+
+import pytest
+from click.testing import CliRunner
+from test_backup import cycle, objects, state, store  # noqa: F401
+
+import hedgerow
+from hedgerow.backup.checked import CheckedObjects
+from hedgerow.cli import main
+
+
+def flip_a_bit(path):
+    before, data = path.stat(), path.read_bytes()
+    path.write_bytes(bytes([data[0] ^ 1]) + data[1:])
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.mark.parametrize("harm", [os.remove, lambda path: os.truncate(path, 9), flip_a_bit])
+def test_the_next_run_replaces_what_was_harmed(store, tmp_path, harm):  # noqa: F811
+    store.gc()
+    store.backup(folder := tmp_path / "backup")
+    for harmed in [min(objects(folder).values())], objects(folder).values():
+        for path in harmed:
+            harm(path)
+        assert store.backup(folder).objects == len(harmed)
+    hedgerow.restore(folder, tmp_path / "new")
+    assert state(hedgerow.connect(tmp_path / "new")) == state(store)
+
+
+def test_an_object_that_both_have_lost_fails_every_run(store, tmp_path):  # noqa: F811
+    store.backup(folder := tmp_path / "backup")
+    name = min(objects(folder))
+    for each in folder, tmp_path / "store":
+        objects(each)[name].unlink()
+    for _ in range(2):
+        with pytest.raises(hedgerow.HedgerowError, match="missing or damaged"):
+            store.backup(folder)
+
+
+def test_only_verify_reads_an_unchanged_backup(store, tmp_path, monkeypatch):  # noqa: F811
+    async def noting(self, name, span=None):
+        read.add(name)
+        return await get(self, name, span)
+
+    read, get = set(), CheckedObjects.get
+    monkeypatch.setattr(CheckedObjects, "get", noting)
+    store.backup(folder := tmp_path / "backup")
+    cycle(store, "b")
+    store.delete_branch("open", force=True)
+    store.gc()
+    for _ in range(2):
+        store.backup(folder)
+    assert not read
+    store.backup(folder, verify=True)
+    assert read == objects(folder).keys()
+
+
+def test_a_folder_without_a_store_is_not_backed_up(tmp_path):
+    (tmp_path / "mount/lost+found").mkdir(parents=True)
+    result = CliRunner().invoke(main, ["backup", "--store", f"{tmp_path}/mount", "--to", f"{tmp_path}/to"])
+    assert (result.exit_code, "there is no store" in result.output) == (1, True)
+    assert sorted(path.name for path in tmp_path.rglob("*")) == ["lost+found", "mount"]
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o750, 0o755], ids=oct)
+def test_copies_are_as_private_as_the_store(store, tmp_path, mode):  # noqa: F811
+    (tmp_path / "store").chmod(mode)
+    for copy in (copies := (tmp_path / "backup", tmp_path / "new")):
+        copy.mkdir()
+        copy.chmod(0o755)
+    store.backup(copies[0])
+    hedgerow.restore(*copies)
+    assert [stat.S_IMODE(copy.stat().st_mode) for copy in copies] == [mode, mode]
