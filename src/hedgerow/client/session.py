@@ -5,7 +5,7 @@ import random
 import time
 from dataclasses import astuple, dataclass, field
 from multiprocessing.reduction import ForkingPickler
-from typing import Any, Protocol, TypeVar
+from typing import TYPE_CHECKING, Any, Protocol, TypeVar, cast
 
 import msgspec
 import pyarrow as pa
@@ -16,6 +16,9 @@ from hedgerow.client import keyring
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service.messages import Operation
 from hedgerow.util.names import public
+
+if TYPE_CHECKING:
+    from hedgerow.client.local.embedded import Embedded
 
 T = TypeVar("T")
 SCHEME = "hedgerow://"
@@ -88,7 +91,10 @@ class Session:
     def _transport(self) -> Transport:
         token = self.token or (keyring.own_token(self.target, self.handle) if self.handle else None)
         key = os.getpid(), self.target, token, self.ca_file
-        return _transports.get(key) or _transports.setdefault(key, self._open(token))
+        transport = _transports.get(key) or _transports.setdefault(key, self._open(token))
+        if not self.is_remote:
+            cast("Embedded", transport).keep_open_for(self)
+        return transport
 
     def _open(self, token: str | None) -> Transport:
         # Imported here, so that a worker does not load the engine.
