@@ -273,6 +273,19 @@ def test_a_removal_keeps_out_no_value_of_another_type(store, n, trunk, removed, 
         trunk.remove(["c"])
 
 
+@pytest.mark.parametrize(
+    ("removed", "other", "added"),
+    [("int64", "float64", 1), ("int64", "int64", 0), ("int64", "null", 0), ("null", "float64", 0)],
+)
+def test_a_removed_null_keeps_out_those_of_its_type_and_of_the_null_type(
+    store, n, trunk, removed, other, added
+):
+    for branch, type in (store.create_branch(n.job, n.main), other), (trunk, removed):
+        branch.attach("q", pa.table({"id": ["a"], "k": pa.nulls(1, type)}))
+    trunk.detach("q")
+    assert counts(store.merge(n.job, n.main)) == (added, 0, 0, 1 - added)
+
+
 def test_nulls_of_clashing_types_are_refused_both_ways(store, n, trunk):
     job = store.create_branch(n.job, n.main)
     trunk.attach("q", pa.table({"id": ["a"], "k": pa.array([None], pa.int64())}))

@@ -13,6 +13,7 @@ from hedgerow.values.hashing import (
     former_names,
     table_hash,
     type_marks,
+    type_name,
     value_names,
     with_marks,
 )
@@ -49,6 +50,7 @@ __all__ = [
     "table_hash",
     "thin",
     "type_marks",
+    "type_name",
     "unify",
     "value_names",
     "varies",

@@ -145,8 +145,22 @@ def _spelling(t: pa.DataType) -> str:
 
 
 def content_names(array: pa.Array) -> pa.Array:
-    """Each value's name and its type's mark: 24 bytes that are the same exactly for values that are equal."""
-    return with_marks(value_names(array), type_marks(array))
+    """Each value's name, the mark of the types that it uses, and its `type_name`.
+
+    Values are equal if one of these begins the other.
+    """
+    return with_marks(value_names(array), type_marks(array), type_name(array.type))
+
+
+@lru_cache(256)
+def type_name(t: pa.DataType) -> bytes:
+    """A hash of a type, or nothing if it has a null type in it, and so may stand for others."""
+    bare = sorted_type(bare_type(logical_type(t)))
+    return b"" if _has_null_type(bare) else blake3(_spelling(bare).encode()).digest(8)
+
+
+def _has_null_type(t: pa.DataType) -> bool:
+    return types.is_null(t) or any(_has_null_type(t.field(at).type) for at in range(t.num_fields))
 
 
 def value_names(array: pa.Array | pa.ChunkedArray) -> pa.Array:
@@ -168,11 +182,12 @@ def type_marks(array: pa.Array, path: str = "") -> NDArray[np.uint64]:
     return marks
 
 
-def with_marks(names: pa.Array, marks: NDArray[np.uint64]) -> pa.Array:
-    joined = np.empty((len(marks), 3), "<u8")
+def with_marks(names: pa.Array, marks: NDArray[np.uint64], end: bytes = b"") -> pa.Array:
+    joined = np.empty((len(marks), 3 + len(end) // 8), "<u8")
     joined[:, :2] = np.frombuffer(names.buffers()[1], "<u8").reshape(-1, 2)
-    joined[:, 2] = marks
-    return pa.Array.from_buffers(pa.binary(24), len(marks), [None, pa.py_buffer(joined)]).cast(pa.binary())
+    joined[:, 2], joined[:, 3:] = marks, np.frombuffer(end, "<u8")
+    buffers = [None, pa.py_buffer(joined)]
+    return pa.Array.from_buffers(pa.binary(8 * joined.shape[1]), len(marks), buffers).cast(pa.binary())
 
 
 def _used_types(parts: Parts, path: str) -> Iterator[tuple[str, Mask]]:

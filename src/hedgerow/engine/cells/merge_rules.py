@@ -17,9 +17,9 @@ union, needs no base, and ends the same in any order:
 | A removal | supersedes what it removes, and has a name of its own. | 4, 6 |
 | A write | does as `_WRITES` says, and nothing if its content stands. | 4 |
 | A merge | is refused in the three cases of `_objection`, unless it prefers a side. | 3, 8 |
+| Contents are equal | if one's name begins the other's. A name ends with as much of its type as is known. | 7 |
 
-Content is known by its name, which covers its type (law 7). No rule asks whether the cell shows (law 1), or where
-it is stored. Formats 1 and 2 named content without its type, and ended a removal by putting it in the past.
+No rule asks whether the cell shows (law 1), or where it is stored. Format 2 ended a removal by putting it in the past.
 """
 
 from collections.abc import Iterable, Mapping
@@ -40,6 +40,10 @@ _WRITES: dict[Policy, tuple[str, str]] = {
     "fill": ("leave", "put"),
     "undo": ("remove", "put"),
 }
+
+
+def are_equal(one: bytes | None, other: bytes | None) -> bool:
+    return one.startswith(other) or other.startswith(one) if one and other else one == other
 
 
 class Put(NamedTuple):
@@ -68,9 +72,10 @@ class Cell:
             self.in_force = {name: each for name, each in removals.items() if name not in ended}
         self.standing: dict[bytes, list[bytes]] = {}
         """The live names of each content that stands. Only a refused union has more than one."""
-        for name, put in live:
+        for name, put in sorted(live, key=lambda each: -len(each[1].content)) if len(live) > 1 else live:
             if not (self.in_force and self.keeping_out(put.content)):
-                self.standing.setdefault(put.content, []).append(name)
+                content = next((each for each in self.standing if are_equal(each, put.content)), put.content)
+                self.standing.setdefault(content, []).append(name)
 
     @classmethod
     def first(cls, content: bytes | None, time: int) -> "Cell":
@@ -82,10 +87,12 @@ class Cell:
         return next(iter(self.standing), None)
 
     def has_superseded(self, name: bytes) -> bool:
-        return name in self.past or name[:NAME_BYTES] in self.past
+        return name in self.past or (
+            len(name) > NAME_BYTES and any(are_equal(name, each) for each in self.past)
+        )
 
     def keeping_out(self, content: bytes) -> list[Removal]:
-        return [each for each in self.in_force.values() if content.startswith(each.content)]
+        return [each for each in self.in_force.values() if are_equal(content, each.content)]
 
     def __eq__(self, other: object) -> bool:
         return (
@@ -122,7 +129,7 @@ def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refu
 
 
 def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> Cell | Refusal:
-    if (other := cell.content) == content:
+    if are_equal(other := cell.content, content):
         return cell
     if_other, if_removed = _WRITES[policy]
     if other and if_other == "refuse":
@@ -145,16 +152,16 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
     if policy == "merge":
         return objection
     preferred = (ours if policy == "into" else theirs).content
-    if preferred and list(both.standing) != [preferred]:
+    if preferred and not (len(both.standing) == 1 and are_equal(both.content, preferred)):
         return _put(both, preferred, 0, is_plain=False)
-    for content in both.standing.keys() - {ours.content, theirs.content}:
+    for content in _returning(ours, theirs, both):
         both = _remove(both, content, now)
     return both
 
 
 def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
-    if not both.standing.keys() <= {ours.content, theirs.content}:
-        return "returns"  # Each side has restored what only the other's removal kept out.
+    if _returning(ours, theirs, both):
+        return "returns"
     if len(both.standing) > 1:
         return "differs"
     if both.in_force and (_loses_late_work(ours, theirs, both) or _loses_late_work(theirs, ours, both)):
@@ -162,19 +169,30 @@ def _objection(ours: Cell, theirs: Cell, both: Cell) -> Refusal | None:
     return None
 
 
+def _returning(ours: Cell, theirs: Cell, both: Cell) -> list[bytes]:
+    """What neither side shows and their union would, because each has restored what the other's removal kept out."""
+    return [
+        each
+        for each in both.standing
+        if not (are_equal(each, ours.content) or are_equal(each, theirs.content))
+    ]
+
+
 def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
     """Whether an earlier removal takes what a side wrote, and the other side has not left that work out before."""
     return any(
         (other.puts[name].time if name in other.puts else 0) < removal.time < side.puts[name].time
-        for content, names in side.standing.items()
-        for removal in both.keeping_out(content)
+        for names in side.standing.values()
         for name in names
+        for removal in both.keeping_out(side.puts[name].content)
     )
 
 
 def _put(cell: Cell, content: bytes, time: int, is_plain: bool) -> Cell:
-    over = {name for name, put in cell.puts.items() if put.content == content}.union(*cell.standing.values())
-    restores = tuple(sorted(n for n, each in cell.removals.items() if content.startswith(each.content)))
+    restores = tuple(sorted(name for name, each in cell.removals.items() if are_equal(content, each.content)))
+    over = set[bytes]().union(*cell.standing.values())
+    for equal in {content, *(cell.removals[name].content for name in restores)}:
+        over.update(name for name, put in cell.puts.items() if are_equal(put.content, equal))
     is_first = not (over or restores or cell.has_superseded(content)) and (is_plain or cell == EMPTY)
     name = content if is_first else _name([content, *sorted(over), *restores])
     return Cell({**cell.puts, name: Put(content, time, restores)}, cell.removals, cell.past | over)
@@ -192,5 +210,7 @@ def _name(parts: Iterable[bytes]) -> bytes:
 def supersedes(old: Cell, new: Cell) -> bool:
     """Whether a change takes the right to replace: it displaces content, restores some, or brings a removal (law 5)."""
     content = new.content
-    is_overruled = old.content != content and bool(old.standing or (content and old.keeping_out(content)))
+    is_overruled = not are_equal(old.content, content) and bool(
+        old.standing or (content and old.keeping_out(content))
+    )
     return is_overruled or not new.in_force.keys() <= old.in_force.keys()

@@ -40,7 +40,7 @@ def rule(ours: Sequence[Cell], theirs: Sequence[Cell], policies: Sequence[Policy
             refusals.setdefault(cell, []).append(at)
             cell, offered = mine, None
         content = cell.content
-        keeps_ours = content is not None and content == mine.content
+        keeps_ours = content is not None and merge_rules.are_equal(content, mine.content)
         cells.append(cell)
         facts.append(
             (

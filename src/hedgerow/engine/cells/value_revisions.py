@@ -67,7 +67,7 @@ async def read(
 ) -> AsyncIterator[tuple[I64, dict[str, Revisions]]]:
     """The revisions of keys that are stored together, in groups of ascending indexes into `stored`."""
     names = [key + suffix for key in keys for suffix in ("", LINK, CELL, _NAMES)]
-    async for at, columns in layouts.read(segments, stored, names):
+    async for at, columns in layouts.read(segments, stored, names, widens=False):
         yield at, _revisions(keys, columns, stored[at], await segments.have_values(stored[at]))
 
 
@@ -133,7 +133,7 @@ async def names_at(segments: Segments, key: str, stored: I64) -> pa.Array:
     present = np.flatnonzero(await segments.have_values(stored))
     parts = [
         (present[at], values.content_names(columns[key]))
-        async for at, columns in layouts.read(segments, stored[present], [key])
+        async for at, columns in layouts.read(segments, stored[present], [key], widens=False)
     ]
     return layouts.scattered(parts, len(stored))
 

@@ -22,11 +22,11 @@ _MOST_NULL_BYTES = 8 << 20
 
 
 async def read(
-    segments: Segments, addresses: I64, names: Collection[str] | None = None
+    segments: Segments, addresses: I64, names: Collection[str] | None = None, *, widens: bool = True
 ) -> AsyncIterator[tuple[I64, dict[str, pa.Array]]]:
     """Groups of ascending indexes into `addresses`, each with those of these columns that its segments have."""
     for part in await parts(segments, [addresses]):
-        for group, types in await groups(segments, addresses[part], names):
+        for group, types in await groups(segments, addresses[part], names, widens=widens):
             yield part[group], await segments.take(addresses[part[group]], types)
 
 
@@ -41,9 +41,12 @@ async def parts(segments: Segments, columns: Sequence[I64]) -> list[I64]:
 
 
 async def groups(
-    segments: Segments, addresses: I64, names: Collection[str] | None
+    segments: Segments, addresses: I64, names: Collection[str] | None, *, widens: bool = True
 ) -> list[tuple[I64, Types]]:
-    """Divide addresses by the types of these columns, unless it is cheap to read all as one. Address 0 has none."""
+    """Divide addresses by the types of these columns, unless it is cheap to read all as one. Address 0 has none.
+
+    Unless it `widens`, no value is given a type that it was not stored in.
+    """
     numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
     entries = await segments.entries(numbers[numbers > 0].tolist())
     headers = dict(zip(entries, await map_eagerly(segments.header, list(entries.values()), 16), strict=True))
@@ -54,16 +57,17 @@ async def groups(
         layout = tuple((name, columns[name].type) for name in names or columns if name in columns)
         found.append(labels.setdefault(layout, len(labels)))
     layouts = [{name: decode_type(type) for name, type in layout} for layout in labels]
-    if len(layouts) > 1 and (common := _common(layouts, len(addresses))) is not None:
+    if len(layouts) > 1 and (common := _common(layouts, len(addresses), widens)) is not None:
         return [(np.arange(len(addresses)), common)]
     return [(group, layouts[label]) for label, group in grouped(np.array(found, np.int64)[inverse])]
 
 
-def _common(layouts: list[dict[str, pa.DataType]], count: int) -> Types | None:
+def _common(layouts: list[dict[str, pa.DataType]], count: int, widens: bool) -> Types | None:
     common: dict[str, pa.DataType] = {}
     for layout in layouts:
         for name, type in layout.items():
-            if (unified := values.unify(common.get(name, type), type)) is None:
+            known = common.get(name, type)
+            if (unified := values.unify(known, type)) is None or not (widens or known == type):
                 return None
             common[name] = unified
     return common if count * sum(map(values.padding_bytes, common.values())) <= _MOST_NULL_BYTES else None

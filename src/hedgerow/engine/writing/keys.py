@@ -13,7 +13,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import reruns, rulings, stored_cells, value_revisions
-from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
+from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
@@ -134,6 +134,8 @@ class _Join:
         self.sight = offer.sight.take(self.at) if offer.sight else Sight(*np.ones((3, count), bool))
         self.type = values.unify(self.ours.values.type, self.theirs.values.type)
         """None if the two clash."""
+        self.are_alike = values.type_name(self.ours.values.type) == values.type_name(self.theirs.values.type)
+        """Whether equal values have the same name. A null type's differ from those of the types that it stands for."""
         self.equal, self.takes_theirs, self.suppressed, self.is_changed, self.is_theirs = np.zeros(
             (5, count), bool
         )
@@ -181,7 +183,7 @@ class _Join:
         if not wanted.any():
             return []
         ours, theirs, takes = self.ours.values, self.theirs.values, self.takes_theirs
-        if self.type is None:
+        if self.type is None or not self.are_alike:
             sides = [(self.keeps_ours, ours), (takes, theirs)]
         elif takes[wanted].all():
             sides = [(takes, theirs)]
@@ -222,6 +224,7 @@ class _Join:
         are_same = (
             left & self.equal & (are_first | ours.is_plain & theirs.is_plain & (ours.links == theirs.links))
         )
+        are_same &= self.are_alike
         if (is_later := are_same & (here < there)).any():
             where = self.offer.producer, self.offer.rows[self.at[is_later]], here[is_later], there[is_later]
             are_same[is_later] = ~await reruns.of_values_matter(draft.engine, draft.target, *where)
@@ -254,30 +257,17 @@ class _Join:
         )
         for why, refused in ruled.refusals.items():
             self._refuse(at[refused], why)
+        self.equal[at] &= ruled.keeps_ours
         self.keeps_ours[at], self.takes_theirs[at] = ruled.keeps_ours, ruled.takes_theirs
         self.suppressed[at], self.is_changed[at] = ruled.suppressed, ~ruled.is_ours
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
         self.draft.supersedes |= bool(ruled.supersedes.any())
-        if self.type is None and self.policy in MERGES:
-            for index in np.flatnonzero(ruled.keeps_ours).tolist():
-                self._settle_type(at[index], ours[index], theirs[index], ruled.cells[index])
         is_changed, is_theirs = self.is_changed[at], self.is_theirs[at]
         self.links[at[is_changed]] = np.where(is_theirs, sides[1].links_of_copies(), sides[0].stored)[
             is_changed
         ]
         for index in np.flatnonzero(is_changed & ~is_theirs).tolist():
             self.encoded[int(at[index])] = stored_cells.encode(ruled.cells[index], ours[index])
-
-    def _settle_type(self, at: int, ours: Cell, theirs: Cell, result: Cell) -> None:
-        """Nulls are one content whatever their types. If those clash, and both sides' puts stand, they are rivals."""
-        [names] = result.standing.values()
-        we_stand, they_stand = (any(name in side.puts for name in names) for side in (ours, theirs))
-        if theirs.content != result.content or not they_stand:
-            return
-        if we_stand and self.policy == "merge":
-            self._refuse(np.array([at]), "differs")
-        elif not we_stand or self.policy == "source":
-            self.keeps_ours[at], self.takes_theirs[at], self.is_changed[at] = False, True, True
 
     def _refuse(self, at: I64, why: Refusal) -> None:
         draft, ours, theirs = self.draft, self.ours, self.theirs

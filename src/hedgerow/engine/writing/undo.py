@@ -6,10 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import values
 from hedgerow.api.column_names import key_column
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells import lookup, merge_rules, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
@@ -242,6 +241,10 @@ class _Revert:
 
 def _sort_out(before: pa.Array, after: pa.Array, now: pa.Array) -> tuple[Mask, Mask]:
     """From the names of three contents: which cells a revert sets, and which have changed again since."""
-    is_changed = ~values.equal(before, after)
-    is_known = values.equal(now, after) | values.equal(now, before)
+    is_changed = ~_are_equal(before, after)
+    is_known = _are_equal(now, after) | _are_equal(now, before)
     return is_changed & is_known, is_changed & ~is_known
+
+
+def _are_equal(ones: pa.Array, others: pa.Array) -> Mask:
+    return np.fromiter(map(merge_rules.are_equal, ones.tolist(), others.tolist()), bool, len(ones))
