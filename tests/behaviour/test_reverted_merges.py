@@ -72,6 +72,16 @@ def test_a_reverted_attach_is_not_left_out_either(store, n, fork):
     assert_refused(store, n.job, n.main, revert)
 
 
+def test_a_revert_that_had_nothing_to_undo_refuses_the_same_sources(store, n, main, job):
+    main.import_rows(rows := {"id": ["good", "bad"], "text": ["fine", "???"]})
+    revert = store.revert(store.merge(n.job, n.main).id, n.main)
+    assert_refused(store, n.job, n.main, revert)
+    job.import_rows(rows)
+    assert_refused(store, n.job, n.main, revert)
+    store.merge(n.main, n.job), job.import_rows({"id": ["more"]})
+    assert store.merge(n.job, n.main).added == 1
+
+
 def test_branches_that_got_the_work_through_the_merge_or_not_at_all_are_merged(store, n, fork, job):
     names = [n.before, n.updated, n.indirect, n.since, n.again, n.after]
     for name in names[:3]:

@@ -5,7 +5,12 @@ and leave the rest out uncounted. That is refused, unless the source has the rev
 branch. A change to what stands counts among the manifest's removals, so it makes every plan that missed it stale.
 """
 
+from collections import deque
 from dataclasses import dataclass
+from functools import partial
+from itertools import compress
+
+import numpy as np
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.core import Engine
@@ -13,9 +18,15 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.operation import outcomes
 from hedgerow.engine.writing.conflicts import revert_conflict
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.format.claims import Mask
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.storage.objects import Absent
+from hedgerow.util.tasks import map_eagerly
+
+_COMMITS_AT_ONCE = 16
+_lasts: dict[str, int] = {}
+"""For each entry of `Version.reverts`, the last segment of the commit that was merged. Its id fixes that."""
 
 
 def note_revert(
@@ -41,28 +52,43 @@ async def note_merge(draft: Draft, source: Version) -> None:
         if op_id:
             merge = await _if_kept(engine, _split(entry)[1])
             is_own = merge and _follows(await engine.commits.get(ref.head), merge)
-            if is_own and not await _has(engine, target, await _revert(engine, op_id)):
+            if is_own and not await _has(engine, ref.head, await _revert(engine, op_id)):
                 draft.reverts[entry] = op_id
-        elif (ours := target.reverts.get(entry)) and await _has(engine, source, await _revert(engine, ours)):
-            draft.reverts[entry] = ""
+        elif ours := target.reverts.get(entry):
+            revert = await engine.commits.get(await _revert(engine, ours))
+            if await _has_writes(source, revert):
+                draft.reverts[entry] = ""
 
 
 async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
     """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
     engine, commits = draft.engine, draft.engine.commits
-    for entry, op_id in draft.target.reverts_beyond(source).items():
+    for entry, op_id in await _suspects(draft, source):
         merged_id, merge_id = _split(entry)
-        merged = await _if_kept(engine, merged_id) if op_id else None
-        if not merged or not await _may_follow(source, merged):
+        if not (merged := await _if_kept(engine, merged_id)):
             continue
         revert_id = await _revert(engine, op_id)
         if source_id != merged_id:
-            if await _has(engine, source, revert_id):
+            if await _has(engine, source_id, revert_id):
                 continue
             merge, revert = await _if_kept(engine, merge_id), await commits.get(revert_id)
             if not await _Route(engine, merged_id, merged, merge, revert).is_direct(source_id):
                 continue
         raise revert_conflict(action, revert_id, source_id, merged_id)
+
+
+async def _suspects(draft: Draft, source: Version) -> list[tuple[str, str]]:
+    """The standing reverts whose work the source may have. The others are ruled out in bulk, by `_may_follow`."""
+    if not (standing := [item for item in draft.target.reverts_beyond(source).items() if item[1]]):
+        return []
+    unread = [entry for entry, _ in standing if entry not in _lasts]
+    read = await map_eagerly(
+        partial(_if_kept, draft.engine), [_split(e)[0] for e in unread], _COMMITS_AT_ONCE
+    )
+    _lasts.update({entry: commit.manifest.last for entry, commit in zip(unread, read, strict=True) if commit})
+    standing = [item for item in standing if item[0] in _lasts]
+    passes = await _may_follow(source, [_lasts[entry] for entry, _ in standing])
+    return list(compress(standing, passes.tolist()))
 
 
 @dataclass
@@ -83,7 +109,10 @@ class _Route:
                 continue
             visited.add(commit_id)
             commit, version = await commits.get(commit_id), await commits.version(commit_id)
-            if commit.time < self.merged.time or not await _may_follow(version, self.merged):
+            if (
+                commit.time < self.merged.time
+                or not (await _may_follow(version, [self.merged.manifest.last]))[0]
+            ):
                 continue
             if _follows(self.revert, commit):
                 if await self._has_work(version):
@@ -123,16 +152,30 @@ def _follows(commit: StoredCommit, earlier: StoredCommit) -> bool:
     return {**commit.forks, commit.line: commit.depth}.get(earlier.line, -1) >= earlier.depth
 
 
-async def _may_follow(version: Version, earlier: StoredCommit) -> bool:
-    """A quick test that every descendant of `earlier` passes."""
-    last = earlier.manifest.last
-    return not last or bool(await version.state(last) & (SEEN | LIVE))
+async def _may_follow(version: Version, lasts: list[int]) -> Mask:
+    """A quick test that every descendant of a commit passes, for the commits with these last segments."""
+    numbers = np.array(lasts, np.int64)
+    passes: Mask = (numbers == 0) | (await version.states(numbers) & (SEEN | LIVE) != 0)
+    return passes
 
 
-async def _has(engine: Engine, version: Version, revert_id: Pointer) -> bool:
-    """Whether a version has all that a revert did."""
-    written = (await engine.commits.get(revert_id)).segments
-    return bool((await version.states(written) & SEEN).all())
+async def _has(engine: Engine, head: Pointer, revert_id: Pointer) -> bool:
+    """Whether a commit has a revert. One that wrote nothing leaves no trace but in the history."""
+    commits, revert = engine.commits, await engine.commits.get(revert_id)
+    if revert.segments:
+        return await _has_writes(await commits.version(head), revert)
+    waiting, visited = deque([head]), {head}
+    while waiting:
+        if _follows(commit := await commits.get(waiting.popleft()), revert):
+            return True
+        if commit.time > revert.time:
+            waiting += (unvisited := [parent for parent in commit.parents if parent not in visited])
+            visited.update(unvisited)
+    return False
+
+
+async def _has_writes(version: Version, commit: StoredCommit) -> bool:
+    return bool((await version.states(commit.segments) & SEEN).all())
 
 
 async def _revert(engine: Engine, op_id: str) -> Pointer:

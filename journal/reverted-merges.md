@@ -1,0 +1,33 @@
+# Which merges a reverted merge refuses
+
+**Problem.** A branch has seen every segment that a reverted merge brought. So when the job fixed 20 of its 200 rows and merged again, the
+20 arrived, and the other 180 were not even counted as suppressed. Only the very commit that had been merged was refused.
+
+| option | result |
+| --- | --- |
+| Refuse any source that has the work | Not built. It refuses every worker that forked from the trunk between the merge and its revert. |
+| Refuse a source that lacks the merge | Not built. It lets through a job that merged the trunk down before the revert, and blocks a team's trunk for ever. |
+| Search the source's history, first parents first, for whether it meets the merged commit or the merge first; exempt a source that has the revert (chosen) | Lines and depths end most searches at the first commit. |
+| Let `prefer` override it | No: `prefer="source"` would bring the further commits alone, which is the fault. |
+
+A branch keeps a map of the reverts that stand on it. A change to it counts as a removal, so a revert that lands during a merge makes that plan stale, the kept plan
+of the usual one-write merge included. That merge does no new work.
+
+**Wrong guesses.**
+
+- That a revert is always made on the branch that it concerns. One made on a fork and merged back left no entry. Carrying every entry through every merge was
+  the first idea, but a team that reverts a merge down, and then merges up, would make the trunk refuse all its own forks. An entry is carried only to the merge's own branch, so the key now names the merge.
+- That having a revert means having seen its segments. A revert of a merge that added nothing has none, so every source seemed to have it, and a retry
+  turned a refusal into a merge. The random search of the laws found that. Such a revert is now looked for in the history.
+- That reverting a revert is the end. Reverting that in turn left the entry cleared.
+
+**Cost.** Median CPU time of 60 one-row merges in a folder, on a shared machine, where runs differ by about 1 ms. A source made from an empty branch knows none of the trunk's reverts.
+
+| version | from an empty branch, few reverts | with 200 standing | from a fork, few | with 200 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 6.2 ms | 6.1 | 6.3 | 5.5 |
+| Reading each merged commit in turn | 7.2 | 10.2 | 4.9 | 6.0 |
+| Remembering its last segment, and testing all at once (chosen) | 6.7 | 8.6 | 4.6 | 6.4 |
+
+**What is left.** A branch forked from the job before its last commit has part of the work, and is not refused. A trunk that got the work by merging down, and
+has not merged the revert down, is searched back to that merge each time it merges up.
