@@ -199,3 +199,10 @@ def test_lengths_agree_with_a_decoder_and_survive_damage(kind):
         clips[0][:at] + b"\xff" + clips[0][at + 1 :] for at in range(300)
     ]
     assert not (sound.lengths(pa.array(damaged)) <= 0).any()
+
+
+@pytest.mark.parametrize("cell", ["NaN", "inf"])
+def test_a_first_row_with_no_time_does_not_hide_the_others(lab, cell):
+    table = f"id,wav,begin_time,end_time\na,r.wav,{cell},0.5\nb,r.wav,0.5,0.75\n"
+    rows = lab.load({"t.csv": table, "r.wav": wav(0, 1)})
+    assert (decode(rows["b"]["payload"]), lab.left_out()) == (list(range(4000, 6000)), [("t.csv", 2)])

@@ -31,13 +31,15 @@ def with_ids(given: Sequence[str], file: TextIO | None, act: Callable[[list[str]
     try:
         return act([*given, *lines])
     except NotFound as error:
-        try:
-            ids = _from_json(text) if text.lstrip()[:1] in ("[", "{") else _from_table(lines)
-        except (ValueError, csv.Error, BadRow, RecursionError) as cause:
-            raise NotFound(f"{error}; {file.name}: {cause}; {_FORMS}") from None
-        if ids == lines:
-            raise NotFound(f"{error}; {_FORMS}") from None
-    return act([*given, *ids])
+        unknown = str(error)
+    try:
+        ids = _from_json(text) if text.lstrip()[:1] in ("[", "{") else _from_table(lines)
+    except (ValueError, csv.Error, BadRow, RecursionError) as cause:
+        raise NotFound(f"{unknown}; {file.name}: {cause}; {_FORMS}") from None
+    try:
+        return act([*given, *ids])
+    except NotFound as error:
+        raise NotFound(f"{error}; {_FORMS}") from None
 
 
 def _id_column(names: Sequence[str]) -> str | None:
@@ -57,7 +59,13 @@ def _from_table(lines: list[str]) -> list[str]:
     quoting: Any = (
         csv.QUOTE_MINIMAL if separator in ",;" or any(line[0] == '"' for line in lines) else csv.QUOTE_NONE
     )
-    cells = csv.reader(lines, delimiter=separator, quoting=quoting, skipinitialspace=True, strict=True)
+    cells = csv.reader(
+        (f"{line}\n" for line in lines),
+        delimiter=separator,
+        quoting=quoting,
+        skipinitialspace=True,
+        strict=True,
+    )
     rows = list(filter(any, ([cell.strip().lstrip("\ufeff") for cell in row] for row in cells)))
     names = [name.replace(" ", "_") for row in rows[:1] for name in row]
     if column := _id_column(names):

@@ -162,7 +162,7 @@ static Length ogg(Bytes data, int64_t size) {
         Bytes body = page + 27 + page[26];
         int64_t bytes = 0;
         for (Bytes each = page + 27; each < body; each++) bytes += *each;
-        if (bytes > end - body) break;
+        if (bytes > end - body) return (Length){earlier + stream_length(&stream).held, 0}; /* cut short */
         next = body + bytes;
         int opus = bytes >= 19 && !memcmp(body, "OpusHead", 8), vorbis = bytes >= 30 && !memcmp(body, "\x01vorbis", 7);
         if (page[5] & 2 && (opus || vorbis) && stream.packets != 1) {

@@ -16,6 +16,7 @@ from hedgerow.corpus.times import TimeColumns, as_seconds, start_column
 from hedgerow.errors import InvalidInput
 
 Columns = Mapping[str, Any]  # each name, with a value from the first rows, or None
+_NO_VALUE = re.compile(r"(?i)\W*(n/?a|nan|null|none|inf|infinity)?\s*")
 _SPEECHBRAIN_OPTION = re.compile(r"\b(start|stop):(\d+)")
 
 
@@ -30,7 +31,12 @@ def is_metadata(path: Path) -> bool:
 
 def columns_of(names: Collection[str], records: Collection[Mapping[str, Any]]) -> dict[str, Any]:
     values = {name: [record[name] for record in records if record.get(name)] for name in names}
-    return {name: next(filter(_names_audio, each), each and each[0]) or None for name, each in values.items()}
+    return {name: min(each, key=_dullness, default=None) for name, each in values.items()}
+
+
+def _dullness(value: Any) -> tuple[bool, bool]:
+    """An audio file's name says most about its column, and a word for no value least."""
+    return not _names_audio(value), isinstance(value, str) and _NO_VALUE.fullmatch(value) is not None
 
 
 def _file_in(value: Any) -> Any:
