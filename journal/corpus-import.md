@@ -43,3 +43,36 @@ from disk, and missed when they are in the page cache.
 Reading them always as text misread files that a CSV writer had saved again: `"say ""hi"""` kept its quoting. Reading
 them always as quoting loses Common Voice rows. The file now decides: quoting is honoured only if every quote in it is
 where a writer would put it, and at least one is doubled.
+
+A cell that holds a tab or a line break has no doubled quote, and its row was reported with no hint. Now quoting is also honoured
+if the rows are even with it and ragged without. Common Voice's stray quotes leave them even without.
+
+## Joining by name
+
+VCTK lost its text with exit status 0, and VoxPopuli, GigaSpeech and FLEURS in tars were refused. A reader for each would have
+been four more lists of names. Instead one index holds every clip under the corpus, loose or in a tar, by its stem. The danger is the wrong
+clip, since `1.wav` is in every split. What lost:
+
+- Any file of that name when a path is missing. `noisy/a.wav` would stand in for `clean/a.wav`, so the found path must end in the written one.
+- The only file of that name. If `dev/2.wav` is lost, `test/2.wav` is the only one. A clip in another split's or manifest's folder is not taken.
+- Any text whose name begins the clip's. That is right for `x_mic1`, and gives `talk_part1` the whole talk. Only a microphone's
+  number is dropped, and other such files stop the import.
+- Searching beside every table that is named alone. A table of ids 1, 2, 3 in a home folder would take its owner's music.
+- A gzipped tar's bytes in the rows, or a small cache of unpacked tars. The first is unbounded for a chunk of Parquet rows, and the second
+  unpacks a tar for each row of a shuffled table. A copy now lasts as long as the rows that point to it.
+
+For 50,000 small FLAC clips on a busy machine (medians of three), a table of paths took 3.6 s before and 3.3 s after, and a bare folder 3.7 and
+3.8 s. Joining them by name took 4.5 s.
+
+## Which column is the id
+
+FLEURS's `id` numbers the sentence, so most clips were refused as conflicts after the first of each had landed. Switching to another column
+unasked lost: which column repeats depends on which shards are imported, so one clip could get two ids. The first pass keeps a hash of
+each id, reads again only if one repeats, and stops if it has other audio. Rows that contradict each other about one clip are still reported singly, up to 1%.
+
+Taking `segment_id` as the id, or nested clips as rows, gives other ids than before, and a rerun would have doubled the corpus. So the
+branch is asked whether it holds the first row with that column as an ordinary one, and if so it stays one. An older import that lacks
+that very row is not recognised.
+
+A list of ids is first tried as it stands, since an id may hold a comma or be `id`. Only if the store refuses that is it read as a table.
+Variants of a table of segments found a fault that no report had: `NaN` in the first row hid the column of starts, and every row got its whole recording.

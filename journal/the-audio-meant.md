@@ -77,6 +77,36 @@ A row column is free, but changes the row: a rerun of an older import would conf
 that, and then fail when a fresh import is merged with an old one. A key conflicts with nothing, and a rerun fills it in.
 Attaching 100,000 took 0.03 s at once and 0.17 s batch by batch, so they are gathered.
 
+## Lengths are counted
+
+We had learned to distrust an MP3's header, and went on trusting the others. A 3 s FLAC from a pipe was recorded as
+576,460,752,303,423 s. So 77 files from ffmpeg 5.1, sox, flac, oggenc and opusenc were set against what ffmpeg decodes, in seconds:
+
+| file | recorded before | now | decoded |
+| --- | --- | --- | --- |
+| FLAC from a pipe, total 0 (RFC 9639, 8.2) | 5.8e14 | 3 | 3 |
+| FLAC cut out with `-c copy`, which keeps the source's total | 30 | 3.13 | 3.13 |
+| half of a FLAC file | 30 | 15.05 | 14.94 |
+| Opus or Vorbis that starts an hour in (RFC 7845, 4.5; Vorbis I, A.2) | 3,630 | 30 | 30 |
+| two Opus files in a chain (RFC 3533) | 3 | 6 | 6 |
+| half of an Opus file | 15.99 | 14.99 | 14.99 |
+| RF64 from a pipe | 0 | none | 0 |
+
+The second row had no report, and is why FLAC frames are always counted, not only when the total is 0. A frame counts if its header's
+checksum holds and it has the next number: by our estimate the checksum alone would let audio pass for a header once in a million clips.
+Leaving Ogg to libsndfile would have been less code, but it reads only a chain's first stream. The Vorbis start needs each packet's block size,
+whose table is read backwards from the end of the headers. Ordinary files got the same lengths as before, to the four places compared.
+Left as they were: FLAC files joined by `cat`, which is no valid file, count as the first, and MP3 inside WAV is 0.1 s long.
+
+A rerun must correct these, and must not undo a length that a person set. Replacing always lost for the second reason, and
+`--replace` because it also restores removed rows. So the counter also says what the headers claim, and only where that differs is the key superseded.
+
+## Transcripts in a manifest
+
+An export knew twelve names for a transcript, and wrote none for a thirteenth. Refusing whenever none is found lost, since
+sounds with labels have none. Taking the one column with sentences lost too: it may be a title. Now a column is taken only if both its name and
+its values say so. If just one does, for rows that have no other transcript, the export stops. Single words under a name such as `label` get only a note.
+
 ## Paying for it
 
 The ledger and the durations added about 0.15 s to 100,000 clips, of about 3 s. Trimming the first pass won back only part.
