@@ -48,7 +48,8 @@ A later run walked only what was new, and so called a backup whole whose older f
 | A list of every file's size and time | It is as large as the backup's listing, and can itself be lost in part. |
 | **A sum for each epoch over names, sizes and times of change** | Kept. It is one key, and a run updates it as it writes and deletes. |
 
-So each run lists the backup and calls `stat` on every file. An epoch whose sum differs is read again, and the walk then covers the
+So each run lists the backup and calls `stat` on every file, which took 0.14 s for 10,000 files in the page cache, on a busy machine.
+An epoch whose sum differs is read again, and the walk then covers the
 whole cut. The kernel's time of change moves with any write, even one that puts the time of modification back. It also moves when a backup is
 copied, which costs one full read, as does the first run on a backup of 0.4.0. Damage below the file system moves nothing, and the command's last line says what it did not read.
 
