@@ -15,6 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store, values
 from hedgerow.corpus.corpus import Corpus, PathLike
+from hedgerow.corpus.corrections import corrections
 from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
@@ -51,7 +52,7 @@ def import_corpus(
 
     A row that cannot be imported does not stop the others: check `left_out` in the report.
     It is safe to run again, after a crash too: rows that are already there count as `unchanged`.
-    With `replace`, a row that differs from the branch's supersedes it, and one that was removed is restored.
+    With `replace`, the corpus's columns correct the branch's rows, and restore those that were removed.
     Batches are written several at a time, and land in any order unless `in_order` is set.
     """
     if jobs < 1:
@@ -66,8 +67,12 @@ def import_corpus(
     items = with_payloads(corpus, jobs, corpus.bounds) if has_audio else corpus
     durations = Durations(store, branch, message)
 
-    def write(table: pa.Table) -> _Written:
-        commits, refused = _write_rows(branch, table, replace, message)
+    def write(batch: list[Chunk]) -> _Written:
+        table, commits, refused = _concat(batch), list[Commit](), list[int]()
+        parts = corrections(batch, table, _column_types(store, into)) if replace else None
+        for rows, part in parts or [(np.arange(len(table)), table)]:
+            made, left = _write_rows(branch, part, replace, message)
+            commits, refused = commits + made, refused + rows[left].tolist()
         return commits, refused, unstated(table, refused) if has_audio and corpus.wants_durations else None
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
@@ -85,7 +90,7 @@ def import_corpus(
         for batch in _batches(items, tally):
             if len(pending) == writers:
                 finish(*pending.popleft())
-            pending.append((batch, pool.submit(write, _concat(batch))))
+            pending.append((batch, pool.submit(write, batch)))
         while pending:
             finish(*pending.popleft())
     durations.flush()
