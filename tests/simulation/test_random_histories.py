@@ -204,7 +204,7 @@ async def _anything_holds(*_):
 
 
 async def _evict_at_once(self):
-    await keys.delete_paced(self._engine.refs, self._engine.refs.scan.args[0].under("op/"))
+    await keys.delete_paced(self._engine.refs, self._engine.refs._refs.scan.args[0].under("op/"))
 
 
 @pytest.mark.parametrize(
