@@ -22,10 +22,12 @@ union, needs no base, and ends the same in any order:
 No rule asks whether the cell shows (law 1), or where it is stored. Format 2 ended a removal by putting it in the past.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
+from itertools import repeat
 from typing import Literal, NamedTuple, TypeAlias
 
 from blake3 import blake3
+from msgspec import Struct
 
 Policy: TypeAlias = Literal["attach", "replace", "fill", "undo", "merge", "into", "source"]
 Refusal: TypeAlias = Literal["differs", "removed", "late", "returns"]
@@ -43,64 +45,62 @@ _WRITES: dict[Policy, tuple[str, str]] = {
 
 
 def are_equal(one: bytes | None, other: bytes | None) -> bool:
-    return one.startswith(other) or other.startswith(one) if one and other else one == other
+    return one == other or (one is not None and other is not None and one[: len(other)] == other[: len(one)])
 
 
-class Put(NamedTuple):
+class Put(Struct, frozen=True, order=True, gc=False):
     content: bytes
     time: int
     """The place in the log of the latest import or attach that made it, or 0."""
     restores: tuple[bytes, ...] = ()
 
 
-class Removal(NamedTuple):
+class Removal(Struct, frozen=True, order=True, gc=False):
     content: bytes
     time: int
 
 
-class Cell:
-    __slots__ = ("in_force", "past", "puts", "removals", "standing")
+class Cell(Struct, gc=False):
+    """It never changes. One is made for each step of each ruling, so the loops here are written out."""
 
-    def __init__(
-        self, puts: Mapping[bytes, Put], removals: Mapping[bytes, Removal], past: frozenset[bytes]
-    ) -> None:
-        self.puts, self.removals, self.past = puts, removals, past
-        live = [(name, put) for name, put in puts.items() if not self.has_superseded(name)]
-        self.in_force = removals
-        if removals:
-            ended = past.union(*(put.restores for _, put in live))
-            self.in_force = {name: each for name, each in removals.items() if name not in ended}
-        self.standing: dict[bytes, list[bytes]] = {}
-        """The live names of each content that stands. Only a refused union has more than one."""
-        for name, put in sorted(live, key=lambda each: -len(each[1].content)) if len(live) > 1 else live:
-            if not (self.in_force and self.keeping_out(put.content)):
-                content = next((each for each in self.standing if are_equal(each, put.content)), put.content)
-                self.standing.setdefault(content, []).append(name)
+    puts: Mapping[bytes, Put]
+    removals: Mapping[bytes, Removal]
+    past: frozenset[bytes]
+    in_force: Mapping[bytes, Removal] = {}
+    standing: dict[bytes, tuple[bytes, ...]] = {}
+    """The live names of each content that stands, in order. Only a refused union has more than one content."""
+    content: bytes | None = None
+
+    def __post_init__(self) -> None:
+        live, ended = [], self.past
+        for name in self.puts.keys() - self.past:
+            if not self.has_superseded(name):
+                put = self.puts[name]
+                live.append((-len(put.content), name, put.content))
+                ended = ended.union(put.restores) if put.restores else ended
+        self.in_force = self.removals
+        if not ended.isdisjoint(self.removals):
+            self.in_force = {name: each for name, each in self.removals.items() if name not in ended}
+        live.sort()  # Of equal contents, the one whose type is best known names them.
+        for _, name, content in live:
+            if not (self.in_force and self.keeping_out(content)):
+                for other in self.standing:
+                    content = other if are_equal(other, content) else content
+                self.standing[content] = (*self.standing.get(content, ()), name)
+                self.content = content
 
     @classmethod
     def first(cls, content: bytes | None, time: int) -> "Cell":
         """What a write makes of an empty cell. Its put has the name of its content."""
         return cls({content: Put(content, time)}, EMPTY.removals, EMPTY.past) if content else EMPTY
 
-    @property
-    def content(self) -> bytes | None:
-        return next(iter(self.standing), None)
-
     def has_superseded(self, name: bytes) -> bool:
-        return name in self.past or (
-            len(name) > NAME_BYTES and any(are_equal(name, each) for each in self.past)
-        )
+        if len(name) == NAME_BYTES or not self.past:
+            return name in self.past
+        return any(map(are_equal, self.past, repeat(name)))
 
     def keeping_out(self, content: bytes) -> list[Removal]:
         return [each for each in self.in_force.values() if are_equal(content, each.content)]
-
-    def __eq__(self, other: object) -> bool:
-        return (
-            isinstance(other, Cell)
-            and self.past == other.past
-            and self.puts == other.puts
-            and self.removals == other.removals
-        )
 
     def __or__(self, other: "Cell") -> "Cell":
         puts, removals = {**self.puts, **other.puts}, {**self.removals, **other.removals}
@@ -189,13 +189,18 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
 
 
 def _put(cell: Cell, content: bytes, time: int, is_plain: bool) -> Cell:
-    restores = tuple(sorted(name for name, each in cell.removals.items() if are_equal(content, each.content)))
-    over = set[bytes]().union(*cell.standing.values())
-    for equal in {content, *(cell.removals[name].content for name in restores)}:
-        over.update(name for name, put in cell.puts.items() if are_equal(put.content, equal))
+    restores, contents, over = [], {content}, set[bytes]().union(*cell.standing.values())
+    for name, removal in cell.removals.items():
+        if are_equal(content, removal.content):
+            restores.append(name)
+            contents.add(removal.content)
+    for name, put in cell.puts.items():
+        if any(map(are_equal, contents, repeat(put.content))):
+            over.add(name)
+    restores.sort()
     is_first = not (over or restores or cell.has_superseded(content)) and (is_plain or cell == EMPTY)
     name = content if is_first else _name([content, *sorted(over), *restores])
-    return Cell({**cell.puts, name: Put(content, time, restores)}, cell.removals, cell.past | over)
+    return Cell({**cell.puts, name: Put(content, time, tuple(restores))}, cell.removals, cell.past | over)
 
 
 def _remove(cell: Cell, content: bytes, now: Occasion) -> Cell:
@@ -203,7 +208,7 @@ def _remove(cell: Cell, content: bytes, now: Occasion) -> Cell:
     return Cell(cell.puts, removals, cell.past.union(cell.standing[content]))
 
 
-def _name(parts: Iterable[bytes]) -> bytes:
+def _name(parts: list[bytes]) -> bytes:
     return blake3(b"".join(parts)).digest(NAME_BYTES)
 
 

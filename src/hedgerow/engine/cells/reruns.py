@@ -1,7 +1,7 @@
 """Whether a merge must record that equal work was done again later, or can just leave the rerun out.
 
-The later time changes a ruling only against a removal that was made between the two, on any branch. A version that
-holds a plain revision has none for that cell. Each answer may be a needless yes, which costs a stored revision.
+The later time changes a ruling only against a removal that was made between the two, on any branch. It is none that the
+version has seen, or the two revisions would differ. Each answer may be a needless yes, which costs a stored revision.
 """
 
 import numpy as np

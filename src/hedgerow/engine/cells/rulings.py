@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from hedgerow.engine.cells import merge_rules
 from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Occasion, Policy, Refusal
@@ -28,6 +29,11 @@ class Rulings(NamedTuple):
     is_ours: Mask
     """Whether the result is just our cell, so that nothing need be stored."""
     is_theirs: Mask
+
+
+def are_equal(ones: pa.Array, others: pa.Array) -> Mask:
+    """For the names of contents. Null is none."""
+    return np.fromiter(map(merge_rules.are_equal, ones.tolist(), others.tolist()), bool, len(ones))
 
 
 def rule(ours: Sequence[Cell], theirs: Sequence[Cell], policies: Sequence[Policy]) -> Rulings:

@@ -21,7 +21,11 @@ def encode(cell: Cell, base: Cell = EMPTY) -> bytes:
         for name, put in cell.puts.items()
         if base.puts.get(name) != put
     ]
-    removals = [(name, *each) for name, each in cell.removals.items() if base.removals.get(name) != each]
+    removals = [
+        (name, each.content, each.time)
+        for name, each in cell.removals.items()
+        if base.removals.get(name) != each
+    ]
     return msgspec.msgpack.encode((puts, removals, sorted(cell.past - base.past)))
 
 

@@ -2,7 +2,7 @@
 
 | its link | its `cell` | it is |
 | none | none | a first revision |
-| an address | none | a replacement of the revision there, or a removal if its segment is one |
+| an address | none | what a write of its value makes of the revision there, or a detach if its segment is one |
 | minus an address | none | a copy: the very revision that is stored there |
 | an address, or none | given | the linked revision, with these puts, removals and past besides |
 """
@@ -16,7 +16,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine.cells import merge_rules, stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Occasion
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Occasion, Policy
 from hedgerow.engine.cells.rulings import WORK_BYTES
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
@@ -26,8 +26,8 @@ from hedgerow.util.tasks import offload
 
 LINK, _NAMES, _REMOVALS, _PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
 """These and `CELL` follow a key's name in those of its other columns. Formats 1 and 2 wrote the last three."""
-_OF_FIRST = 1 << 62
-"""Added to the address in a copy's link, it says that the revision there is a first one."""
+_AFTER_REMOVALS, _BY_ATTACH, _OF_FIRST = 1 << 60, 1 << 61, 1 << 62
+"""Added to a link's address: the revision there is not plain; the write is a plain attach; it copies a first one."""
 
 
 class Revisions(NamedTuple):
@@ -39,18 +39,32 @@ class Revisions(NamedTuple):
     """It is 0 for a write's, and where there is no revision."""
     links: I64
     is_first: Mask
-    is_plain: Mask
-    """Whether it is a first revision, or came from one by replacements alone. Its cell then has no removals."""
+    is_bare: Mask
+    """Whether it is a write or a detach that stores only its link."""
 
     @classmethod
     def first(cls, array: pa.Array, present: bool = True) -> "Revisions":
         nothing = np.zeros(len(array), np.int64)
-        return cls(array, np.full(len(array), present), nothing, nothing, *np.ones((2, len(array)), bool))
+        return cls(array, np.full(len(array), present), nothing, nothing, nothing == 0, nothing != 0)
 
     def take(self, which: I64) -> "Revisions":
         if len(which) == len(self.stored):
             return self
         return Revisions._make(field.take(which) for field in self)
+
+    @property
+    def is_plain(self) -> Mask:
+        """Whether it is a first revision, or came from one by replacements alone. Its cell then has no removals."""
+        return self.is_first | (self.follows_plain & self.present)
+
+    @property
+    def follows_plain(self) -> Mask:
+        found: Mask = self.is_bare & (self.links < _AFTER_REMOVALS)
+        return found
+
+    def links_of_writes(self, policy: Policy) -> I64:
+        flags = _AFTER_REMOVALS * ~self.is_plain + _BY_ATTACH * (policy == "attach")
+        return np.where(self.stored, self.stored + flags, 0)
 
     def origins(self) -> I64:
         """Where each was first stored."""
@@ -92,12 +106,11 @@ def _revisions(
     found, nothing = {}, Revisions.first(pa.nulls(len(stored)))
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
-        is_first = (links == 0) | (links <= -_OF_FIRST)
-        is_plain = is_first | ((links > 0) & present)
+        is_first, is_bare = (links == 0) | (links <= -_OF_FIRST), links > 0
         for name in columns.keys() & {key + CELL, key + _NAMES}:
-            is_plain &= columns[name].is_null().to_numpy(zero_copy_only=False)
-        array = columns.get(key, nothing.values)
-        found[key] = Revisions(array, present, stored, links, is_first & is_plain, is_plain)
+            is_empty = columns[name].is_null().to_numpy(zero_copy_only=False)
+            is_first, is_bare = is_first & is_empty, is_bare & is_empty
+        found[key] = Revisions(columns.get(key, nothing.values), present, stored, links, is_first, is_bare)
     return found
 
 
@@ -181,13 +194,12 @@ def _apply(step: _Step, found: list[Cell]) -> None:
             names = salt if names is None else names
             found[at] = stored_cells.from_names(content, names, removals, past, number, found[at])
         elif link >= 0:
-            cell = merge_rules.write(
-                found[at], content, "replace" if content else "undo", Occasion(number, salt)
-            )
+            policy: Policy = "attach" if link & _BY_ATTACH else "replace" if content else "undo"
+            cell = merge_rules.write(found[at], content, policy, Occasion(number, salt))
             assert isinstance(cell, Cell)
             found[at] = cell
 
 
 def _linked(links: I64) -> I64:
-    found: I64 = np.abs(links) % _OF_FIRST
+    found: I64 = np.abs(links) % _AFTER_REMOVALS
     return found

@@ -200,16 +200,23 @@ class _Join:
         if self.offer.source:
             return await self._take_short_cuts_of_merge(self.offer.source)
         if policy == "undo":
-            settled = ~theirs.present
-            self._take(left & settled & ours.present, ours.stored)
-        else:
-            settled = self.equal | (ours.present & (policy != "replace"))
-            if policy == "attach":
-                self._refuse(np.flatnonzero(left & settled & ~self.equal), "differs")
-            is_bare = ~settled & ((ours.stored == 0) | (ours.is_plain & ours.present))
-            self._take(left & is_bare, ours.stored)
-            settled |= is_bare
-        return left & ~settled
+            self._take(left & ~theirs.present & ours.present, ours.links_of_writes(policy))
+            return left & theirs.present
+        stays = self.equal | (ours.present & (policy != "replace"))
+        # After the detach of a plain revision, that revision's content is all that is kept out.
+        follows_detach, restores = left & ~ours.present & ours.follows_plain, np.zeros(len(left), bool)
+        if len(at := np.flatnonzero(follows_detach)):
+            removed = await value_revisions.names_at(self.draft.engine.segments, self.key, ours.links[at])
+            restores[at] = rulings.are_equal(removed, values.content_names(theirs.values.take(at)))
+        if policy == "attach":
+            self._refuse(np.flatnonzero(left & stays & ~self.equal), "differs")
+            self._refuse(np.flatnonzero(restores), "removed")
+            stays |= restores
+        self.draft.supersedes |= bool(restores.any())
+        is_known = ours.present | (ours.stored == 0) | follows_detach
+        self._take(left & ~stays & is_known, ours.links_of_writes(policy))
+        found: Mask = left & ~is_known
+        return found
 
     async def _take_short_cuts_of_merge(self, source: Source) -> Mask:
         draft, ours, theirs = self.draft, self.ours, self.theirs
@@ -222,7 +229,7 @@ class _Join:
         # Equal work done twice is one put. Which was done later matters only if a removal was made between them.
         are_first = ours.is_first & theirs.is_first & ours.present & theirs.present
         are_same = (
-            left & self.equal & (are_first | ours.is_plain & theirs.is_plain & (ours.links == theirs.links))
+            left & self.equal & (are_first | ours.is_bare & theirs.is_bare & (ours.links == theirs.links))
         )
         are_same &= self.are_alike
         if (is_later := are_same & (here < there)).any():
@@ -231,11 +238,11 @@ class _Join:
         self.is_theirs |= are_same & (here <= there)
         left = left & ~are_same
         # If the source knows all of our cell, its own is the union.
-        is_known = left & ours.present & (self.type is not None)
+        is_known = left & (ours.stored != 0) & (self.type is not None)
         is_known[is_known] = await source.version.states(here[is_known]) & SEEN != 0
         is_theirs = left & (is_known | (ours.stored == 0))
         if draft.is_protected:
-            is_theirs &= theirs.is_plain | (is_known & ~self.equal)
+            is_theirs &= theirs.is_plain | (is_known & ours.present & ~self.equal)
         self._take(is_theirs, theirs.links_of_copies())
         self.is_theirs |= is_theirs
         are_rivals = left & ~is_theirs & are_first & ~self.equal & (self.policy == "merge")

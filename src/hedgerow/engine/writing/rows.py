@@ -21,6 +21,7 @@ from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
+from hedgerow.format.states import SEEN
 from hedgerow.util.tasks import offload
 
 
@@ -174,7 +175,10 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     )
     offered = np.ones(len(known), bool) if policy == "undo" else offer.present() & ~ruled.suppressed
     is_kept = ruled.keeps_ours | (ours.rows == 0)
-    draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed)) * (policy in MERGES)
+    if policy in MERGES and ruled.suppressed.any():
+        # The target's own row, come back with another branch, was not kept out by this merge.
+        is_news = ~ruled.is_ours | (await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0)
+        draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed & is_news))
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
 

@@ -8,8 +8,9 @@ import pyarrow as pa
 
 from hedgerow.api.column_names import key_column
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import lookup, merge_rules, row_revisions, value_revisions
+from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.rulings import are_equal
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.intake import Intake
@@ -241,10 +242,6 @@ class _Revert:
 
 def _sort_out(before: pa.Array, after: pa.Array, now: pa.Array) -> tuple[Mask, Mask]:
     """From the names of three contents: which cells a revert sets, and which have changed again since."""
-    is_changed = ~_are_equal(before, after)
-    is_known = _are_equal(now, after) | _are_equal(now, before)
+    is_changed = ~are_equal(before, after)
+    is_known = are_equal(now, after) | are_equal(now, before)
     return is_changed & is_known, is_changed & ~is_known
-
-
-def _are_equal(ones: pa.Array, others: pa.Array) -> Mask:
-    return np.fromiter(map(merge_rules.are_equal, ones.tolist(), others.tolist()), bool, len(ones))
