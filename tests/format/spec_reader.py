@@ -21,7 +21,7 @@ class Folder:
         self.path = path
         with closing(sqlite3.connect(path / "refs.sqlite")) as database:
             self.refs = dict(database.execute("SELECT key, value FROM refs"))
-        self.version, _, self.secret = decode(self.refs["store"])
+        self.version, _, self.secret, *_ = decode(self.refs["store"])
         self.log = {}
         for first, entries in self.under("log/").values():
             self.log.update(enumerate(self.inline(entries), first))
