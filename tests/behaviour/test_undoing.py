@@ -302,3 +302,18 @@ def test_prefer_lets_no_row_that_never_had_a_payload_displace_one(store, n, trun
     assert refused(store, n.main, n.fix, prefer="into").total == 1
     store.merge(n.fix, n.main, prefer="into")
     assert values(store, n.main, "payload") == {"a": b"A", "b": b"B"}
+
+
+def test_keys_of_different_payloads_are_no_rivals(store, n, trunk):
+    other = store.create_branch(n.other)
+    other.import_rows({"id": ["a"], "payload": [b"other"]})
+    other.attach("p", {"id": ["a"], "k": ["z"]})
+    assert places(refused(store, n.other, n.main)) == {("a", None, None)}
+
+
+def test_a_row_that_comes_back_to_the_branch_that_undid_it_is_not_counted(store, n, trunk):
+    job = store.create_branch(n.job, n.main)
+    fix = job.import_rows({"id": ["a"], "lang": ["cy"]}, replace=True)
+    store.merge(n.job, n.main)
+    store.revert(fix.id, n.job)
+    assert store.merge(n.main, n.job).suppressed == 0

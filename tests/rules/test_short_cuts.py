@@ -40,17 +40,19 @@ class Both:
         self.time += 1
         old, now = self.cells[name], Occasion(self.time, str(self.time).encode())
         ruled = {p: merge_rules.rule(old.get(p, EMPTY), cell, policy, now) for p, cell in offers.items()}
+        if policy not in merge_rules.MERGES:
+            offers = {place: Cell.first(cell.content, 0) for place, cell in offers.items()}
         print(name, policy, {place: self.told(cell) for place, cell in offers.items()})
         if refused := [place for place, cell in ruled.items() if isinstance(cell, str)]:
             with pytest.raises(hedgerow.Conflict) as conflict:
                 call()
-            assert any(len(place) == 1 for place in refused) or conflict.value.total == len(refused)
+            assert (policy == "attach" and len(refused[0]) == 1) or conflict.value.total == len(refused)
             return
         commit, self.cells[name] = call(), old | ruled
         if policy not in merge_rules.MERGES:
             self.commits.append((name, commit.id, old, self.cells[name]))
         if Draft.is_protected and self.plans:
-            expected = any(merge_rules.supersedes(old.get(p, EMPTY), cell) for p, cell in ruled.items())
+            expected = any(merge_rules.supersedes(old.get(p, EMPTY), offers[p], ruled[p]) for p in ruled)
             assert self.plans.pop().change.supersedes == expected
         self.check(name)
 

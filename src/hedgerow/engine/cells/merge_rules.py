@@ -212,10 +212,10 @@ def _name(parts: list[bytes]) -> bytes:
     return blake3(b"".join(parts)).digest(NAME_BYTES)
 
 
-def supersedes(old: Cell, new: Cell) -> bool:
-    """Whether a change takes the right to replace: it displaces content, restores some, or brings a removal (law 5)."""
-    content = new.content
-    is_overruled = not are_equal(old.content, content) and bool(
-        old.standing or (content and old.keeping_out(content))
-    )
-    return is_overruled or not new.in_force.keys() <= old.in_force.keys()
+def supersedes(ours: Cell, theirs: Cell, result: Cell) -> bool:
+    """Whether a ruling takes the right to replace: it supersedes, removes or restores something (law 5)."""
+    if not result.removals.keys() <= ours.removals.keys():
+        return True
+    if not are_equal(ours.content, content := result.content):
+        return bool(ours.content or (content and ours.keeping_out(content)))
+    return any(theirs.has_superseded(name) for names in ours.standing.values() for name in names)

@@ -97,12 +97,12 @@ def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
 
 
 async def translate(
-    engine: Engine, rows: I64, source: Version, target: Version, *, are_joined: bool = False
+    engine: Engine, rows: I64, source: Version, target: Version, *, are_joined: bool | None = None
 ) -> I64:
     """The target's anchors for rows of the source. It is 0 for a row that is no anchor there, or has none here.
 
-    Two rows with one id and no revision are known to have one payload only if they have met: the target has seen
-    the source's segment, or the caller says that they `are_joined`. The payloads of any others are compared.
+    Two rows with one id and no revision are known to have one payload only if they `are_joined`, as they are by default
+    where the target has seen the source's segment. The payloads of any others are compared.
     """
     anchors = rows.copy()
     if not len(moved := np.flatnonzero(~(await source.holds(rows) & await target.holds(rows)))):
@@ -110,8 +110,10 @@ async def translate(
     _, (theirs, ours) = await lookup.find_again(engine, rows[moved], source, target)
     anchors[moved] = ours.rows * (theirs.rows == rows[moved])
     may_differ = (theirs.revisions | ours.revisions) != 0
-    if not are_joined:
+    if are_joined is None:
         may_differ |= (anchors[moved] != 0) & (await target.states(rows[moved] >> POSITION_BITS) & SEEN == 0)
+    elif not are_joined:
+        may_differ |= anchors[moved] != 0
     if len(doubtful := np.flatnonzero(may_differ)):
         there, here = [await anchors_of(engine.segments, side.take(doubtful)) for side in (theirs, ours)]
         for at, others, mine in zip(moved[doubtful].tolist(), there, here, strict=True):

@@ -53,7 +53,7 @@ def rule(ours: Sequence[Cell], theirs: Sequence[Cell], policies: Sequence[Policy
                 keeps_ours,
                 content is not None and not keeps_ours,
                 offered is not None and (content is None or bool(cell.keeping_out(offered))),
-                merge_rules.supersedes(mine, cell),
+                merge_rules.supersedes(mine, other, cell),
                 cell == mine,
                 cell == other,
             )

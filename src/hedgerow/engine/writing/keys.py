@@ -242,7 +242,7 @@ class _Join:
         is_known[is_known] = await source.version.states(here[is_known]) & SEEN != 0
         is_theirs = left & (is_known | (ours.stored == 0))
         if draft.is_protected:
-            is_theirs &= theirs.is_plain | (is_known & ours.present & ~self.equal)
+            is_theirs &= np.where(is_known, ours.present & ~self.equal, theirs.is_plain)
         self._take(is_theirs, theirs.links_of_copies())
         self.is_theirs |= is_theirs
         are_rivals = left & ~is_theirs & are_first & ~self.equal & (self.policy == "merge")

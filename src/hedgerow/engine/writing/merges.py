@@ -129,6 +129,8 @@ class _Planner:
         """The target with the source's rows."""
         self._states: dict[int, tuple[int, int]] = {}
         """Each segment to take in, with its states in the source and the target."""
+        self._rows_are_joined = True
+        """Whether no row was refused."""
         self._rows_are_in_place = True
         """Whether the target is known to get each of the source's rows at the same address."""
 
@@ -146,6 +148,7 @@ class _Planner:
         of_rows = {number: segment for number, segment in segments.items() if segment.claims_ids}
         self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
         planned_anew = await self._take_all(of_rows, self._take_rows)
+        self._rows_are_joined = not (draft.conflicts.total or draft.clashes)
         await moves.carry(draft)
         for number, part in list(self._parts.items()):
             if number not in of_rows and (
@@ -242,7 +245,9 @@ class _Planner:
         claims = await engine.segments.claims(segment)
         theirs = claimed_addresses(segment.producer, claims)
         part.row_segments.update(distinct(theirs >> POSITION_BITS).tolist())
-        anchors = await row_revisions.translate(engine, theirs, source, after, are_joined=True)
+        anchors = await row_revisions.translate(
+            engine, theirs, source, after, are_joined=self._rows_are_joined
+        )
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
         sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
         is_plain = (anchors == theirs) & sight.before & sight.after & is_shown
