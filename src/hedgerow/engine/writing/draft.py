@@ -101,7 +101,7 @@ class Draft:
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
         self.supersedes = False
-        """Whether it takes the right to replace. On a branch that is not protected, a merge may miss what does not show."""
+        """Whether it takes the right to replace. A merge works that out in full only for a protected branch."""
         self.revises_rows = False
         self.rests_on_all_values = self.rests_on_all_rows = False
         self.reverts: dict[str, str] = {}
