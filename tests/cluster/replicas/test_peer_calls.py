@@ -1,9 +1,13 @@
 import asyncio
 import contextlib
+import operator
+import os
+import re
 import socket
 import struct
 import time
 from collections import Counter
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -14,6 +18,7 @@ from hedgerow.cluster.calls import serving
 from hedgerow.cluster.calls.frames import Kind, greeting
 from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Link
 from hedgerow.cluster.calls.peers import Hedging, ranked
+from hedgerow.cluster.calls.traffic import Traffic, Waits, traffic_of, waits
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
@@ -192,3 +197,39 @@ def test_racing_stops_while_many_calls_are_slow_and_then_resumes():
         assert await hedging.first_answer([slow, other], 0) == "raced"
 
     asyncio.run(work())
+
+
+@with_rig
+async def test_a_body_in_parts_arrives_joined(rig):
+    async def halves(body):
+        return [body[:5], memoryview(body)[5:]]
+
+    rig.describe("a")
+    await rig.start(keeper=False, work=halves)
+    for sizes in [], [0], [3, 0, 4], [40, 3 << 20, 1, 100_000]:
+        parts = [rig.random.randbytes(size) for size in sizes]
+        assert await rig.peers.call(rig.cluster.node("a"), "blobs", "work", parts) == b"".join(parts)
+
+
+@with_rig
+async def test_traffic_is_counted_where_another_process_can_read_it(rig):
+    rig.describe("a")
+    await rig.start(keeper=False, work=echo)
+    call = partial(rig.peers.start, rig.cluster.node("a"), "blobs", "work", bytes(100))
+    await call()
+    before = traffic_of(os.getpid())
+    await asyncio.gather(call(), call(), call())
+    counted = Traffic(*map(operator.sub, traffic_of(os.getpid()), before))
+    assert counted == Traffic(sends=2, messages=6, calls=3, bytes=3 * 114 + 3 * 110)
+
+
+@with_rig
+async def test_a_request_learns_where_it_waited(rig):
+    rig.describe("a b")
+    await rig.start("a", keeper=False, work=lambda body: asyncio.sleep(0.2, body), quick=echo)
+    a, b = rig.cluster.nodes
+    waits.set(mine := Waits())
+    await rig.peers.first([b, a], "blobs", "quick", b"", 10)
+    await rig.peers.call(a, "blobs", "work", b"")
+    assert re.search(r"blobs work \S+ s in 1 \(longest \S+ s, on a\)", str(mine))
+    assert re.search(r"blobs quick \S+ s in 2", str(mine))

@@ -7,12 +7,17 @@ import asyncio
 import socket
 import struct
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 from enum import IntEnum
-from typing import cast
+from typing import TypeAlias, cast
 
 from hedgerow.api.hosts import PROTOCOL
+from hedgerow.cluster.calls.traffic import BYTES, MESSAGES, SENDS, counts
 from hedgerow.storage.objects import Bytes
+
+Body: TypeAlias = Bytes | list[Bytes]
+"""A list arrives joined, and spares the sender that copy."""
 
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
@@ -45,6 +50,10 @@ def greeting(secret: str) -> bytes:
     return f"{PROTOCOL} {secret}".encode()
 
 
+def size_of(body: Body) -> int:
+    return sum(map(len, body)) if isinstance(body, list) else len(body)
+
+
 class Framed(asyncio.Protocol):
     max_body_bytes = 2**32
 
@@ -69,14 +78,22 @@ class Framed(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
 
-    def send(self, kind: Kind, number: int = 0, method: bytes = b"", body: Bytes = b"") -> None:
+    def send(self, kind: Kind, number: int = 0, method: bytes = b"", body: Body = b"") -> None:
         """Small frames of one turn of the loop leave together: a packet costs far more than a frame."""
-        view = body if type(body) is bytes else memoryview(body).cast("B")
+        if type(body) is bytes:
+            parts: Sequence[Bytes] = (body,)
+            size = len(body)
+        else:
+            parts = [memoryview(part).cast("B") for part in (body if isinstance(body, list) else [body])]
+            size = sum(map(len, parts))
         if not self._outgoing:
             asyncio.get_running_loop().call_soon(self._flush)
-        head = _HEAD.pack(len(view), number, kind, len(method)) + method
-        self._outgoing += head, view
-        self._outgoing_bytes += len(head) + len(view)
+        head = _HEAD.pack(size, number, kind, len(method)) + method
+        self._outgoing.append(head)
+        self._outgoing += parts
+        self._outgoing_bytes += len(head) + size
+        counts[MESSAGES] += 1
+        counts[BYTES] += len(head) + size
 
     def unsent_bytes(self) -> int:
         return self._outgoing_bytes + (self.transport.get_write_buffer_size() if self.transport else 0)
@@ -91,6 +108,7 @@ class Framed(asyncio.Protocol):
     def _flush(self) -> None:
         """Write a little at a time: TLS keeps, for good, a buffer as large as the most that it ever held."""
         while self._outgoing and not self._is_paused and self.transport and not self.transport.is_closing():
+            counts[SENDS] += 1
             if self._outgoing_bytes <= _JOINED_BYTES:
                 joined, self._outgoing_bytes = b"".join(self._outgoing), 0
                 self._outgoing.clear()

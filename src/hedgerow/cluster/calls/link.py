@@ -10,10 +10,11 @@ import ssl
 from itertools import count, islice
 from time import monotonic
 
-from hedgerow.cluster.calls.frames import Framed, Kind, greeting
+from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
+from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
 from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Absent, Bytes
+from hedgerow.storage.objects import Absent
 
 QUIET_SECONDS = 0.4
 PING_SECONDS = 0.8
@@ -41,6 +42,7 @@ class Disconnected(Unavailable):
 class Link:
     def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
+        self._role, self._name = role, node.name
         self._label = f"{role} on {node.name}"
         self._address = node.host, node.ports[role]
         self._secret = greeting(secret)
@@ -48,9 +50,9 @@ class Link:
         self._connection: _Connection | None = None
         self._connecting: asyncio.Task[None] | None = None
         self._numbers = count()
-        self._calls: dict[int, tuple[float, asyncio.Future[bytes]]] = {}
-        """The start and the reply of each call, oldest first."""
-        self._unsent: dict[int, tuple[bytes, Bytes]] = {}
+        self._calls: dict[int, tuple[float, asyncio.Future[bytes], str, Waits | None]] = {}
+        """The start, the reply, the method and the waiting request of each call, oldest first."""
+        self._unsent: dict[int, tuple[bytes, Body]] = {}
         """The calls that wait for a connection."""
         self._heard = self._called_at = self._watch_until = 0.0
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
@@ -62,7 +64,7 @@ class Link:
     def is_recovering(self) -> bool:
         return monotonic() < self._recovered_at
 
-    def call(self, method: str, body: Bytes) -> asyncio.Future[bytes]:
+    def call(self, method: str, body: Body) -> asyncio.Future[bytes]:
         if len(self._calls) >= MAX_CALLS or (
             self._connection and self._connection.unsent_bytes() > MAX_UNSENT_BYTES
         ):
@@ -73,7 +75,8 @@ class Link:
         now = monotonic()
         if now - self._called_at < self._watch_seconds:
             self._watch_until = now + self._watch_seconds
-        self._calls[number], self._called_at = (now, reply), now
+        self._calls[number], self._called_at = (now, reply, method, waits.get()), now
+        counts[CALLS] += 1
         if self._connection:
             self._connection.send(Kind.CALL, number, method.encode(), body)
         else:
@@ -85,9 +88,9 @@ class Link:
 
     def longest_wait(self) -> float:
         """The seconds for which the oldest call has had no answer."""
-        return next((monotonic() - start for start, _ in self._calls.values()), 0.0)
+        return next((monotonic() - start for start, *_ in self._calls.values()), 0.0)
 
-    def tell(self, method: str, body: Bytes) -> None:
+    def tell(self, method: str, body: Body) -> None:
         """Send what may be lost. It is dropped unless the connection is open and keeping up."""
         if self.suspect:
             return
@@ -113,8 +116,7 @@ class Link:
     def settle(self, kind: int, number: int, body: bytes) -> None:
         if kind == Kind.ALIVE or number not in self._calls:
             return
-        _, reply = self._calls.pop(number)
-        if reply.done():
+        if (reply := self._end(number)).done():
             return
         if kind == Kind.ANSWER:
             reply.set_result(body)
@@ -122,6 +124,12 @@ class Link:
             reply.set_exception(Absent(body.decode()))
         else:
             reply.set_exception(Unavailable(f"{self._label}: {body.decode()}"))
+
+    def _end(self, number: int) -> asyncio.Future[bytes]:
+        start, reply, method, waiting = self._calls.pop(number)
+        if waiting:
+            waiting.add(self._role, method, self._name, monotonic() - start)
+        return reply
 
     def lose(self, connection: "_Connection") -> None:
         if connection is self._connection:
@@ -166,8 +174,7 @@ class Link:
 
     def _fail_all(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         self._unsent.clear()
-        calls, self._calls = self._calls, {}
-        for _, reply in calls.values():
+        for reply in map(self._end, list(self._calls)):
             if not reply.done():
                 reply.set_exception(kind(f"{self._label}: {reason}"))
 
@@ -178,11 +185,11 @@ class Link:
                 before = monotonic()
                 await asyncio.sleep(TICK_SECONDS)
                 now = monotonic()
-                for number, (start, _) in list(islice(self._calls.items(), 8)):
+                for number, (start, *_) in list(islice(self._calls.items(), 8)):
                     if now - start > CALL_SECONDS:
                         self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
                 # A home has been under watch all along, so a new call does not start the count afresh.
-                starts = (start for start, _ in self._calls.values())
+                starts = (start for start, *_ in self._calls.values())
                 oldest = 0 if before < self._watch_until else next(starts, now)
                 if not self.suspect and max(oldest, self._heard) > before:
                     silence = unanswered = 0.0

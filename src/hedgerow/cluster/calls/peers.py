@@ -8,11 +8,11 @@ from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
+from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Link
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import abandon
 
 T = TypeVar("T")
@@ -41,18 +41,18 @@ class Peers:
         self._tls = secrets.client_context() if cluster.tls else None
         self._links: dict[tuple[str, int, bool], Link] = {}
 
-    async def call(self, node: Node, role: Role, method: str, body: Bytes) -> bytes:
+    async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.
 
         Cancelling the call does not stop the handler.
         """
         return await self._link(node, role, body).call(method, body)
 
-    def start(self, node: Node, role: Role, method: str, body: Bytes) -> asyncio.Future[bytes]:
+    def start(self, node: Node, role: Role, method: str, body: Body) -> asyncio.Future[bytes]:
         """`call`, for a caller who would otherwise need a task. It may raise `Unavailable` at once."""
         return self._link(node, role, body).call(method, body)
 
-    def tell(self, node: Node, role: Role, method: str, body: Bytes) -> None:
+    def tell(self, node: Node, role: Role, method: str, body: Body) -> None:
         """Give a node a hint, which may never arrive."""
         self._link(node, role, body).tell(method, body)
 
@@ -86,7 +86,7 @@ class Peers:
         candidates: Sequence[Node],
         role: Role,
         method: str,
-        body: Bytes,
+        body: Body,
         hedge_after: float | None = None,
     ) -> bytes:
         """Call the candidates in order, suspects last, as `first_answer` does."""
@@ -99,9 +99,9 @@ class Peers:
         links, self._links = self._links, {}
         await asyncio.gather(*(link.close() for link in links.values()))
 
-    def _link(self, node: Node, role: Role, body: Bytes) -> Link:
+    def _link(self, node: Node, role: Role, body: Body) -> Link:
         # The journal's batches must keep their order, so they share one connection whatever their size.
-        key = node.host, node.ports[role], len(body) > BULK_BYTES and role != "journal"
+        key = node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)

@@ -9,16 +9,16 @@ from pathlib import Path
 from time import monotonic
 from typing import TypeAlias
 
-from hedgerow.cluster.calls.frames import Framed, Kind, greeting
+from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Absent, Bytes
+from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import spawn
 
-Handler: TypeAlias = Callable[[bytes], Awaitable[Bytes]]
+Handler: TypeAlias = Callable[[bytes], Awaitable[Body]]
 Hint: TypeAlias = Callable[[bytes], None]
-Reply: TypeAlias = Callable[[Bytes | Unavailable], None]
+Reply: TypeAlias = Callable[[Body | Unavailable], None]
 Prompt: TypeAlias = Callable[[bytes, Reply], None]
 """A handler for small and frequent calls, which needs no task. It replies once, now or later."""
 
@@ -97,7 +97,7 @@ class _Caller(Framed):
         elif hint := self._listener.hints.get(method):
             hint(body)
 
-    def _reply(self, number: int, answer: Bytes | Unavailable) -> None:
+    def _reply(self, number: int, answer: Body | Unavailable) -> None:
         if isinstance(answer, Unavailable):
             self.send(Kind.UNAVAILABLE, number, body=str(answer).encode())
         else:

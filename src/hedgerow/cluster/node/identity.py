@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.journal import JournalRefs
@@ -18,7 +19,6 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import marks
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import Refs
 
 T = TypeVar("T")
@@ -77,7 +77,7 @@ class IdentityWatch:
     def guard(self, handlers: Mapping[str, Handler], but: Collection[str] = ()) -> dict[str, Handler]:
         """These handlers, which refuse until the disk has passed."""
 
-        async def guarded(handler: Handler, body: bytes) -> Bytes:
+        async def guarded(handler: Handler, body: bytes) -> Body:
             if self._refusal:
                 raise Unavailable(self._refusal)
             return await handler(body)

@@ -1,0 +1,71 @@
+"""What a process sends to the others, and where a request waits for them."""
+
+import ctypes
+import mmap
+import os
+from contextlib import suppress
+from contextvars import ContextVar
+from pathlib import Path
+from typing import NamedTuple
+
+_NAME = "hedgerow-traffic"
+_MFD_CLOEXEC = 1
+
+
+class Traffic(NamedTuple):
+    """Counted since the process started. It leaves out clients, and what TLS and TCP add."""
+
+    sends: int = 0
+    """Writes to a connection. One may carry many messages, or a part of a large one."""
+    messages: int = 0
+    calls: int = 0
+    """The messages that want an answer."""
+    bytes: int = 0
+
+
+SENDS, MESSAGES, CALLS, BYTES = range(len(Traffic._fields))
+
+
+def _shared_counts() -> memoryview:
+    """They lie in a nameless file, so that a supervisor can read them from a process that is too busy to ask."""
+    descriptor = ctypes.CDLL(None).memfd_create(_NAME.encode(), _MFD_CLOEXEC)  # Conda's `os` lacks it.
+    os.ftruncate(descriptor, size := 8 * len(Traffic._fields))
+    return memoryview(mmap.mmap(descriptor, size)).cast("Q")
+
+
+counts = _shared_counts()
+
+
+def traffic_of(pid: int) -> Traffic:
+    """All zeros for a process that counts nothing, or has ended."""
+    with suppress(OSError):
+        for file in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if _NAME in os.readlink(file):
+                    return Traffic(*memoryview(file.read_bytes()).cast("Q"))
+    return Traffic()
+
+
+class Waits:
+    """The calls that have ended, of the task that set this in `waits` and of the tasks that it started."""
+
+    def __init__(self) -> None:
+        self._ended: dict[tuple[str, str], tuple[int, float, float, str]] = {}
+
+    def add(self, role: str, method: str, node: str, seconds: float) -> None:
+        calls, total, longest, slowest = self._ended.get((role, method), (0, 0.0, -1.0, ""))
+        if seconds > longest:
+            longest, slowest = seconds, node
+        self._ended[role, method] = calls + 1, total + seconds, longest, slowest
+
+    def __str__(self) -> str:
+        """The longest waits first. Calls may overlap, so their times can add up to more than the request's."""
+        return ", ".join(
+            f"{role} {method} {total:.3f} s in {calls} (longest {longest:.3f} s, on {node})"
+            for (role, method), (calls, total, longest, node) in sorted(
+                self._ended.items(), key=lambda item: -item[1][1]
+            )
+        )
+
+
+waits: ContextVar[Waits | None] = ContextVar("waits", default=None)
