@@ -9,6 +9,7 @@ import sys
 from collections.abc import Callable
 from functools import partial
 
+import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
 import uvloop
 
 from hedgerow.cluster.calls.peers import Peers
