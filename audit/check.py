@@ -8,9 +8,11 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 from . import model, samples
+from .cells import Moment
 from .client import family_of
 
-UNSAVED = ("Unavailable", "Unauthorized", "Crash")
+DENIALS = ("Unauthorized", "InvalidInput")
+UNSAVED = (*DENIALS, "Unavailable", "Crash")
 COMMITS = ("import", "attach", "remove", "detach", "merge", "revert")
 LISTED = 1000  # cells of a conflict
 CLOCKS_AGREE = 30  # seconds between the client's clock and a right one of the cluster's
@@ -20,6 +22,40 @@ def error(answer):
     return (answer or {}).get("error")
 
 
+def has_version(version, row):
+    return row.get("v") == version
+
+
+def change(op):
+    request = op["request"]
+    given = request.get("row") if request["do"] == "import" else request.get("value")
+    return model.Change(
+        request["do"],
+        Moment(op["id"], op["start"], op["end"]),
+        dict.fromkeys(request.get("blocks", ()), model.Typed(*given) if isinstance(given, list) else given),
+        request.get("keys", ()),
+        request.get("replace", False),
+        request.get("prefer"),
+    )
+
+
+def refusal(family, outcome, given):
+    """The answer that an outcome calls for. What the documents leave open is taken from the one that was given."""
+    if outcome.error != "Conflict":
+        return {"error": outcome.error}
+    if outcome.rivals is None:
+        return given | {"error": "Conflict"}
+    named = [
+        [i, rivals.key] for rivals in outcome.rivals for i in samples.ids(family, [rivals.block]).to_pylist()
+    ]
+    any_first = len(named) > LISTED and all(cell in named for cell in given.get("cells", []))
+    return {
+        "error": "Conflict",
+        "total": len(named),
+        "cells": given.get("cells") if any_first else sorted(named)[:12],
+    }
+
+
 class Checker:
     def __init__(self, events):
         self.events, self.violations = events, []
@@ -27,10 +63,11 @@ class Checker:
         for event in events:
             self.kinds[event["kind"]].append(event)
         self.ops = {}  # op id: its request, its answer, and the times between which it took effect
-        self.commits, self.states = {}, {}
+        self.commits, self.protected = {}, set()
+        self.models = {}  # for each family
+        self.scans = defaultdict(set)  # commit id: the cells that its reads found
         self.chains, self.sightings = defaultdict(list), defaultdict(list)
         self.made, self.deleted, self.subsets = {}, {}, {}
-        self.visible = functools.lru_cache(256)(lambda commit: model.visible(self.state(commit)))
 
     def demand(self, holds, promise, *evidence):
         if not holds:
@@ -49,7 +86,8 @@ class Checker:
         for event in self.events:
             found = error(event["answer"])
             self.demand(
-                found not in ("Crash", "HedgerowError", "WrongStore", "InvalidInput"),
+                found
+                not in ("Crash", "HedgerowError", "WrongStore", event["kind"] != "op" and "InvalidInput"),
                 "errors",
                 event.get("text"),
                 event,
@@ -79,10 +117,11 @@ class Checker:
                 if error(answer) not in UNSAVED:
                     op["end"] = min(op["end"], event["end"])
                     self.demand(op.setdefault("answer", answer) == answer, "op ids", op, "then", event)
-                elif error(answer) == "Unauthorized":
+                elif error(answer) in DENIALS:
                     op.setdefault("denials", []).append(event)
                 else:
                     op["may still land"] = True
+                op["abandoned"] = event.get("abandoned", False)
         for event in self.kinds["result"]:
             op, answer = self.ops.get(event["op"], {"end": math.inf}), event["answer"]
             if answer is None:
@@ -95,7 +134,9 @@ class Checker:
                     op.setdefault("answer", answer)
                 self.demand(answer == op.get("answer"), "op ids", op, "but", event)
         for op in self.ops.values():
-            self.demand("answer" in op or "denials" in op, "recovery", "never answered:", op)
+            self.demand(
+                "answer" in op or "denials" in op or op["abandoned"], "recovery", "never answered:", op
+            )
         self.done = [op for op in self.ops.values() if "answer" in op and not error(op["answer"])]
 
     def sight(self, ref, commit, during):
@@ -122,6 +163,8 @@ class Checker:
                 self.demand(self.made.setdefault(ref, op) is op, "pins", "a name given twice:", op)
             elif request["do"] == "delete":
                 self.demand(self.deleted.setdefault(ref, op) is op, "deletes", "twice:", op)
+            elif request["do"] == "protect":
+                self.protected.add(ref)
             if "head" in answer:
                 self.sight(ref, answer["head"], op)
             if "version" in request:
@@ -129,6 +172,8 @@ class Checker:
         for event in self.kinds["head"] + self.kinds["read"]:
             if not error(event["answer"]):
                 self.sight(event["ref"], event["answer"]["head"], event)
+                if "cells" in event["answer"]:
+                    self.scans[event["answer"]["head"]].add(tuple(map(tuple, event["answer"]["cells"])))
         for event in self.kinds["refs"]:
             for ref, head in event["answer"].get("refs", {}).items():
                 self.sight(ref, head, event)
@@ -141,7 +186,7 @@ class Checker:
             while chain[-1][0] in after:
                 chain.append(((step := after[chain[-1][0]])["answer"]["id"], step))
             if op["request"]["source"] is None:
-                self.states[base] = {}
+                self.model(family_of(ref)).add_root(base)
             elif "version" not in op["request"]:
                 self.sight(op["request"]["source"], base, op)
 
@@ -202,114 +247,95 @@ class Checker:
         pairs = zip(chain, ends, strict=False)
         return [head for (head, op), end in pairs if op["start"] < during["end"] and end > during["start"]]
 
-    def inputs(self, request, source):
-        if request["do"] == "revert":
-            return [self.commits[request["commit"]]["answer"]["parents"][0], request["commit"]]
-        return [source] if request["do"] == "merge" else []
+    def model(self, family):
+        return self.models.setdefault(family, model.Model(lambda _: samples.block_size(family)))
 
-    def state(self, commit):
-        stack = [commit]
+    def state(self, family, commit):
+        """Replays a commit in the model, after all that it rests on."""
+        known, stack = self.model(family).commits, [commit]
         while stack:
-            if (top := stack[-1]) in self.states:
+            if (top := stack[-1]) in known:
                 stack.pop()
                 continue
-            if top in self.subsets:
-                needs = [self.subsets[top]["source"]]
+            if subset := self.subsets.get(top):
+                needs = [subset["source"]]
             else:
                 op = self.commits[top]
-                needs = [op["answer"]["parents"][0], *self.inputs(op["request"], op["answer"]["parents"][-1])]
-            if unknown := [need for need in needs if need not in self.states]:
+                needs = [*op["answer"]["parents"], op["request"].get("commit", model.NOTHING)]
+            if unknown := [need for need in needs if need not in known]:
                 stack += unknown
-                continue
-            first, *others = (self.states[need] for need in needs)
-            if top in self.subsets:
-                self.states[top] = model.subset(first, self.subsets[top]["version"])
-                continue
-            try:
-                self.states[top] = model.apply(op["request"], op["id"], first, others)
-            except model.Refused as refusal:
-                self.demand(False, "merges", "not refused:", refusal.args, op)
-                self.states[top] = first
-        return self.states[commit]
+            elif subset:
+                passes = functools.partial(has_version, subset["version"])
+                self.model(family).add_subset(top, subset["source"], passes)
+            else:
+                self.replay(family, op)
+        return known[commit].state
 
-    def was_reverted(self, source, head):
-        """Whether a merge of this very commit stands reverted."""
-        if source not in self.reverted:
-            return False
-        reverts = set()
-        while op := self.commits.get(head):
-            if op["request"]["do"] == "revert" and head not in reverts:
-                reverts.add(op["request"]["commit"])
-            elif op["answer"]["parents"][1:] == [source] and head in reverts:
-                return True
-            head = op["answer"]["parents"][0]
-        return False
+    def replay(self, family, op):
+        """Of the outcomes that the model allows, follows the one that best fits the commit's counts and reads."""
+        request, answer = op["request"], op["answer"]
+        head, *source = answer["parents"]
+        outcomes = self.possible(op, head, source[0] if source else None)
+        counts = [answer[name] for name in ("added", "removed", "suppressed", "unchanged")]
+
+        def misfit(outcome):
+            is_read = self.scans[answer["id"]] <= {tuple(samples.expected(outcome.state))}
+            return bool(outcome.error), not is_read, len(outcome.counts.errors(*counts))
+
+        best = min(outcomes, key=misfit) if len(outcomes) > 1 else outcomes[0]
+        if self.demand(not best.error, "merges", "not refused:", best.error, best.rivals, op):
+            self.demand(not best.counts.errors(*counts), "counts", best.counts.errors(*counts), op)
+            is_forbidden = best.counts.needs_right and self.is_limited(op)
+            self.demand(not is_forbidden, "access", "a writer changed a protected branch:", op)
+        state = self.state(family, head) if best.error else best.state
+        self.model(family).add(answer["id"], answer["parents"], state, request.get("commit"))
+
+    def is_limited(self, op):
+        return op["by"] == "writer" and op["request"]["ref"] in self.protected
+
+    def possible(self, op, head, source):
+        family, other = family_of(op["request"]["ref"]), op["request"].get("commit", source)
+        for commit in (head, other or head):
+            self.state(family, commit)
+        return list(self.model(family).outcomes(change(op), head, other))
 
     def refusals(self, op, during):
         """Every refusal that some state during the call would justify."""
         request, family = op["request"], family_of(op["request"]["ref"])
         sources = self.heads(request["source"], during) if request["do"] == "merge" else [None]
-        if request["do"] == "merge" and False in self.exists(request["source"], during):
+        if any(False in self.exists(request.get(name, request["ref"]), during) for name in ("ref", "source")):
             yield {"error": "NotFound"}
         for head, source in itertools.product(self.heads(request["ref"], during), sources):
-            others = [self.state(commit) for commit in self.inputs(request, source)]
-            if self.was_reverted(source, head):
-                yield {"error": "Conflict", "total": 1, "cells": [["", ""]]}
-            try:
-                after = model.visible(model.apply(request, op["id"], self.state(head), others))
-                if op["by"] == "writer" and not self.visible(head).items() <= after.items():
+            for outcome in self.possible(op, head, source):
+                if self.is_limited(op) and (outcome.counts.needs_right or outcome.counts.may_need_right):
                     yield {"error": "Unauthorized"}
-            except model.Refused as refusal:
-                answer = {"error": refusal.args[0]}
-                for cells in refusal.args[1:]:
-                    named = [
-                        [i, "".join(c[2:])] for c in cells for i in samples.ids(family, c[:1]).to_pylist()
-                    ]
-                    answer |= {"total": len(named), "cells": sorted(named)[:12]}
-                    if len(named) > LISTED and all(
-                        cell in named for cell in op.get("answer", {}).get("cells", [])
-                    ):
-                        answer["cells"] = op.get("answer", {}).get("cells")  # any of them may come first
-                yield answer
+                if outcome.error:
+                    yield refusal(family, outcome, op.get("answer", {}))
 
     def outcomes(self):
-        reverted = (
-            self.commits[op["request"]["commit"]] for op in self.done if op["request"]["do"] == "revert"
-        )
-        self.reverted = {source for op in reverted for source in op["answer"]["parents"][1:]}
         for op in sorted(self.ops.values(), key=lambda op: op["end"]):
             request, answer = op["request"], op.get("answer", {})
+            family = family_of(request["ref"])
             for denial in op.get("denials", []):
-                allowed = request["do"] == "merge" and denial["answer"] in self.refusals(op, denial)
-                self.demand(allowed, "access", denial)
+                allowed = request["do"] in COMMITS and denial["answer"] in self.refusals(op, denial)
+                self.demand(
+                    allowed, "access" if error(denial["answer"]) == "Unauthorized" else "errors", denial
+                )
             if request["do"] not in COMMITS:
                 fair = {
                     "delete": ["NotMerged"],
                     "pin": ["AlreadyExists"] * (True in self.exists(request["ref"], op)),
                 }
-                if "version" in request and not self.visible(request["source"]):
-                    fair["pin"].append("NotFound")  # an empty branch lacks the filter's column
+                if "version" in request:
+                    rows = self.state(family, request["source"]).scan()
+                    if not any("v" in dict(found[""]) for _, found in rows):
+                        fair["pin"].append("NotFound")  # The branch may lack the filter's column.
                 self.demand(error(answer) in [None, *fair.get(request["do"], [])], "errors", op)
             elif error(answer):
-                self.demand(
-                    answer in self.refusals(op, op), "merges", op, "but", list(self.refusals(op, op))[:3]
-                )
+                fair = list(self.refusals(op, op))
+                self.demand(answer in fair, "merges", op, "but", fair[:3])
             elif answer:
-                self.counts(op, request, answer)
-                into, *sources = answer["parents"]
-                self.demand(
-                    not any(self.was_reverted(s, into) for s in sources), "merges", "was reverted:", op
-                )
-
-    def counts(self, op, request, answer):
-        before, after = self.visible(answer["parents"][0]), self.visible(answer["id"])
-        size = samples.block_size(family_of(request["ref"]))
-        added, removed = len(after.items() - before.items()) * size, len(before.keys() - after.keys()) * size
-        self.demand(answer["removed"] == removed, "counts", "removed should be", removed, op)
-        if not request.get("prefer"):
-            self.demand(answer["added"] == added, "counts", "added should be", added, op)
-        if op["by"] == "writer" and request["do"] == "merge":
-            self.demand(before.items() <= after.items(), "access", "a writer changed a protected branch:", op)
+                self.state(family, answer["id"])
 
     def ancestors(self, commit):
         found, stack = set(), [commit]
@@ -337,15 +363,18 @@ class Checker:
                 absent = error(answer) == "NotFound" and "/" in ref and False in self.exists(ref, event)
                 self.demand(absent or error(answer) in (None, "Unavailable"), "durability", event)
                 continue
-            seen, size = self.visible(answer["head"]), samples.block_size(event["family"])
+            state, size = self.state(event["family"], answer["head"]), samples.block_size(event["family"])
             where = (ref, answer["head"], event["how"], event["start"])
             self.demand(not answer["bad"], "contents", answer["bad"], where)
-            wrong = set(map(tuple, answer["cells"])) ^ set(map(tuple, model.scanned(seen)))
+            wrong = set(map(tuple, answer["cells"])) ^ set(samples.expected(state))
             self.demand(
                 not wrong, "contents", where, "read:", [(w, list(w) in answer["cells"]) for w in wrong]
             )
-            tally = Counter(cell[2:] for cell in seen)
-            counts = [tally[cell] * size for cell in [(), *((key,) for key in samples.KEYS)]]
+            tally = Counter(key for _, found in state.scan() for key in found)
+            counts = [tally[key] * size for key in ["", *samples.KEYS, samples.TYPED]]
+            unheld = set(answer["keys"]) - {f"p/{key}" for key in state.held_keys()}
+            is_subset = answer["head"] in self.subsets  # It keeps its source's columns.
+            self.demand(is_subset or not unheld, "contents", where, "has no value of", unheld)
             self.demand(answer["counts"] == counts, "contents", where, answer["counts"], "should be", counts)
             self.demand(answer.get("missing") in (None, counts[0] - counts[1]), "contents", where, "missing")
             for name, way in (
@@ -376,6 +405,8 @@ class Checker:
             self.demand(op["start"] - CLOCKS_AGREE < stamp < op["end"] + CLOCKS_AGREE, "time", stamp, op)
 
     def gardens(self):
+        for event in self.kinds["derived"]:
+            self.demand(event["answer"] == event["expected"], "enrich", event)
         first = {}
         for event in self.kinds["garden"]:
             if rows := event["answer"].get("rows"):
@@ -391,21 +422,13 @@ class Checker:
 
 
 def figures(events):
-    """The calls by kind and outcome, and the longest gaps between merges as (seconds, monotonic start)."""
+    """The calls by kind and outcome."""
     calls = Counter(
         f"{e.get('request', {}).get('do', e['kind'])} {error(e['answer']) or 'ok'}" for e in events
     )
-    finish = max((e["start"] for e in events if e["kind"] == "load"), default=math.inf)
-    landed = {}
-    for event in events:
-        if event["kind"] == "op" and event["request"]["do"] == "merge" and not error(event["answer"]):
-            landed.setdefault(event["op"], event["end"])
-    times = sorted(end for end in landed.values() if end < finish)
-    gaps = sorted(((round(b - a, 2), a) for a, b in itertools.pairwise(times)), reverse=True)
     timeouts = sum(e["kind"] == "op" and e["end"] - e["start"] > 59 for e in events)
     return {
         "calls": len(events),
         "timeouts": timeouts,
-        "gaps": gaps[:5],
         "by kind": dict(sorted(calls.items())),
     }

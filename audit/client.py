@@ -1,8 +1,7 @@
 """Calls to the store, each recorded with its times and its answer."""
 
-import json
-import os
 import random
+import secrets
 import subprocess
 import sys
 import time
@@ -12,14 +11,21 @@ import pyarrow as pa
 
 import hedgerow
 
-from . import samples
+from . import recorder, samples
 
+LOST = {"error": "Unavailable"}
 PATIENCE = 300  # seconds for which a request is sent again after Unavailable
 
 
 def command(*arguments, **options):
     line = [sys.executable, "-m", "hedgerow", *map(str, arguments)]
     return subprocess.run(line, capture_output=True, text=True, **options)
+
+
+def events(folder):
+    """A record. A call whose client was killed counts as one that got no answer."""
+    calls = recorder.read(*folder.glob("*.events"))
+    return [{"end": call["start"], "answer": LOST} | call for call in calls]
 
 
 def family_of(ref):
@@ -72,7 +78,7 @@ def perform(store, branch, op, request):
         case {"do": "pin"}:
             return store.pin(request["source"], ref, op_id=op)
         case {"do": "import", "blocks": blocks}:
-            data = rechunked(samples.rows(family, blocks, request["value"]))
+            data = rechunked(samples.rows(family, blocks, request["row"]))
             return branch().import_rows(data, replace=request["replace"], op_id=op)
         case {"do": "attach", "blocks": blocks}:
             data = rechunked(samples.values(family, blocks, request["keys"], request["value"]))
@@ -93,7 +99,11 @@ def contents(snapshot, family, how):
     found = samples.summary(family, table)
     found["bad"] += ["uneven shards"] * uneven
     found["order"] = zlib.crc32("".join(table["id"].to_pylist()).encode())
-    found["counts"] = [snapshot.count(), *(snapshot.count(f"p/{key}") for key in samples.KEYS)]
+    found["counts"] = [
+        snapshot.count(),
+        *(snapshot.count(f"p/{key}") for key in [*samples.KEYS, samples.TYPED]),
+    ]
+    found["keys"] = sorted(name for name in table.column_names if "/" in name)
     if how == "digest":
         found["digest"] = snapshot.digest()
     if how == "lookup" and len(table):
@@ -106,7 +116,7 @@ def contents(snapshot, family, how):
 class Client:
     def __init__(self, url, tokens, folder):
         self.url, self.tokens, self.stores = url, tokens, {}
-        self.file = os.open(folder / f"calls-{os.getpid()}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        self.recorder = recorder.Recorder(folder / f"{secrets.token_hex(6)}.events")
         scheme, _, hosts = url.rpartition("//")
         self.nodes = [f"{scheme}//{host}" for host in hosts.split(",")] if scheme else [url]
 
@@ -120,15 +130,14 @@ class Client:
         return self.store(token, timeout, random.choice(self.nodes))
 
     def record(self, kind, call, **facts):
-        start = time.monotonic()
+        number, remarks = self.recorder.begin(kind=kind, **facts), {}
         try:
             answer = plain(call())
         except hedgerow.HedgerowError as error:
-            answer, facts["text"] = plain(error), str(error)[:300]
+            answer, remarks["text"] = plain(error), str(error)[:300]
         except Exception as error:  # the checker reports it
-            answer, facts["text"] = {"error": "Crash"}, repr(error)[:600]
-        event = {"kind": kind, "start": start, "end": time.monotonic(), "answer": answer} | facts
-        os.write(self.file, json.dumps(event).encode() + b"\n")
+            answer, remarks["text"] = {"error": "Crash"}, repr(error)[:600]
+        self.recorder.end(number, answer=answer, **remarks)
         return answer
 
     def send(self, op, request, token="admin", store=None, **facts):
@@ -145,9 +154,7 @@ class Client:
 
     def settle(self, op, request, token="admin"):
         deadline = time.monotonic() + PATIENCE
-        while (answer := self.send(op, request, token)) == {
-            "error": "Unavailable"
-        } and time.monotonic() < deadline:
+        while (answer := self.send(op, request, token)) == LOST and time.monotonic() < deadline:
             pass
         return answer
 

@@ -15,14 +15,40 @@ import pyarrow as pa
 
 import hedgerow
 
-from .client import PATIENCE, Client, command, family_of, plain
-from .samples import KEYS, NULL
+from .client import LOST, PATIENCE, Client, command, events, family_of, plain
+from .samples import KEYS, NULL, TYPED
 
-LOST = {"error": "Unavailable"}
+FIRST = {"payload": 0, "text": 0, "v": 0}
 
 
 class GaveUp(Exception):
     """A job leaves its branch, perhaps with a request still on its way."""
+
+
+def any_write(blocks):
+    """There are few values, so that twins, rivals and restores meet."""
+    kind = random.choice(["import"] * 3 + ["attach"] * 4 + ["remove", "detach"] * 2)
+    request = {"do": kind, "blocks": random.sample(range(blocks), random.choice([1, 1, 2]))}
+    if kind in ("import", "attach"):
+        request["replace"] = random.random() < 0.6
+    if kind == "import":
+        name = random.choice(list(FIRST))
+        changed = {name: random.choice([0, 1, 1, 2, None])}
+        request["row"] = random.choice([FIRST, FIRST, FIRST | changed, changed, changed])
+    elif kind != "remove":
+        request["keys"] = random.choice([["a"], ["a"], ["a"], ["b"], KEYS, [TYPED]])
+    if kind == "attach":
+        typed = [random.choice(["int64", "double"]), random.choice([0, 0, 1])]
+        request["value"] = typed if request["keys"] == [TYPED] else random.choice([0, 0, 1, 1, 2, NULL])
+    return request
+
+
+def upload(url, tokens, folder, op, request, began):
+    """The whole life of a client that is killed while it writes."""
+    client = Client(url, tokens, folder)
+    client.store("writer").branches()
+    began.set()
+    client.send(op, request, "writer", abandoned=True)
 
 
 class Load(Client):
@@ -59,11 +85,21 @@ class Load(Client):
             if kind != "few":
                 self.do(f"{name}/protect", do="protect", ref=name)
             else:
-                rows = {"blocks": list(range(8)), "value": 0, "replace": False}
-                self.do(f"{name}/rows", do="import", ref=name, **rows)
-                self.do(f"{name}/keys", do="attach", ref=name, keys=["a"], **rows)
+                self.seed({"ref": name}, 8)
             self.trunks.append(name)
         return name
+
+    def seed(self, at, blocks):
+        ref, at = at["ref"], at | {"blocks": list(range(blocks)), "replace": False}
+        self.do(f"{ref}/rows", do="import", row=FIRST, **at)
+        self.do(f"{ref}/keys", do="attach", keys=["a"], value=0, **at)
+
+    def commit(self, op, token="admin", **request):
+        """Reads what it commits, which tells the checker which of the allowed outcomes the store took."""
+        answer = self.do(op, token, **request)
+        if "id" in answer:
+            self.read(self.store("reader"), answer["id"], family_of(request["ref"]), "scan")
+        return answer
 
     def fork(self, trunk, name, token):
         self.do(f"{name}/create", token, do="create", ref=name, source=trunk)
@@ -78,7 +114,7 @@ class Load(Client):
 
         def job(name):
             at = self.fork(trunk, name, "writer") | {"blocks": blocks, "replace": False, "value": 0}
-            self.do(f"{name}/rows", "writer", do="import", **at)
+            self.do(f"{name}/rows", "writer", do="import", row=FIRST, **at)
             self.do(f"{name}/keys", "writer", do="attach", keys=keys, **at)
             if 0.25 < dice < 0.3:
                 self.do(f"{name}/remove", "writer", do="remove", **at | {"blocks": blocks[:1]})
@@ -109,25 +145,14 @@ class Load(Client):
         name = f"{trunk}-{secrets.token_hex(5)}"
         at = self.fork(trunk, name, "admin")
         for step in range(random.randint(1, 3)):
-            action = random.choice(
-                ["import", "import", "attach", "attach", "attach", "remove", "detach", "merge"]
-            )
-            replace = random.random() < 0.5
-            request = at if random.random() < 0.9 else {"ref": trunk}
-            request = request | {
-                "blocks": random.sample(range(12 if action == "import" else 9), random.randint(1, 2))
-            }
-            request |= {"keys": random.sample(KEYS, random.randint(1, 2)), "replace": replace}
-            fresh = random.randrange(2, 10**9)
-            request["value"] = fresh if replace else random.choice([0, 0, 1 if action == "import" else NULL])
-            if action == "merge":
-                request = {"ref": name, "source": trunk, "prefer": None}
-            self.do(f"{name}/{step}", do=action, **request)
-        self.read(self.store("reader"), name, how="scan")
+            request = (at if random.random() < 0.9 else {"ref": trunk}) | any_write(10)
+            if random.random() < 0.12:
+                request = {"do": "merge", "ref": name, "source": trunk, "prefer": None}
+            self.commit(f"{name}/{step}", **request)
         answer = self.do(f"{name}/merge", do="merge", ref=trunk, source=name, prefer=None)
         if "error" in answer and random.random() < 0.7:
             prefer = random.choice(["into", "source"])
-            answer = self.do(f"{name}/prefer", do="merge", ref=trunk, source=name, prefer=prefer)
+            answer = self.commit(f"{name}/prefer", do="merge", ref=trunk, source=name, prefer=prefer)
         if "error" in self.do(f"{name}/delete", do="delete", ref=name, force=False):
             self.do(f"{name}/force", do="delete", ref=name, force=True)
         if "id" in answer:
@@ -136,6 +161,85 @@ class Load(Client):
                 undone = self.do(f"{name}/revert", do="revert", ref=trunk, commit=answer["id"])
                 if "id" in undone and random.random() < 0.3:
                     self.do(f"{name}/revert-again", do="revert", ref=trunk, commit=undone["id"])
+
+    def knot(self, steps=30):
+        """Three branches do all that can be done to two samples, and merge every way. The first may be protected."""
+        name = f"{self.run}/knot/{secrets.token_hex(5)}"
+        refs, commits, writes = [f"{name}-{letter}" for letter in "abc"], [], []
+        at = {refs[0]: self.fork(None, refs[0], "admin")}
+        self.seed(at[refs[0]], 1)
+        at |= {ref: self.fork(refs[0], ref, "admin") for ref in refs[1:]}
+        if is_protected := random.random() < 0.4:
+            self.do(f"{name}/protect", do="protect", ref=refs[0])
+        for step in range(steps):
+            (ref, source), dice = random.sample(refs, 2), random.random()
+            if dice < 0.12 and commits:
+                made_on, commit = random.choice(commits[-6:])
+                request = {"do": "revert", "ref": made_on if dice < 0.1 else ref, "commit": commit}
+            elif dice < 0.45 or (is_protected and ref == refs[0]):
+                request = {"do": "merge", "ref": ref, "source": source, "prefer": None}
+            else:  # A write may be a rerun, on any branch.
+                writes.append(random.choice(writes) if writes and dice < 0.6 else any_write(2))
+                request = writes[-1] | at[ref]
+            answer = self.commit(f"{name}/{step}", "writer", **request)
+            if "error" in answer and request["do"] in ("merge", "revert") and random.random() < 0.7:
+                if answer["error"] == "Conflict" and request["do"] == "merge":
+                    request["prefer"] = random.choice(["into", "source"])
+                answer = self.commit(f"{name}/{step}/again", **request)
+            if "id" in answer:
+                commits.append((request["ref"], answer["id"]))
+        for ref in refs[is_protected:]:
+            self.do(f"{ref}/force", do="delete", ref=ref, force=True)
+
+    def audio_job(self):
+        """Imports tens of MB of clips. Its first run is deleted by force beside a collection and a rerun.
+
+        The rerun cuts the same clips into other writes, so the store may think that it has them already.
+        """
+        trunk = self.trunk("audio", 60)
+        name, is_merged = f"{trunk}-{secrets.token_hex(5)}", random.random() < 0.5
+        first = random.randrange(8) + (0 if is_merged else 20)  # No trunk keeps the later blocks alive.
+        blocks = list(range(first, first + random.randint(2, 5)))
+        rows = {"do": "import", "blocks": blocks, "row": FIRST, "replace": False}
+        request = rows | self.fork(trunk, f"{name}-first", "writer")
+        if random.random() < 0.5:
+            self.abandon(f"{name}-first/rows", request)
+        else:
+            self.do(f"{name}-first/rows", "writer", **request)
+        at = self.fork(trunk, name, "writer")
+
+        def drop():
+            time.sleep(random.uniform(0, 0.5))
+            self.do(f"{name}-first/force", do="delete", ref=f"{name}-first", force=True)
+            self.collector()
+
+        with ThreadPoolExecutor(1) as pool:
+            dropped, cut = pool.submit(drop), random.randrange(1, len(blocks))
+            time.sleep(random.uniform(0, 0.5))
+            for part in (blocks[cut:][::-1], blocks[: cut + 1]):
+                self.do(f"{name}/rows{part[0]}-{len(part)}", "writer", **rows | at | {"blocks": part})
+            self.do(
+                f"{name}/keys", "writer", do="attach", blocks=blocks, keys=["a"], value=0, replace=False, **at
+            )
+            if random.random() < 0.5:
+                fix = {"blocks": blocks[:1], "row": {"text": random.randint(1, 9)}, "replace": True}
+                self.do(f"{name}/transcripts", "writer", **rows | at | fix)
+            if is_merged:
+                self.do(f"{name}/merge", do="merge", ref=trunk, source=name, prefer="source")
+            dropped.result()
+        self.read(self.store("reader"), name)
+        self.do(f"{name}/force", do="delete", ref=name, force=True)
+
+    def abandon(self, op, request):
+        """Kills a client in the middle of a write, which nobody sends again."""
+        spawn = multiprocessing.get_context("spawn")
+        began = spawn.Event()
+        client = spawn.Process(target=upload, args=(self.url, self.tokens, self.folder, op, request, began))
+        client.start()
+        if began.wait(PATIENCE):
+            client.join(random.uniform(0.02, 0.5))
+        client.kill()
+        client.join()
 
     def watcher(self):
         """Asks one node for a head, as often as it can."""
@@ -175,7 +279,7 @@ class Load(Client):
         bulk, name = self.trunk("bulk", 40), f"{self.run}/bulk/{secrets.token_hex(5)}"
         create = {"do": "create", "ref": name, "source": None}
         cases = [
-            ("admin", {"do": "import", "ref": bulk, "blocks": [999], "value": 0, "replace": False}),
+            ("admin", {"do": "import", "ref": bulk, "blocks": [999], "row": FIRST, "replace": False}),
             ("admin", {"do": "delete", "ref": bulk, "force": True}),
         ]
         if len(self.tokens) > 1:
@@ -215,6 +319,25 @@ class Load(Client):
 
         self.record("garden", call, ref=name, new=new)
 
+    def deriver(self):
+        """Enriches from a key that is replaced while the function runs, so that its first results are out of date."""
+        name, ids = f"derived-{self.run}/{secrets.token_hex(5)}", [str(n) for n in range(12)]
+        store = self.store(timeout=PATIENCE)
+
+        def call():
+            def derive(rows):
+                branch.attach("in", {"id": ids[::2], "x": [2] * 6}, replace=True, op_id=f"{name}/replace")
+                return {"id": rows["id"], "y": rows["in/x"]}
+
+            branch = store.create_branch(name)
+            branch.import_rows({"id": ids})
+            branch.attach("in", {"id": ids[:-1], "x": [1] * 11})
+            store.enrich(name, "out", ["y"], derive, ["in/x"], batch_size=4)
+            snapshot = store.snapshot(name)
+            return {"found": snapshot.get(ids)["out/y"].to_pylist(), "count": snapshot.count("out/y")}
+
+        self.record("derived", call, expected={"found": [2, 1] * 5 + [2, None], "count": 11})
+
     def collector(self):
         self.record("gc", lambda: self.store().gc() and None)
 
@@ -250,19 +373,18 @@ def process(number, ready, *arguments):
     roles = [(role, rest / load.pace) for role, rest in rests.items()] * 2 + [
         ("trespasser", 2),
         ("gardener", 4),
+        ("deriver", 8),
         ("large_job", 4),
+        ("knot", 1 / load.pace),
     ]
-    roles += [[("collector", 6), ("keeper_of_tokens", 10)], [("archivist", 8)], []][min(number, 2)]
+    roles += [[("collector", 6), ("keeper_of_tokens", 10)], [("archivist", 8), ("audio_job", 2)], []][
+        min(number, 2)
+    ]
     threads = [threading.Thread(target=load.repeat, args=role) for role in roles]
     for thread in threads:
         thread.start()
     for thread in threads:
         thread.join()
-
-
-def events(folder):
-    lines = (line for path in folder.glob("calls-*.jsonl") for line in path.read_text().splitlines())
-    return sorted(map(json.loads, lines), key=lambda event: event["start"])
 
 
 def make_tokens(url, run):
@@ -275,27 +397,25 @@ def make_tokens(url, run):
     return tokens
 
 
-def work(url, folder, seconds, processes=2, pace=1.0, started=lambda: None):
-    """Runs the load, and returns what `conclude` needs."""
+def start(url, folder, seconds, processes=2, pace=1.0):
+    """Starts the load, and returns a function that waits for its end."""
     run = "audit" + secrets.token_hex(3)
-    tokens = make_tokens(url, run)
-    arguments = (url, tokens, folder, run, seconds, pace)
+    arguments = (url, make_tokens(url, run), folder, run, seconds, pace)
     spawn = multiprocessing.get_context("spawn")
     ready = spawn.Barrier(processes + 1, timeout=PATIENCE)
-    children = [
-        spawn.Process(target=process, args=(n, ready, *arguments), daemon=True) for n in range(processes)
-    ]
+    children = [spawn.Process(target=process, args=(n, ready, *arguments)) for n in range(processes)]
     for child in children:
         child.start()
     ready.wait()
-    started()
-    for child in children:
-        child.join()
-    load = Load(*arguments)
-    load.record(
-        "load", lambda: {"error": "Crash"} if any(c.exitcode for c in children) else None, unix=time.time()
-    )
-    return load
+
+    def wait():
+        for child in children:
+            child.join()
+        load, crashed = Load(*arguments), any(child.exitcode for child in children)
+        load.record("load", lambda: {"error": "Crash"} if crashed else None, unix=time.time())
+        return load
+
+    return wait
 
 
 def conclude(load):
@@ -305,12 +425,21 @@ def conclude(load):
         if event["kind"] == "op":
             if event.get("must") != "OpIdReused":
                 requests[event["op"]] = event
-            if event["answer"] != LOST:
+            if event["answer"] != LOST or event.get("abandoned"):
                 answered.add(event["op"])
     store = load.store()
+
+    def settle(event):
+        request = event["request"]
+        if "id" in (answer := load.settle(event["op"], request, event["by"])) and is_held(request["ref"]):
+            load.read(store, answer["id"], family_of(request["ref"]), "scan")
+
+    def is_held(ref):
+        return ref in store.branches()
+
     with ThreadPoolExecutor(8) as pool:
         unsettled = [e for op, e in requests.items() if op not in answered and "must" not in e]
-        list(pool.map(lambda e: load.settle(e["op"], e["request"], e["by"]), unsettled))
+        list(pool.map(settle, unsettled))
         load.collector()
         list(pool.map(lambda op: load.record("result", lambda: store.result(op), op=op), requests))
         refs = load.record("refs", lambda: load.listing(store), last=True).get("refs", {})

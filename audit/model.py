@@ -1,188 +1,308 @@
-"""What a commit must hold, by the rules of docs/concepts.md and docs/undoing.md.
+"""What each commit must hold and count, and when it must be refused. Both sets of checks use this one model.
 
-A state maps cells to their contents. A row's cell is (block,), and a value's is (block, payload, key), since keys
-belong to an id with a given payload.
+Its unit is a block of samples that are always written together. Where the documents leave a question open, or two
+calls overlapped, an operation has several outcomes, and the store may give any of them.
 """
 
-from typing import NamedTuple
+import itertools
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, NamedTuple
 
-from .samples import KEYS, NULL
+from . import cells
+from .cells import EMPTY, Cell, Choose, Content, Moment, value
+from .counts import Counts
+from .states import ROW, Block, Sample, Slot, State, payload_of, shown
 
-
-class Revision(NamedTuple):
-    value: int
-    names: frozenset  # a first value is named by its content, and any other by its op id
-    past: frozenset  # the names of all that it superseded
-
-
-class Removal(NamedTuple):
-    name: str
-    value: int
-    past: frozenset
-
-
-class Cell(NamedTuple):
-    now: Revision | None = None
-    removals: frozenset = frozenset()
+NOTHING = ""  # the id of an empty commit that every model has
+MOST_OUTCOMES = 512
 
 
-class Refused(Exception):
-    """args: the error's name, and for a conflict the cells."""
+class Typed(NamedTuple):
+    """A value of a key whose type varies."""
+
+    type: str
+    value: Hashable
 
 
-EMPTY = Cell()
+@dataclass(frozen=True)
+class Change:
+    """A request. An import gives each block its columns, and an attach its value."""
+
+    kind: str
+    moment: Moment
+    blocks: Mapping[Block, Any] = field(default_factory=dict)
+    keys: Sequence[str] = ()
+    replace: bool = False
+    prefer: str | None = None
 
 
-def value(state, cell):
-    now = state.get(cell, EMPTY).now
-    return now and now.value
+class Rivals(NamedTuple):
+    block: Block
+    key: str  # empty for the row
+    into: Content
+    source: Content
 
 
-def in_sight(state, cell):
-    row = value(state, cell[:1])
-    return row is not None and (len(cell) == 1 or row // 2 == cell[1])
+@dataclass
+class Outcome:
+    error: str | None = None
+    rivals: list[Rivals] | None = None  # of a conflict, unless the documents do not say what it lists
+    state: State = field(default_factory=State)
+    counts: Counts = field(default_factory=Counts)
 
 
-def visible(state):
-    """The values of the cells that a reader sees."""
-    return {c: held.now.value for c, held in state.items() if held.now and in_sight(state, c)}
+class Reverts(NamedTuple):
+    """The reverts of one merge, and of those reverts."""
+
+    commits: frozenset[str]
+    stands: bool | None  # None if that was decided on another branch
 
 
-def scanned(seen):
-    """What samples.summary gives for these visible cells."""
-    blocks, seen = sorted(c[0] for c in seen if len(c) == 1), {c[::2]: v for c, v in seen.items()}
-    return [
-        [b, seen.get((b,)), *(None if seen.get((b, k)) == NULL else seen.get((b, k)) for k in KEYS)]
-        for b in blocks
-    ]
+class Commit(NamedTuple):
+    state: State
+    parents: Sequence[str] = ()
+    reverts: Mapping[str, Reverts] = {}
+    reverted: str | None = None
 
 
-def lineage(revision):
-    return revision.names | revision.past if revision else frozenset()
+def _every(run: Callable[[Choose], Iterator[Outcome]]) -> Iterator[Outcome]:
+    """Runs a function once for each way to answer the questions that it asks."""
+
+    def choose(answers: dict[Hashable, Any], question: Hashable, options: Sequence[Any]) -> Any:
+        if question not in answers:
+            todo.extend(answers | {question: option} for option in options[1:])
+            answers[question] = options[0]
+        return answers[question]
+
+    todo: list[dict[Hashable, Any]] = [{}]
+    while todo:
+        yield from run(partial(choose, todo.pop(0)))
 
 
-def superseded(held, new, op):
-    lifted = {r for r in held.removals if r.value == new}
-    past = lineage(held.now).union(*({r.name} | r.past for r in lifted))
-    past = past.union(*(r.past for r in held.removals if new in r.past))
-    return Cell(Revision(new, frozenset([op if past else new]), past), held.removals - lifted)
+class Draft:
+    """One operation's ruling on each cell that it touches."""
 
+    def __init__(self, before: State, change: Change, choose: Choose, size: Callable[[Block], int]) -> None:
+        self.before, self.change, self.choose, self.size = before, change, choose, size
+        self.samples: dict[Block, Sample] = {}
+        self.rivals: list[Rivals] = []
+        self.is_not_found = self.is_refused = False
+        self.equal = 0
+        self.source: State | None = None
 
-def removed(held, op):
-    return (
-        Cell(None, held.removals | {Removal(f"removal by {op}", held.now.value, lineage(held.now))})
-        if held.now
-        else held
-    )
-
-
-def write(state, cells, new, replace, op):
-    after, clashes = dict(state), []
-    for cell in cells:
-        held = state.get(cell, EMPTY)
-        if held.now and held.now.value == new:
-            if not replace:
-                after[cell] = held._replace(
-                    now=held.now._replace(names=held.now.names | ({new} - held.now.past))
-                )
-        elif not replace and (held.now or any(r.value == new for r in held.removals)):
-            clashes.append(cell)
+    def rule(self, block: Block, slot: Slot, offered: Content, ruling: Callable[[Cell], Cell]) -> None:
+        cell = self.before[block].get(slot, EMPTY)
+        try:
+            ruled = ruling(cell)
+        except cells.Refused:
+            self.rivals.append(Rivals(block, slot.key, value(cell), offered))
+            return
+        if ruled is cell:
+            self.equal += self.size(block)
         else:
-            after[cell] = superseded(held, new, op)
-    if clashes:
-        raise Refused("Conflict", clashes)
-    return after
+            self.samples.setdefault(block, dict(self.before[block]))[slot] = ruled
+
+    def write(self) -> None:
+        change = self.change
+        if change.kind == "detach" and not self.before.held_keys() >= set(change.keys):
+            self.is_not_found = self.choose("is a key with no value not found?", (False, True))
+        for block, given in change.blocks.items():
+            sample = self.before[block]
+            row = sample.get(ROW, EMPTY)
+            if change.kind == "import":
+                self._put(block, ROW, self._row(block, row, given))
+            elif (value(row) is None) if change.kind == "attach" else (row == EMPTY):
+                self.is_not_found = True
+            elif change.kind == "attach":
+                for key in change.keys:
+                    self._put(block, Slot(payload_of(value(row)), key), given)
+            else:
+                for slot in [ROW] if change.kind == "remove" else [s for s in sample if s.key in change.keys]:
+                    self.rule(block, slot, None, lambda cell: cells.remove(cell, value(cell), change.moment))
+
+    def _put(self, block: Block, slot: Slot, new: Content) -> None:
+        self.rule(
+            block, slot, new, lambda cell: cells.write(cell, new, self.change.replace, self.change.moment)
+        )
+
+    def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
+        """A replace changes only the columns that it gives, of the row that is there or was removed."""
+        start: Any = ()
+        if self.change.replace and cell != EMPTY:
+            start = value(cell)
+            if start is None:
+                start = self.choose(("which row was removed?", block), cells.last_removed(cell))
+        return tuple(sorted(column for column in {**dict(start), **given}.items() if column[1] is not None))
+
+    def revert(self, old: State, new: State) -> None:
+        for block in new.differences(old):
+            for slot, cell in new[block].items():
+                before, after = value(old[block].get(slot, EMPTY)), value(cell)
+                if (
+                    slot != ROW
+                    and self._never_had(block)
+                    and self.choose("skip a stranger's keys?", (True, False))
+                ):
+                    continue
+                undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
+                self.rule(block, slot, before, undo)
+
+    def _never_had(self, block: Block) -> bool:
+        return ROW not in self.samples.get(block, self.before[block])
+
+    def merge(self, source: State) -> None:
+        self.source = source
+        for block in source.differences(self.before):
+            for slot, theirs in source[block].items():
+                self.rule(block, slot, value(theirs), partial(self._join, block, slot, theirs))
+
+    def _join(self, block: Block, slot: Slot, theirs: Cell, ours: Cell) -> Cell:
+        if ours.holds(theirs):
+            return ours
+        if not cells.is_contested(ours, theirs, self.choose):
+            return cells.join(ours, theirs, self.change.moment)
+        if not self.change.prefer:
+            raise cells.Refused
+        winner, loser = (ours, theirs) if self.change.prefer == "into" else (theirs, ours)
+        kept = self._kept_row(winner, loser) if slot == ROW else value(winner)
+        if len({side.type for side in (value(ours), value(theirs)) if isinstance(side, Typed)}) > 1:
+            self.is_refused |= self.choose("does prefer refuse rivals of two types?", (False, True))
+        return cells.settle(ours.union(theirs), kept, self.change.moment)
+
+    def _kept_row(self, winner: Cell, loser: Cell) -> Content:
+        """A row that never had a payload does not displace one that has. The documents do not say how not."""
+        ours: Any = value(winner)
+        theirs: Any = value(loser)
+        had_payload = any(payload_of(writing.put.content) is not None for writing in winner.writings)
+        if ours is None or had_payload or payload_of(theirs) is None:
+            return value(winner)
+        way = self.choose("what becomes of a row without a payload?", ("refused", "loses", "corrects"))
+        self.is_refused |= way == "refused"
+        return tuple(sorted((dict(theirs) | dict(ours)).items())) if way == "corrects" else value(loser)
+
+    def _types_clash(self, after: State) -> bool:
+        """A column has one type. Whether hidden values hold it, or those that an attach replaces, is open."""
+
+        def clash(values: Iterator[tuple[Slot, Content]], *given: tuple[str, str]) -> bool:
+            types = {(slot.key, found.type) for slot, found in values if isinstance(found, Typed)}
+            return max(Counter(key for key, _ in types.union(given)).values(), default=0) > 1
+
+        def held(samples: Iterator[Sample]) -> Iterator[tuple[Slot, Content]]:
+            return ((slot, value(cell)) for sample in samples for slot, cell in sample.items())
+
+        change = self.change
+        given = [(key, v.type) for v in change.blocks.values() if isinstance(v, Typed) for key in change.keys]
+        if not given and not any(isinstance(v, Typed) for _, v in held(iter(self.samples.values()))):
+            return False
+        if clash(pair for sample in after.samples() for pair in shown(sample).items()):
+            return True
+        may_clash = clash(held(after.samples())) or clash(held(self.before.samples()), *given)
+        return may_clash and self.choose("do these types clash?", (False, True))
+
+    def outcomes(self) -> Iterator[Outcome]:
+        after = self.before.updated(self.samples)
+        mixes_types = any(
+            isinstance(r.into, Typed) and isinstance(r.source, Typed) and r.into.type != r.source.type
+            for r in self.rivals
+        )
+        types_clash = self._types_clash(after)
+        is_refused = self.is_refused or types_clash
+        if types_clash and self.change.kind == "attach":
+            yield Outcome("InvalidInput")
+        if self.is_not_found:
+            yield Outcome("NotFound")
+        if is_refused or mixes_types:
+            yield Outcome("Conflict")
+        counts = Counts(unchanged=self.equal if self.change.kind in ("import", "attach", "remove") else None)
+        for block, sample in self.samples.items():
+            source = None if self.source is None else self.source[block]
+            counts.add(self.before[block], sample, source, self.size(block))
+        if self.rivals:
+            yield Outcome("Conflict", self.rivals, counts=counts)
+        elif not is_refused and not self.is_not_found:
+            yield Outcome(state=after, counts=counts)
 
 
-def key_cells(state, blocks, keys):
-    if any(value(state, (b,)) is None for b in blocks):
-        raise Refused("NotFound")
-    return [(b, value(state, (b,)) // 2, key) for b in blocks for key in keys]
+class Model:
+    def __init__(self, size: Callable[[Any], int]) -> None:
+        self._size = size
+        self.commits = {NOTHING: Commit(State())}
 
+    def add_root(self, commit: str) -> None:
+        self.commits[commit] = Commit(State())
 
-def remove(state, cells, op):
-    return state | {cell: removed(state[cell], op) for cell in cells if cell in state}
+    def add_subset(self, commit: str, source: str, passes: Callable[[dict[str, Content]], bool]) -> None:
+        whole = self.commits[source].state
+        rows: dict[Block, Any] = {block: shown(whole[block]).get(ROW) for block in whole}
+        kept = {block: whole[block] for block, row in rows.items() if row is not None and passes(dict(row))}
+        self.commits[commit] = Commit(State().updated(kept), (source,), self.commits[source].reverts)
 
+    def add(self, commit: str, parents: Sequence[str], state: State, reverted: str | None = None) -> None:
+        reverts = dict(self.commits[parents[0]].reverts)
+        unknown = Reverts(frozenset(), None)
+        for merge, theirs in self.commits[parents[-1]].reverts.items():
+            if not theirs.commits <= (ours := reverts.get(merge, unknown).commits):
+                reverts[merge] = Reverts(ours | theirs.commits, None)
+        if merge := reverted or "":
+            stands = True
+            while earlier := self.commits[merge].reverted:
+                merge, stands = earlier, not stands
+            known = reverts.get(merge, unknown).commits
+            if len(self.commits[merge].parents) > 1:
+                is_own = reverted in set(self._first_parents(parents[0])) and known <= self._chain(reverted)
+                reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
+        self.commits[commit] = Commit(state, parents, reverts, reverted)
 
-def survives(revision, removals):
-    return revision and not any(
-        r.name not in revision.past and (r.value == revision.value or revision.names & r.past)
-        for r in removals
-    )
+    def _first_parents(self, commit: str) -> Iterator[str]:
+        while parents := self.commits[commit].parents:
+            yield commit
+            commit = parents[0]
 
+    def _chain(self, revert: str | None) -> set[str]:
+        """A revert, the one that it reverted, and so on."""
+        return {revert} | self._chain(self.commits[revert].reverted) if revert else set()
 
-def merge(into, source, prefer, op):
-    after, clashes = dict(into), []
-    for cell in sorted(source, key=len):  # rows first, since they decide which keys are in sight
-        ours, theirs = into.get(cell, EMPTY), source[cell]
-        if ours is theirs:
-            continue
-        removals = ours.removals | theirs.removals
-        x, y = (side.now if survives(side.now, removals) else None for side in (ours, theirs))
-        if not (x and y):
-            now = x or y
-        elif x.value == y.value:
-            past = x.past | y.past
-            now = Revision(x.value, (x.names - y.past) | (y.names - x.past) or x.names | y.names, past)
-        elif bool(x.names & y.past) != bool(y.names & x.past):
-            now = y if x.names & y.past else x
-        elif not prefer and len(cell) > 1 and not in_sight(after, cell):
-            names = x.names - y.past or frozenset([op])
-            now = Revision(x.value, names, (lineage(x) | lineage(y)) - names)
-        elif prefer:
-            now = Revision((y if prefer == "source" else x).value, frozenset([op]), lineage(x) | lineage(y))
-        else:
-            now = x
-            clashes.append(cell)
-        lifted = lineage(now).union(*(r.past for r in removals))
-        after[cell] = Cell(now, frozenset(r for r in removals if r.name not in lifted))
-    if clashes:
-        raise Refused("Conflict", clashes)
-    return after
+    def ancestors(self, commit: str, without: str | None = None) -> set[str]:
+        found, todo = set(), [commit]
+        while todo:
+            if (top := todo.pop()) not in found and top != without:
+                found.add(top)
+                todo += self.commits[top].parents
+        return found
 
+    def _brings_reverted_work(self, head: str, source: str, choose: Choose) -> bool:
+        for merge, (_, stands) in self.commits[head].reverts.items():
+            if stands is False:
+                continue
+            target, merged = self.commits[merge].parents
+            work = self.ancestors(merged) - self.ancestors(target)
+            own = work & self.ancestors(source, without=merge)
+            is_further = merge not in self.ancestors(source) and source not in self.ancestors(head)
+            brought = self.commits[merge].state.has_other_values(self.commits[target].state)
+            if stands and merged in own and (source == merged or (is_further and brought)):
+                return True
+            if (own or source == merged) and choose("is this the reverted work?", (False, True)):
+                return True
+        return False
 
-def revert(state, parent, commit, op):
-    after, clashes = dict(state), []
-    for cell in sorted(commit, key=len):
-        before, made, now = value(parent, cell), value(commit, cell), value(state, cell)
-        if before == made or now == before:
-            continue
-        if now != made:  # as in a merge, a key that is out of sight refuses nothing
-            clashes += [cell] * (len(cell) == 1 or in_sight(after, cell))
-            continue
-        held = removed(state.get(cell, EMPTY), op)
-        if before is not None:
-            held = superseded(held._replace(now=state.get(cell, EMPTY).now), before, op)
-        after[cell] = held
-    if clashes:
-        raise Refused("Conflict", clashes)
-    return after
+    def outcomes(self, change: Change, head: str, other: str | None = None) -> Iterator[Outcome]:
+        """Each answer that a request may get at this head. `other` is the commit that is merged or reverted."""
 
+        def run(choose: Choose) -> Iterator[Outcome]:
+            draft = Draft(self.commits[head].state, change, choose, self._size)
+            if other is None:
+                draft.write()
+            elif change.kind == "revert":
+                reverted = self.commits[other]
+                draft.revert(self.commits[reverted.parents[0]].state, reverted.state)
+            else:
+                draft.merge(self.commits[other].state)
+                draft.is_refused |= self._brings_reverted_work(head, other, choose)
+                if draft.is_refused:
+                    return iter([Outcome("Conflict")])
+            return draft.outcomes()
 
-def subset(state, version):
-    return {
-        c: Cell(held.now)
-        for c, held in state.items()
-        if value(state, c[:1]) == version and in_sight(state, c)
-    }
-
-
-def apply(request, op, state, others):
-    """The state after a request. `others` are a merge's source, or a reverted commit's parent and itself."""
-    match request:
-        case {"do": "import", "blocks": blocks}:
-            return write(state, [(b,) for b in blocks], request["value"], request["replace"], op)
-        case {"do": "attach", "blocks": blocks, "keys": keys}:
-            return write(state, key_cells(state, blocks, keys), request["value"], request["replace"], op)
-        case {"do": "remove", "blocks": blocks}:
-            if any((b,) not in state for b in blocks):
-                raise Refused("NotFound")
-            return remove(state, [(b,) for b in blocks], op)
-        case {"do": "detach", "blocks": blocks, "keys": keys}:
-            if not set(keys) <= {cell[2] for cell in state if len(cell) == 3}:
-                raise Refused("NotFound")  # no such column
-            return remove(state, key_cells(state, blocks, keys), op)
-        case {"do": "merge"}:
-            return merge(state, *others, request["prefer"], op)
-        case {"do": "revert"}:
-            return revert(state, *others, op)
+        return itertools.islice(_every(run), MOST_OUTCOMES)

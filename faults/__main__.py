@@ -1,9 +1,7 @@
-"""The commands: `work` and `check` against any store, and `run` for a whole test on this machine."""
+"""The commands: `work` against any store, and `run` for a whole test on this machine."""
 
 import contextlib
-import secrets
 import sys
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -11,11 +9,10 @@ from typing import Any
 import click
 import msgspec
 
-from faults import network, trial, workers
+from faults import injections, network, trial
 from faults.client import Target
 from faults.clusters import IsolatedCluster, LoopbackCluster
-from faults.report import judge
-from faults.scenarios import Plan
+from faults.loads import Loads, judge
 
 Command = Callable[..., Any]
 FOLDER = click.Path(file_okay=False, path_type=Path)
@@ -36,6 +33,9 @@ def load_options(command: Command) -> Command:
         click.option(
             "--rate", default=33.0, help="Cycles a second into one trunk, beside the contending clients."
         ),
+        click.option(
+            "--audit/--no-audit", "with_audit", default=True, help="Also run the audit's load and checks."
+        ),
         click.option("--seed", default=0),
         click.option("--seconds", default=60.0),
     ):
@@ -52,18 +52,29 @@ def main() -> None:
 @store_options
 @load_options
 @click.option("--record", required=True, type=FOLDER, help="A new folder.")
-def work(store: str, token: str | None, ca_file: str | None, record: Path, **load: Any) -> None:
-    """Put a store under load, and record every request and reply."""
-    plan = Plan(run=secrets.token_hex(4), start=time.monotonic(), **load)
-    killed = workers.work(Target(store, token, ca_file), plan, record)
-    click.echo(f"Recorded run {plan.run} in {record}; killed {killed} workers.")
+@click.option("--settle", default=180.0, help="Seconds after the load within which every node is back.")
+def work(
+    store: str, token: str | None, ca_file: str | None, record: Path, settle: float, **load: Any
+) -> None:
+    """Put a store under load while someone else injects faults, and check the record."""
+    record.mkdir(parents=True)
+    target = Target(store, token, ca_file)
+    with Loads(target, record, **load) as loads:
+        click.echo("LOAD STARTED")
+        loads.wait()
+    click.echo("LOAD ENDED")
+    if not target.is_whole_within(settle):
+        click.echo(f"The store is not whole after {settle} s: {target.status()}")
+    verdict = loads.judge()
+    click.echo(verdict)
+    sys.exit(not verdict.clean)
 
 
 @main.command()
 @store_options
 @click.argument("record", type=FOLDER)
 def check(store: str, token: str | None, ca_file: str | None, record: Path) -> None:
-    """Hold a record, and the store as it is now, to the promises. Run it where the record was made."""
+    """Check a record again, with the store as it is now. Run it where the record was made."""
     verdict = judge(Target(store, token, ca_file), record)
     click.echo(verdict)
     sys.exit(not verdict.clean)
@@ -81,6 +92,8 @@ def run(nodes: int, loopback: bool, only: tuple[str, ...], folder: Path, **load:
         if not network.available():
             raise click.ClickException("this user cannot make network namespaces; try --loopback")
         network.enter()
+        for lacking, package in injections.lacking_tools().items():
+            click.echo(f"Leaving out '{lacking}', which needs {package}.")
     folder.mkdir(parents=True)
     kind = LoopbackCluster if loopback else IsolatedCluster
     with contextlib.closing(kind(folder.resolve() / "cluster", nodes)) as cluster:

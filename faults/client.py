@@ -3,14 +3,16 @@
 import contextlib
 import random
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
 import hedgerow
+from audit.recorder import Recorder
 from faults import enrichment, samples, study
-from faults.record import NO_ANSWER, Recorder, Reply, Request
+from faults.record import NO_ANSWER, Reply, Request
 
 CRASH = "Crash"
 ONE_NODE_TIMEOUT_S = 2.0
@@ -25,6 +27,24 @@ class Target:
 
     def connect(self, **options: float) -> hedgerow.Store:
         return hedgerow.connect(self.url, token=self.token, ca_file=self.ca_file, **options)
+
+    def status(self) -> dict[str, Any]:
+        try:
+            return self.connect(timeout=3).status()
+        except hedgerow.Unavailable as error:
+            return {"nodes": [], "spare_failures": None, "error": str(error)}
+
+    def is_whole_within(self, seconds: float) -> bool:
+        """Waits until every node is up, with all its copies and a current index."""
+        deadline = time.monotonic() + seconds
+        while "://" in self.url:
+            nodes = self.status()["nodes"]
+            if nodes and all(node["up"] and node["whole"] and not node["indexing"] for node in nodes):
+                break
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(0.2)
+        return True
 
     def nodes(self) -> list["Target"]:
         scheme, found, hosts = self.url.partition("://")
@@ -153,13 +173,13 @@ class Client:
 
     def once(self, request: Request, route: int | None = None) -> Reply:
         """Sends a request. The routes below `node_count` go to one node alone, and the others give up early."""
-        number = self._recorder.begin(request, patient=route is None)
+        number = self._recorder.begin(request=request, patient=route is None)
         try:
             answer = _send(self._store if route is None else self._connect(route), request)
         except Exception as error:
             answer = error
         reply = _describe(answer)
-        self._recorder.end(number, reply)
+        self._recorder.end(number, reply=reply)
         return reply
 
     def answers_within(self, request: Request, seconds: float) -> bool:

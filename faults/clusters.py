@@ -17,8 +17,8 @@ from typing import Any
 
 import psutil
 
-import hedgerow
 from faults.client import Target
+from faults.clocks import Clock
 from faults.network import Network, address
 
 HEDGEROW = [sys.executable, "-m", "hedgerow"]
@@ -82,15 +82,9 @@ class Cluster(ABC):
         for node in self.nodes:
             self.stop(node)
 
-    def status(self) -> dict[str, Any]:
-        try:
-            return self.target.connect(timeout=3).status()
-        except hedgerow.Unavailable as error:
-            return {"nodes": [], "spare_failures": None, "error": str(error)}
-
     def wait_until_whole(self) -> None:
         deadline = time.monotonic() + RECOVERY_LIMIT_S
-        while (status := self.status())["spare_failures"] != self.minority:
+        while (status := self.target.status())["spare_failures"] != self.minority:
             if time.monotonic() > deadline:
                 raise Stalled(f"not whole after {RECOVERY_LIMIT_S} s: {status}")
             time.sleep(0.2)
@@ -124,7 +118,7 @@ class Cluster(ABC):
 
     def leader(self) -> int | None:
         """The node that leads the journal, and so queues every merge."""
-        reports = zip(self.nodes, self.status()["nodes"], strict=False)
+        reports = zip(self.nodes, self.target.status()["nodes"], strict=False)
         return next((node for node, report in reports if report["refs_leading"]), None)
 
     def elect(self, node: int) -> bool:
@@ -183,6 +177,7 @@ class IsolatedCluster(Cluster):
         secrets = folder / "secrets"
         self.target = Target(url, (secrets / "admin.token").read_text().strip(), str(secrets / "ca.pem"))
         self._groups: dict[int, int] = {}
+        self._clocks: dict[int, Clock] = {}
         for node in self.nodes:
             disk = self.data(node).parent
             shutil.copytree(secrets, disk.parent / "secrets")
@@ -193,9 +188,14 @@ class IsolatedCluster(Cluster):
 
     def start(self, node: int) -> None:
         command = [*HEDGEROW, "node", str(self.folder / f"node{node}" / "cluster.toml"), address(node)]
+        env = os.environ | (self._clocks[node].environment if node in self._clocks else {})
         with open(self.folder / f"node{node}.log", "ab") as log:
             process = subprocess.Popen(
-                [*self.network.prefix(node), *command], stdout=log, stderr=log, start_new_session=True
+                [*self.network.prefix(node), *command],
+                stdout=log,
+                stderr=log,
+                env=env,
+                start_new_session=True,
             )
         self._groups[node] = process.pid
         threading.Thread(target=process.wait, daemon=True).start()
@@ -208,6 +208,14 @@ class IsolatedCluster(Cluster):
 
     def secrets(self, node: int) -> Path:
         return self.folder / f"node{node}" / "secrets"
+
+    def set_clock(self, node: int, offset_s: int) -> None:
+        """The first time, this restarts the node."""
+        if node not in self._clocks:
+            self._clocks[node] = Clock(self.folder / f"node{node}")
+            self.stop(node)
+            self.start(node)
+        self._clocks[node].set(offset_s)
 
     def resize_disk(self, node: int, size: int) -> bool:
         """Fails if more than that is in use."""

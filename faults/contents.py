@@ -1,13 +1,16 @@
 """Replays every commit in the model, and holds counts, refusals and reads to it."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
-from dataclasses import replace
 from graphlib import TopologicalSorter
+from typing import Any
 
-from faults import model, samples
+from audit.cells import Moment, value
+from audit.model import NOTHING, Change, Model, Outcome
+from audit.states import ROW, State, shown
+from faults import samples
 from faults.history import MOVES, SNAPSHOTS, History, Operation
-from faults.model import Outcome, State
 from faults.record import Block, Reply
 
 LISTED_CONFLICTS = 1000
@@ -15,99 +18,122 @@ CHECKED_SIDES_STEP = 7
 
 
 def check_contents(history: History) -> None:
-    states = _replay(history)
+    model = _replay(history)
     for op in history.reads:
-        if op.request.kind in SNAPSHOTS and op.reply.id in states:
-            _check_read(history, op, states[op.reply.id])
-        elif op.request.kind == "diff" and not op.reply.error:
-            _check_diff(history, op, states)
-        elif op.request.kind == "dry run" and not op.reply.error and states.keys() >= {*op.reply.parents}:
-            outcome = _outcome(history, op, states, *(states[parent] for parent in op.reply.parents))
-            if outcome.conflicts or outcome.was_reverted or outcome.added != op.reply.added:
-                history.blame(5, f"{op} foretold {op.reply.added} added, which a merge would not give")
+        reply = op.reply
+        if op.request.kind in SNAPSHOTS and reply.id and reply.id in model.commits:
+            _check_read(history, op, model.commits[reply.id].state)
+        elif op.request.kind == "diff" and not reply.error:
+            _check_diff(history, op, model)
+        elif op.request.kind == "dry run" and not reply.error:
+            _check_dry_run(history, op, model)
     for op in [*history.operations.values(), *history.reads]:
         if op.request.kind == "result":
             continue
-        if op.reply.error == "NotFound" and not _may_be_missing(history, op, states):
+        if op.reply.error == "NotFound" and not _may_be_missing(history, op, model):
             history.blame(6, f"{op} did not find what was there: {op.reply.message}")
-        if op.reply.error == "Conflict" and not any(_names(op, o) for o in _outcomes(history, op, states)):
+        if op.reply.error == "Conflict" and not any(_names(op, o) for o in _outcomes(history, op, model)):
             history.blame(
                 5,
                 f"{op} named {op.reply.total} conflicts that no state of its refs had: {op.reply.cells[:4]}",
             )
 
 
-def _outcome(history: History, op: Operation, states: dict[str, State], *sides: State) -> Outcome:
-    if op.request.kind in ("merge", "dry run"):
-        return model.merge(sides[0], sides[-1], op.request)
-    if op.request.kind == "revert":
-        reverted = _reverted(history, op)
-        return model.revert(sides[0], states[reverted.parents[0]], states[reverted.id], op.request)
-    return model.write(sides[0], op.request)
-
-
-def _reverted(history: History, op: Operation) -> Reply:
-    return history.commits[op.request.source or ""].reply
+def _change(op: Operation) -> Change:
+    """A row's one variant decides all of its columns."""
+    request = op.request
+    return Change(
+        request.kind,
+        Moment(request.op_id or "", op.start, op.end),
+        {block: {"payload": v} if request.kind == "import" else v for block, v in request.blocks},
+        [f"{request.producer}/{key}" for key in request.keys],
+        request.force,
+        request.prefer,
+    )
 
 
 def _rests_on(op: Operation) -> list[str]:
     return [*op.reply.parents, *([op.request.source or ""] if op.request.kind == "revert" else [])]
 
 
-def _replay(history: History) -> dict[str, State]:
-    states = {
-        line.heads[0]: State(id=line.heads[0])
-        for line in history.lines.values()
-        if line.heads and not line.created.request.source
-    }
+def _misfit(outcome: Outcome, reply: Reply) -> tuple[bool, list[str]]:
+    counts = reply.added, reply.removed, reply.suppressed, reply.unchanged
+    return bool(outcome.error), outcome.counts.errors(*counts)
+
+
+def _best(model: Model, op: Operation) -> Outcome:
+    """Of the outcomes that the model allows, the one that best fits a commit's counts."""
+    return min(model.outcomes(_change(op), *_rests_on(op)), key=lambda outcome: _misfit(outcome, op.reply))
+
+
+def _replay(history: History) -> Model:
+    model = Model(lambda block: block.size)
+    for line in history.lines.values():
+        if line.heads and not line.created.request.source:
+            model.add_root(line.heads[0])
     for commit in TopologicalSorter({id: _rests_on(op) for id, op in history.commits.items()}).static_order():
         op = history.commits.get(commit)
         if op is None:
-            if commit not in states:
+            if commit not in model.commits:
                 history.blame(2, f"no operation returned {commit}, and yet it has children")
             continue
-        reply = op.reply
-        if any(parent not in states for parent in _rests_on(op)):
+        request, reply = op.request, op.reply
+        if any(parent not in model.commits for parent in _rests_on(op)):
             continue
-        outcome = _outcome(history, op, states, *(states[parent] for parent in reply.parents))
-        states[commit] = state = states[reply.parents[0]].updated(outcome, commit)
-        if op.request.kind == "revert":
-            reverted = _reverted(history, op)
-            reverts = {source: by for source, by in state.reverts.items() if by != reverted.id}
-            states[commit] = replace(state, reverts=reverts | dict.fromkeys(reverted.parents[1:], commit))
-        promise = 3 if op.request.kind == "attach" else 5
-        if outcome.conflicts or outcome.is_missing or outcome.was_reverted:
-            history.blame(promise, f"{op} should have been refused: {list(outcome.conflicts)[:4]}")
-        elif reply.added != outcome.added:
-            history.blame(promise, f"{op} added {reply.added}, not {outcome.added}")
-        elif reply.removed != outcome.removed:
-            history.blame(promise, f"{op} removed {reply.removed}, not {outcome.removed}")
-        elif reply.suppressed > outcome.out_of_sight:
-            history.blame(promise, f"{op} suppressed {reply.suppressed}, of only {outcome.out_of_sight}")
-        elif op.request.kind not in ("merge", "revert") and reply.unchanged != outcome.unchanged:
-            history.blame(promise, f"{op} found {reply.unchanged} unchanged, not {outcome.unchanged}")
-        if reply.op_id != op.request.op_id:
+        outcome = _best(model, op)
+        state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
+        model.add(commit, reply.parents, state, request.source if request.kind == "revert" else None)
+        promise = 3 if request.kind == "attach" else 5
+        if outcome.error:
+            history.blame(promise, f"{op} should have been {outcome.error}: {(outcome.rivals or [])[:4]}")
+        elif errors := _misfit(outcome, reply)[1]:
+            history.blame(promise, f"{op} miscounts: {errors}")
+        if reply.op_id != request.op_id:
             history.blame(2, f"{op} got the commit of {reply.op_id}")
-    return states
+    return model
+
+
+def _check_dry_run(history: History, op: Operation, model: Model) -> None:
+    if model.commits.keys() >= {*op.reply.parents} and any(_misfit(_best(model, op), op.reply)):
+        history.blame(5, f"{op} foretold {op.reply}, which a merge would not give")
+
+
+def _variant(key: str, content: Any) -> Any:
+    return content if key else dict(content)["payload"]
+
+
+def _columns(state: State) -> set[tuple[str, int, int]]:
+    counts, sums = Counter[str](), Counter[str]()
+    for block, found in state.scan():
+        for key, content in found.items():
+            counts[key or samples.ROW] += block.size
+            sums[key or samples.ROW] += samples.checksum(block, key or samples.ROW, _variant(key, content))
+    return {(name, count, sums[name] % samples.WORD) for name, count in counts.items()}
 
 
 def _check_read(history: History, op: Operation, state: State) -> None:
     for flaw in op.reply.flaws:
         history.blame(4, f"{op}: {flaw}")
-    if op.reply.rows != state.rows():
-        history.blame(5, f"{op} counted {op.reply.rows} rows in {op.reply.id}, not {state.rows()}")
+    if op.reply.rows != (rows := sum(block.size for block in state if value(state[block][ROW]) is not None)):
+        history.blame(5, f"{op} counted {op.reply.rows} rows in {op.reply.id}, not {rows}")
     elif op.request.kind != "head":
-        for column in {name for name, _, _ in set(op.reply.columns) ^ set(state.columns())}:
+        for column in {name for name, _, _ in set(op.reply.columns) ^ _columns(state)}:
             history.blame(5 if column == samples.ROW else 3, f"{op} read a wrong {column} in {op.reply.id}")
 
 
-def _check_diff(history: History, op: Operation, states: dict[str, State]) -> None:
+def _diff(op: Operation, old: State, new: State) -> Iterator[tuple[str, str, str]]:
+    for block in {*old.differences(new), *new.differences(old)}:
+        before, after = ({slot.key: v for slot, v in shown(side[block]).items()} for side in (old, new))
+        for key in {key for key, _ in before.items() ^ after.items()}:
+            change = "added" if key not in before else "changed" if key in after else "removed"
+            yield from ((change, key or samples.ROW, id) for id in _ids(op, block))
+
+
+def _check_diff(history: History, op: Operation, model: Model) -> None:
     """Both sides are pins, so each has one state."""
-    sides = (_candidates(history, ref, op, states) for ref in (op.request.source or "", op.request.ref))
+    sides = (_candidates(history, ref, op, model) for ref in (op.request.source or "", op.request.ref))
     for old, new in itertools.product(*sides):
-        changes = (
-            (change, column, id) for change, (block, column) in model.diff(old, new) for id in _ids(op, block)
-        )
+        changes = _diff(op, model.commits[old].state, model.commits[new].state)
         if op.reply.columns != (expected := samples.sum_up_changes(changes)):
             history.blame(4, f"{op} found {op.reply.columns}, not {expected}")
 
@@ -118,8 +144,8 @@ def _ids(op: Operation, block: Block) -> dict[str, int]:
     return dict(zip(samples.ids_of(op.request.space, numbers).to_pylist(), numbers.tolist(), strict=True))
 
 
-def _candidates(history: History, ref: str, op: Operation, states: dict[str, State]) -> list[State]:
-    """What a ref can have held during an operation."""
+def _candidates(history: History, ref: str, op: Operation, model: Model) -> list[str]:
+    """The heads that a ref can have had during an operation."""
     line = history.lines.get(ref)
     if line is None:
         heads = [history.pins[ref].reply.id if ref in history.pins else ref]
@@ -127,29 +153,29 @@ def _candidates(history: History, ref: str, op: Operation, states: dict[str, Sta
         window = line.window(op)
         heads = line.heads[window.start : window.stop]
     elif line.created.request.source:
-        return _candidates(history, line.created.request.source, line.created, states)
+        return _candidates(history, line.created.request.source, line.created, model)
     else:
-        return [State()]
-    return [states[head] for head in heads if head in states]
+        return [NOTHING]
+    return [head for head in heads if head in model.commits]
 
 
-def _outcomes(history: History, op: Operation, states: dict[str, State]) -> Iterator[Outcome]:
+def _outcomes(history: History, op: Operation, model: Model) -> Iterator[Outcome]:
     refs = [ref for ref in (op.request.ref, op.request.source) if ref]
-    choices = itertools.product(*(_candidates(history, ref, op, states) for ref in refs))
-    return (_outcome(history, op, states, *choice) for choice in choices)
+    for heads in itertools.product(*(_candidates(history, ref, op, model) for ref in refs)):
+        yield from model.outcomes(_change(op), *heads)
 
 
 def _names(op: Operation, outcome: Outcome) -> bool:
     """Whether a refusal names exactly these conflicts, with the values of both sides."""
-    if outcome.was_reverted:
-        return (op.reply.total, op.reply.cells) == (1, (("", samples.ROW),))
-    if op.reply.total != sum(block.size for block, _ in outcome.conflicts):
+    if outcome.rivals is None:
+        return outcome.error == "Conflict"
+    rivals: list[Any] = outcome.rivals
+    if op.reply.total != sum(block.size for block, *_ in rivals):
         return False
-    cells = {
-        (id, column): (number, variants)
-        for (block, column), variants in outcome.conflicts.items()
-        for id, number in _ids(op, block).items()
-    }
+    cells: dict[tuple[str, str], list[tuple[int, list[int | None]]]] = {}  # An id has keys for each payload.
+    for block, key, *variants in rivals:
+        for id, number in _ids(op, block).items():
+            cells.setdefault((id, key or samples.ROW), []).append((number, variants))
     named = set(op.reply.cells)
     if not (named and named <= cells.keys() and len(named) >= min(len(cells), LISTED_CONFLICTS)):
         return False
@@ -159,20 +185,19 @@ def _names(op: Operation, outcome: Outcome) -> bool:
         pair for pair in zip(op.reply.cells, op.reply.sides, strict=False) if pair[0][1] != samples.ROW
     ]
     for cell, sides in of_keys[::CHECKED_SIDES_STEP]:
-        number, variants = cells[cell]
-        expected = tuple(samples.value_of(cell[1], number, variant) for variant in variants)
-        as_text = tuple(None if value is None else str(value) for value in expected)
-        if sides != expected and not (may_be_text and sides == as_text):
+        expected = [tuple(samples.value_of(cell[1], n, v) for v in variants) for n, variants in cells[cell]]
+        as_text = [tuple(None if value is None else str(value) for value in pair) for pair in expected]
+        if sides not in expected and not (may_be_text and sides in as_text):
             return False
     return True
 
 
-def _may_be_missing(history: History, op: Operation, states: dict[str, State]) -> bool:
+def _may_be_missing(history: History, op: Operation, model: Model) -> bool:
     request = op.request
     needed = [request.source, None if request.kind in ("create", "pin", "ensure") else request.ref]
     if any(_may_be_gone(history, ref, op) for ref in needed if ref):
         return True
-    return request.kind in MOVES and any(outcome.is_missing for outcome in _outcomes(history, op, states))
+    return request.kind in MOVES and any(o.error == "NotFound" for o in _outcomes(history, op, model))
 
 
 def _may_be_gone(history: History, ref: str, op: Operation) -> bool:

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
@@ -14,12 +15,15 @@ from pathlib import Path
 
 import psutil
 
-from faults import files, revisions
-from faults.clusters import DISK_BYTES, Cluster, IsolatedCluster
-from faults.network import CLIENTS
+from faults import clocks, files, revisions
+from faults.clusters import DISK_BYTES, ETCD_PORT_OFFSET, FIRST_PORT, Cluster, IsolatedCluster
+from faults.network import CLIENTS, address
 
 Injection = Callable[..., AbstractContextManager[None]]
 FLIP_EVERY_S = 0.02
+STUTTER_RUN_S, STUTTER_PAUSE_S = 0.03, (0.05, 0.5)
+LOSS_PERCENT = (5, 20, 40)
+CLOCK_ERRORS_S = (5, 600, 86400)
 
 
 @contextmanager
@@ -34,6 +38,34 @@ def pause(cluster: Cluster, node: int, rng: random.Random) -> Iterator[None]:
     cluster.send(node, signal.SIGSTOP)
     yield
     cluster.send(node, signal.SIGCONT)
+
+
+@contextmanager
+def _repeating(strike: Callable[[], None], rest_s: float) -> Iterator[None]:
+    lifted = threading.Event()
+
+    def repeat() -> None:
+        while not lifted.wait(rest_s):
+            strike()
+
+    with ThreadPoolExecutor() as pool:
+        striking = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            lifted.set()
+        striking.result()
+
+
+def stutter(cluster: Cluster, node: int, rng: random.Random) -> AbstractContextManager[None]:
+    """The node runs for a moment between pauses that are too short for others to give it up."""
+    own = random.Random(rng.random())
+
+    def strike() -> None:
+        with pause(cluster, node, own):
+            time.sleep(own.uniform(*STUTTER_PAUSE_S))
+
+    return _repeating(strike, STUTTER_RUN_S)
 
 
 @contextmanager
@@ -60,6 +92,24 @@ def cut(cluster: IsolatedCluster, node: int, rng: random.Random, way: str) -> It
     cluster.network.drop(links, True)
     yield
     cluster.network.drop(links, False)
+
+
+def lossy_link(cluster: IsolatedCluster, node: int, rng: random.Random) -> AbstractContextManager[None]:
+    loss = f"numgen random mod 100 < {rng.choice(LOSS_PERCENT)}"
+    return cluster.network.dropping(*(f"ip {end} {address(node)} {loss}" for end in ("saddr", "daddr")))
+
+
+def mute(cluster: IsolatedCluster, node: int, rng: random.Random) -> AbstractContextManager[None]:
+    """The node takes connections and requests from anyone, and all of its answers are lost."""
+    ports = f"{FIRST_PORT}-{FIRST_PORT + ETCD_PORT_OFFSET}"
+    return cluster.network.dropping(f"ip saddr {address(node)} tcp sport {ports} tcp flags & psh == psh")
+
+
+@contextmanager
+def wrong_clock(cluster: IsolatedCluster, node: int, rng: random.Random) -> Iterator[None]:
+    """It stays wrong, through later faults, until it is set again."""
+    cluster.set_clock(node, rng.choice((-1, 1)) * rng.choice(CLOCK_ERRORS_S))
+    yield
 
 
 @contextmanager
@@ -89,9 +139,19 @@ def wipe(data: Path) -> None:
     shutil.rmtree(data, ignore_errors=True)
 
 
-def put_back(data: Path) -> None:
-    wipe(data)
-    subprocess.run(["cp", "-a", _saved(data), data], check=True)
+def overwrite(folder: Path, source: Path) -> None:
+    wipe(folder)
+    if source.exists():  # A node's folder may have been empty when it was saved.
+        folder.parent.mkdir(exist_ok=True)
+        subprocess.run(["cp", "-a", source, folder], check=True)
+
+
+def put_back(data: Path, part: str = "") -> None:
+    overwrite(data / part, _saved(data) / part)
+
+
+def put_back_journal(data: Path) -> None:
+    put_back(data, "journal")
 
 
 @contextmanager
@@ -111,34 +171,25 @@ def damage(cluster: Cluster, node: int, rng: random.Random, part: str, harm: fil
         yield
 
 
-@contextmanager
-def flip_hot_keys(cluster: Cluster, node: int, rng: random.Random, aim: revisions.Aim) -> Iterator[None]:
+def flip_hot_keys(
+    cluster: Cluster, node: int, rng: random.Random, aim: revisions.Aim
+) -> AbstractContextManager[None]:
     """Keeps flipping under a running member, since a hot key's newest record is soon replaced."""
     keys = b"|".join(rng.sample(revisions.HOT_KEYS, rng.randint(1, len(revisions.HOT_KEYS))))
     flipper = revisions.Flipper(cluster.data(node), keys, aim, random.Random(rng.random()))
-    lifted = threading.Event()
-
-    def keep_flipping() -> None:
-        while not lifted.wait(FLIP_EVERY_S):
-            flipper.strike()
-
-    with ThreadPoolExecutor() as pool:
-        flipping = pool.submit(keep_flipping)
-        try:
-            yield
-        finally:
-            lifted.set()
-        flipping.result()
+    return _repeating(flipper.strike, FLIP_EVERY_S)
 
 
 OUTAGES: dict[str, Injection] = {
     "kill": kill,
     "stop": partial(kill, number=signal.SIGTERM),
     "pause": pause,
+    "stutter": stutter,
     "kill one process": partial(one_process, number=signal.SIGKILL),
     "pause one process": partial(one_process, number=signal.SIGSTOP),
     "empty disk": partial(swap_disk, swap=wipe),
     "old disk": partial(swap_disk, swap=put_back),
+    "old journal": partial(swap_disk, swap=put_back_journal),
 }
 DAMAGE: dict[str, Injection] = {
     **{
@@ -157,4 +208,15 @@ NEED_ISOLATION: dict[str, Injection] = {
     "cut one link": partial(cut, way="one"),
     "lost replies": partial(cut, way="replies"),
     "full disk": full_disk,
+    "lossy link": lossy_link,
+    "mute": mute,
+    "wrong clock": wrong_clock,
 }
+LASTING = {*DAMAGE, "wrong clock"}
+"""These outlast their episode, so they are kept to one minority for a whole run."""
+
+
+def lacking_tools() -> dict[str, str]:
+    """The kinds that this machine cannot make, each with the Debian package that it needs."""
+    lacking = {} if shutil.which("nft") else dict.fromkeys(("lossy link", "mute"), "nftables")
+    return lacking | ({} if clocks.LIBRARY else {"wrong clock": "faketime"})

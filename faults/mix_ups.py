@@ -1,4 +1,4 @@
-"""Faults that give nodes what is not theirs: another store's objects or index, or no refs at all."""
+"""Faults that give nodes what is not theirs: another store's objects, index, journal or disk, or no refs at all."""
 
 import random
 import shutil
@@ -6,11 +6,11 @@ import subprocess
 import sys
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
-from faults.clusters import Cluster, Stalled
-from faults.injections import Injection, kill
+from faults.clusters import Cluster, LoopbackCluster, Stalled
+from faults.injections import Injection, kill, overwrite, wipe
 
 _BESIDE_THE_REFS = ("objects", "index", "repair")
 _WRITE_A_STORE = """
@@ -21,6 +21,10 @@ store.snapshot("main").get(["0"])
 while not list(pathlib.Path(sys.argv[1]).glob("index/*/*.run*")):
     time.sleep(0.05)
 """
+_WRITE_A_ROW = """
+import sys, hedgerow
+hedgerow.connect(sys.argv[1]).create_branch("main").import_rows({"id": ["stranger"]})
+"""
 _writing = threading.Lock()
 
 
@@ -30,6 +34,19 @@ def stranger(cluster: Cluster) -> Path:
         if not (folder := cluster.folder / "stranger").exists():
             subprocess.run([sys.executable, "-c", _WRITE_A_STORE, folder], check=True, timeout=120)
     return folder
+
+
+def strange_node(cluster: Cluster) -> Path:
+    """The disk of another cluster's node."""
+    with _writing:
+        if not (folder := cluster.folder / "strangers").exists():
+            with closing(LoopbackCluster(folder, 3)) as other:
+                write = [sys.executable, "-c", _WRITE_A_ROW, other.target.url]
+                subprocess.run(
+                    write, env={"HEDGEROW_TOKEN": other.target.token or ""}, check=True, timeout=120
+                )
+                (folder / "kept").symlink_to(other.data(1))
+    return (folder / "kept").resolve()
 
 
 def _files(folder: Path) -> dict[Path, int]:
@@ -67,6 +84,30 @@ def other_index(cluster: Cluster, node: int, rng: random.Random) -> Iterator[Non
 
 
 @contextmanager
+def other_journal(cluster: Cluster, node: int, rng: random.Random) -> Iterator[None]:
+    """The node finds another cluster's journal in place of its own, and must mend that by itself."""
+    theirs = strange_node(cluster) / "journal"
+    with kill(cluster, node, rng):
+        overwrite(cluster.data(node) / "journal", theirs)
+        yield
+
+
+@contextmanager
+def other_disk(cluster: Cluster, node: int, rng: random.Random) -> Iterator[None]:
+    theirs, data = strange_node(cluster), cluster.data(node)
+    with kill(cluster, node, rng):
+        data.mkdir(exist_ok=True)
+        own = data.rename(data.with_name(f"disk-of-{node}"))
+        overwrite(data, theirs)
+        with suppress(Stalled):  # It should refuse.
+            cluster.start(node)
+        yield
+        cluster.stop(node)
+        wipe(data)
+        own.rename(data)
+
+
+@contextmanager
 def no_refs(cluster: Cluster) -> Iterator[None]:
     """The stopped nodes run with empty refs beside their objects, and leave to found a cluster. Then they stop."""
 
@@ -95,4 +136,6 @@ def no_refs(cluster: Cluster) -> Iterator[None]:
 MIX_UPS: dict[str, Injection] = {
     "another store's objects": other_objects,
     "another store's index": other_index,
+    "another cluster's journal": other_journal,
+    "another cluster's disk": other_disk,
 }

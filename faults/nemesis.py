@@ -1,4 +1,4 @@
-"""Chooses faults from a seed, and keeps them to a minority of the nodes."""
+"""Chooses faults from a seed, and keeps harm to disks and clocks to a minority of the nodes."""
 
 import contextlib
 import random
@@ -16,6 +16,7 @@ RESTART = "restart all"
 RESTART_WITH_BAD_DISKS = "restart all, bad disks"
 RESTART_WITHOUT_REFS = "restart all, no refs"
 RESTARTS = (RESTART, RESTART_WITH_BAD_DISKS, RESTART_WITHOUT_REFS)
+MAJORITY = "a majority fails"
 WAKE = "wake while others are cut off"
 # Damage to the journal's leader, and then a fault on another node before anything need have noticed it.
 PAIRS = {
@@ -54,14 +55,14 @@ class Nemesis:
     def __init__(self, cluster: Cluster, plan: Plan, only: tuple[str, ...] = ()) -> None:
         self._cluster, self._plan, self._rng = cluster, plan, random.Random(f"nemesis/{plan.seed}")
         self._injections = injections.OUTAGES | injections.DAMAGE | mix_ups.MIX_UPS
-        sequences = list(RESTARTS)
+        sequences = [*RESTARTS, MAJORITY]
         if isinstance(cluster, IsolatedCluster):
-            self._injections |= injections.NEED_ISOLATION
+            lacking = injections.lacking_tools()
+            self._injections |= {k: v for k, v in injections.NEED_ISOLATION.items() if k not in lacking}
             sequences.append(WAKE)
         sequences += [name for name, (_, second) in PAIRS.items() if second in self._injections]
         self._kinds = list(only or [*self._injections, "kill", "pause", *sequences])
         self._deck: list[str] = []
-        # Damage can lie unnoticed, so it is kept to one minority for the whole run.
         self._fragile = self._rng.sample(cluster.nodes, cluster.minority)
         self.episodes: list[Episode] = []
 
@@ -76,7 +77,7 @@ class Nemesis:
                 self._cluster.wait_until_whole()
             finally:
                 episode.end = time.monotonic()
-            for node in {fault.node for fault in episode.faults if fault.kind == "old disk"}:
+            for node in {fault.node for fault in episode.faults if fault.kind in ("old disk", "old journal")}:
                 injections.save_disk(self._cluster.data(node))
 
     def _strike(self, episode: Episode) -> None:
@@ -89,6 +90,8 @@ class Nemesis:
             kind = "pause"  # The load would end first, and a gap between merges means nothing without it.
         if kind == WAKE:
             return self._wake_while_cut(episode)
+        if kind == MAJORITY:
+            return self._fail_majority(episode)
         if kind in PAIRS:
             return self._pair(episode, kind)
         alone = rng.random() < 0.5
@@ -122,12 +125,12 @@ class Nemesis:
         kinds = [
             k
             for k in self._kinds
-            if k in self._injections and (node in self._fragile or k not in injections.DAMAGE)
+            if k in self._injections and (node in self._fragile or k not in injections.LASTING)
         ]
         return [Fault(self._rng.choice(kinds), node) for _ in range(self._rng.randint(2, most)) if kinds]
 
     def _aim(self, kind: str) -> Fault:
-        if kind in injections.DAMAGE:
+        if kind in injections.LASTING:
             return Fault(kind, self._rng.choice(self._fragile))
         aim, anyone = (
             self._rng.choice(("any", "leader", "both leaders")),
@@ -167,6 +170,16 @@ class Nemesis:
                     time.sleep(rng.uniform(*SHORT_HOLD_S))
                 time.sleep(rng.uniform(*HOLD_S))
 
+    def _fail_majority(self, episode: Episode) -> None:
+        rng, episode.name = self._rng, MAJORITY
+        kinds = [
+            kind for kind in ("kill", "pause", "cut from all", "cut from peers") if kind in self._injections
+        ]
+        with contextlib.ExitStack() as faults:
+            for node in rng.sample(self._cluster.nodes, self._cluster.minority + 1):
+                faults.enter_context(self._holding(episode, Fault(rng.choice(kinds), node), rng))
+            time.sleep(rng.uniform(*rng.choice((SHORT_HOLD_S, HOLD_S))))
+
     def _wake_while_cut(self, episode: Episode) -> None:
         """A node falls far behind, and a majority needs it from the moment that it wakes."""
         rng, cluster, episode.name = self._rng, self._cluster, WAKE
@@ -196,7 +209,8 @@ class Nemesis:
         cluster.close()
         if kind == RESTART_WITH_BAD_DISKS:
             for node in self._fragile:
-                self._rng.choice((injections.wipe, injections.put_back))(cluster.data(node))
+                spoil = self._rng.choice((injections.wipe, injections.put_back, injections.put_back_journal))
+                spoil(cluster.data(node))
         if kind == RESTART_WITHOUT_REFS:
             with mix_ups.no_refs(cluster):
                 time.sleep(HOLD_S[0])

@@ -1,8 +1,11 @@
 """A private network: each node in its own namespace, and the clients in this one, around a router that can drop."""
 
+import itertools
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 CLIENTS = 0
 INSIDE = "FAULTS_IN_NAMESPACE"
@@ -58,7 +61,7 @@ class Network:
     """Place 0 is the clients', and the nodes' count from 1."""
 
     def __init__(self, nodes: int) -> None:
-        self._router = _new_namespace()
+        self._router, self._tables = _new_namespace(), itertools.count()
         self._places = [os.getpid(), *(_new_namespace() for _ in range(nodes))]
         subprocess.run(
             [*_inside(self._router), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"], check=True
@@ -87,3 +90,14 @@ class Network:
         """Starts or stops silently losing all that is sent along each (from, to)."""
         verb = "add" if dropping else "del"
         _ip(self._router, *(f"rule {verb} from {address(a)} to {address(b)} blackhole" for a, b in links))
+
+    @contextmanager
+    def dropping(self, *matches: str) -> Iterator[None]:
+        """Silently loses the packets that match, in the words of nftables."""
+        table, nft = f"table ip fault{next(self._tables)}", [*_inside(self._router), "nft"]
+        rules = "".join(f"{match} drop; " for match in matches)
+        subprocess.run(
+            [*nft, f"{table} {{ chain c {{ type filter hook forward priority 0; {rules}}}; }}"], check=True
+        )
+        yield
+        subprocess.run([*nft, f"delete {table}"], check=True)

@@ -1,12 +1,11 @@
-"""What clients sent and got back, with times, in files that outlive a killed client."""
+"""What clients sent and got back, with times."""
 
-import itertools
-import os
-import time
 from pathlib import Path
 from typing import Literal
 
 import msgspec
+
+from audit import recorder
 
 Kind = Literal[
     "create", "import", "attach", "merge", "pin", "delete", "remove", "detach", "revert",
@@ -75,10 +74,7 @@ class Reply(msgspec.Struct, frozen=True, omit_defaults=True, repr_omit_defaults=
 
 
 class Call(msgspec.Struct, omit_defaults=True):
-    """A line of a record. Each call has two: one as it starts, and one with the reply alone."""
-
-    number: int
-    request: Request = Request("head")
+    request: Request
     start: float = 0.0
     end: float = 0.0
     reply: Reply | None = None
@@ -94,41 +90,12 @@ def space_of(ref: str) -> str:
     return "/".join(ref.split("/")[:2])
 
 
-class Recorder:
-    """Appends one process's calls to a file. Times are this machine's monotonic clock."""
-
-    def __init__(self, path: Path) -> None:
-        self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND)
-        self._numbers = itertools.count()
-
-    def begin(self, request: Request, patient: bool) -> int:
-        number = next(self._numbers)
-        self._write(Call(number, request, start=time.monotonic(), patient=patient))
-        return number
-
-    def end(self, number: int, reply: Reply) -> None:
-        self._write(Call(number, end=time.monotonic(), reply=reply))
-
-    def close(self) -> None:
-        os.close(self._file)
-
-    def _write(self, line: Call) -> None:
-        os.write(self._file, msgspec.json.encode(line) + b"\n")
-
-
-def load_file(path: Path) -> list[Call]:
-    calls: dict[int, Call] = {}
-    decoder = msgspec.json.Decoder(Call)
-    for text in path.read_bytes().split(b"\n")[:-1]:  # A killed writer may leave half a line.
-        line = decoder.decode(text)
-        call = calls.setdefault(line.number, line)
-        call.end, call.reply = line.end, line.reply
-    return list(calls.values())
+def load_files(*paths: Path) -> list[Call]:
+    return msgspec.convert(recorder.read(*paths), list[Call])
 
 
 def load(folder: Path) -> list[Call]:
-    calls = [call for path in folder.glob("*.calls") for call in load_file(path)]
-    return sorted(calls, key=lambda call: call.start)
+    return load_files(*folder.glob("*.calls"))
 
 
 def unanswered(calls: list[Call]) -> list[Request]:

@@ -7,9 +7,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from faults import record
-from faults.audit import audit
 from faults.checks import check
 from faults.client import Target
+from faults.inquest import inquire
 from faults.record import Call
 
 SHOWN = 20
@@ -53,9 +53,9 @@ class Verdict:
 
 
 def judge(target: Target, folder: Path) -> Verdict:
-    """Audits the store that a record was made from, which must be idle with every node up, and checks it all."""
+    """Questions the store that a record was made from, which must be idle with every node up, and checks it all."""
     try:
-        violations = audit(target, folder)
+        violations = inquire(target, folder)
     except TimeoutError as error:
         violations = [f"promise 1: {error}"]
     calls = record.load(folder)

@@ -2,20 +2,17 @@
 
 import itertools
 import math
-import secrets
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from faults import workers
 from faults.clusters import Cluster, Stalled
-from faults.nemesis import PAIRS, Episode, Nemesis
-from faults.report import Verdict, judge
-from faults.scenarios import Plan
+from faults.loads import Loads
+from faults.nemesis import MAJORITY, PAIRS, Episode, Nemesis
+from faults.report import Verdict
 
 GAP_LIMIT_S = 3.0
 WARM_UP_S = 3.0
@@ -41,7 +38,9 @@ class Summary(msgspec.Struct):
         return [
             kind
             for kind, gaps in self.gaps.items()
-            if kind not in (SEVERAL, *PAIRS) and not kind.startswith("restart") and max(gaps) > GAP_LIMIT_S
+            if kind not in (SEVERAL, MAJORITY, *PAIRS)
+            and not kind.startswith("restart")
+            and max(gaps) > GAP_LIMIT_S
         ]
 
     def __str__(self) -> str:
@@ -91,22 +90,22 @@ def _summarise(episodes: list[Episode], verdict: Verdict, stalls: list[str]) -> 
     return Summary(dict(faults), dict(aims), dict(longest), len(verdict.calls), failures)
 
 
-def run(cluster: Cluster, folder: Path, only: tuple[str, ...], **load: Any) -> tuple[Verdict, Summary]:
+def run(
+    cluster: Cluster, folder: Path, only: tuple[str, ...], with_audit: bool, **load: Any
+) -> tuple[Verdict, Summary]:
     stalls = []
     cluster.wait_until_whole()
-    plan = Plan(run=secrets.token_hex(4), start=time.monotonic(), **load)
-    nemesis = Nemesis(cluster, plan, only)
-    with ThreadPoolExecutor() as pool:
-        load_done = pool.submit(workers.work, cluster.target, plan, folder / "record")
+    with Loads(cluster.target, folder / "record", with_audit, **load) as loads:
+        nemesis = Nemesis(cluster, loads.plan, only)
         time.sleep(WARM_UP_S)
-        for step in (nemesis.run, load_done.result):
+        for step in (nemesis.run, loads.wait):
             try:
                 step()
             except (Stalled, TimeoutError) as error:
                 stalls.append(str(error))
             timeline = {"unix_minus_monotonic": time.time() - time.monotonic(), "episodes": nemesis.episodes}
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
-    verdict = judge(cluster.target, folder / "record")
+    verdict = loads.judge()
     summary = _summarise(nemesis.episodes, verdict, stalls)
     (folder / "summary.json").write_bytes(msgspec.json.encode(summary))
     return verdict, summary

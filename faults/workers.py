@@ -9,9 +9,10 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any
 
+from audit.recorder import Recorder
 from faults import record, scattered, scenarios
 from faults.client import Client, Target
-from faults.record import Recorder, Request
+from faults.record import Request
 from faults.scenarios import Actor, Contender, Plan
 
 CYCLE_PERIOD_S = 1.0
@@ -44,9 +45,9 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
             jobs += [pool.submit(scenarios.watch, next(actors)) for _ in range(client.node_count)]
             jobs.append(pool.submit(scenarios.collect, next(actors)))
         for path in folder.glob(f"worker{predecessor}.calls"):
-            # Some are left for the audit, so that they lie unresolved through later faults and collections.
+            # Some are left for the inquest, so that they lie unresolved through later faults and collections.
             jobs += [
-                pool.submit(client.insist, lost) for lost in record.unanswered(record.load_file(path))[::2]
+                pool.submit(client.insist, lost) for lost in record.unanswered(record.load_files(path))[::2]
             ]
         for job in jobs:
             job.result()

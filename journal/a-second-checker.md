@@ -29,6 +29,46 @@ No run lost an acknowledged write, duplicated a row or changed a pin. With sever
 3. The manual misdescribed [rival keys of a removed row](undo.md#rival-keys-of-a-removed-row), and a review of that found a missing count.
 4. A value of a removed row was renamed when a rival came, so its later replacement was dropped. Both of our own models had the same mistake.
 
-## What it does not check
+## The model, written again from the laws
 
-`unchanged`, `suppressed`, diffs and histories; S3, an existing etcd, zones of several machines, upgrades and parked refs; full disks; and writes of over 15,000 rows.
+The first model had drifted toward the engine, and agreed with it where 0.4.0 mixed rivals and dropped keys. A model that had read neither the engine, nor
+the earlier models, wrote a new one from the eight laws, the API and a small reference model of one cell. The engine's new rules came from that same reference, so
+a mistake in the reference would be in both. After its first version, the author saw the engine's authors' notes on how they read five open points.
+The fault test's own model was deleted, and its checks use this one: two models of one set of laws had doubled the work, and made the same mistakes.
+
+| question | chosen | why not the other |
+| --- | --- | --- |
+| What the documents leave open | The model asks a question, and is run once for each answer. The checker follows the outcome that fits the commit's counts and scan. | Copying the store's answer is how the first model lost its independence. Skipping such commits would leave all their descendants unchecked. |
+| "Written later, in the journal's order" | The times of the two calls. If they overlap, either order passes. | A commit's time comes from the cluster's clocks, which the faults falsify. |
+| Counts | Exact for what shows. For hidden values, a least and a most. | Law 5 says that they count, and not always under which name. |
+| Load | Knots: three branches and two samples, with three values. | The old contested jobs gave each replace a fresh value, so no replace ever restored what was removed, or had a twin. |
+
+It was first run on 0.4.0's rules, to see that it can fail: 49 of 60 knots did. Of those, 33 were false alarms or doubtful, of the second and third kinds below. The other 16 included late work, replaces that dropped columns, and hidden values that went uncounted.
+
+### What it found in the new rules
+
+1. A revert that found nothing left to undo did not bar its merge's source once that had further commits. The rows stayed out, uncounted.
+2. The fix of that went too far. Reverting a merge that had brought nothing then barred every branch that was forked before it.
+3. A plain writer could land a removal on a protected branch, and supersede its value, by detaching and reverting on a fork first.
+4. A branch's own work, coming back through another's merge after it was undone, counted as suppressed.
+
+### Each change to the model after it met the store
+
+| it demanded | why that was wrong |
+| --- | --- |
+| That an attach of a clashing type is a `Conflict` | The documents say only that it is refused by name and writes nothing. `InvalidInput` passes too. |
+| That detaching a key with no value succeeds | `NotFound` is documented for "no such column". Both pass. |
+| A refusal of further commits after the revert of a merge that changed no value | The API speaks of "that work", and there was none. Both pass. |
+| That a subset's schema has no key without a value | Misread: "a subset keeps its source's columns". |
+| That a branch's own work, coming back after it undid it, is not counted as suppressed | The manual says that a merge may store a value again (`rewritten_by`), and nothing says that this is not "brought". Both pass, though none would be plainer. |
+| That a replace starts from the latest of several removed rows | The API says "a removed row". The store may take the one that this branch removed itself. Either passes. |
+| That reverting a commit which the branch never had restores keys of a row which it never had | The documents are silent, and "keys belong to their row". Both pass. |
+
+## One rig
+
+The audit had its own cluster, faults and recorder. They are gone, and `faults/` runs both loads at once. It gained what only the audit had: wrong clocks, lossy links,
+a node that connects and never answers, a stuttering node, an old or foreign journal, a foreign disk, and the failure of a majority. The audit gained TLS, full disks, aimed faults and a record that outlives a killed client.
+We kept the rig with a namespace for each node, since the other told nodes apart by a group id on loopback, which needs root and has no TLS.
+A node runs under libfaketime only from its first wrong clock on, so that the other gaps are timed without it.
+
+[Its page](../audit/README.md#what-neither-checks) lists what is not checked.

@@ -58,7 +58,7 @@ def changed_digest(events):
 
 def dropped_key(events):
     cells = (cell for e in answers(events, "read", "cells") for cell in e["answer"]["cells"])
-    next(cell for cell in cells if cell[2] is not None)[2] = None
+    next(cell for cell in cells if cell[4] is not None)[4] = None
 
 
 def dropped_row(events):
@@ -67,6 +67,15 @@ def dropped_row(events):
 
 def wrong_count(events):
     everywhere(events, merge(events)["op"], added=-1)
+
+
+def wrong_suppressed(events):
+    everywhere(events, merge(events)["op"], suppressed=10**6)
+
+
+def lost_audio(events):
+    read = next(e for e in answers(events, "read", "cells") if e["family"].startswith("audio"))
+    read["answer"]["cells"][0][1] = None
 
 
 def false_conflict(events):
@@ -92,6 +101,10 @@ def enriched_twice(events):
     events.append(garden | {"answer": {"rows": [[row[0], 1, 1] for row in garden["answer"]["rows"]]}})
 
 
+def stale_result(events):
+    answers(events, "derived", "found")[0]["answer"]["found"][0] = 1
+
+
 def orphans(events):
     answers(events, "check", "report")[0]["answer"]["report"]["orphaned"] = 1
 
@@ -105,11 +118,14 @@ LIES = {
     dropped_key: "contents",
     dropped_row: "contents",
     wrong_count: "counts",
+    wrong_suppressed: "counts",
+    lost_audio: "contents",
     false_conflict: "merges",
     forbidden_write: "access",
     torn_backup: "backups",
     short_log: "durability",
     enriched_twice: "enrich",
+    stale_result: "enrich",
     orphans: "garbage",
 }
 
@@ -118,7 +134,14 @@ def test_a_real_record_is_clean_and_every_lie_in_it_is_caught(tmp_path):
     random.seed(1)
     clients = load.Load(str(tmp_path / "store"), {"admin": None}, tmp_path, "run", seconds=0, pace=1)
     clients.start()
-    for role in ["contested_job", "bulk_job", "researcher"] * 12 + ["trespasser", "gardener", "archivist"]:
+    for role in ["contested_job", "bulk_job", "researcher"] * 12 + [
+        "knot",
+        "audio_job",
+        "trespasser",
+        "gardener",
+        "deriver",
+        "archivist",
+    ]:
         clients.repeat(role, rest=0)
     load.conclude(clients)
     events = load.events(tmp_path)
@@ -128,7 +151,7 @@ def test_a_real_record_is_clean_and_every_lie_in_it_is_caught(tmp_path):
         assert promise in {name for name, _ in Checker(planted).run()}, lie.__name__
 
 
-ROWS = samples.rows("bulk", [0], 0).append_column("p/a", samples.values("bulk", [0], ["a"], 5)["a"])
+ROWS = samples.rows("bulk", [0], load.FIRST).append_column("p/a", samples.values("bulk", [0], ["a"], 5)["a"])
 
 
 @pytest.mark.parametrize(
@@ -137,9 +160,9 @@ ROWS = samples.rows("bulk", [0], 0).append_column("p/a", samples.values("bulk", 
         (pa.concat_tables([ROWS[:99], ROWS[:1]]), "a duplicated row"),
         (ROWS[1:], "a part of a block"),
         (ROWS.set_column(1, "payload", ROWS["payload"][::-1]), "a wrong payload"),
-        (ROWS.set_column(3, "p/a", ROWS["p/a"][::-1]), "another row's a"),
+        (ROWS.set_column(4, "p/a", ROWS["p/a"][::-1]), "another row's a"),
     ],
 )
 def test_a_reader_notices_a_wrong_table(table, complaint):
-    assert samples.summary("bulk", ROWS) == {"cells": [[0, 0, 5, None]], "bad": []}
+    assert samples.summary("bulk", ROWS) == {"cells": [[0, 0, 0, 0, 5, None, None]], "bad": []}
     assert complaint in samples.summary("bulk", table)["bad"]

@@ -9,11 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 import hedgerow
-from faults import audit, record, samples, scattered
+from audit.recorder import Recorder
+from faults import inquest, record, samples, scattered
 from faults.checks import check
 from faults.client import Client, Target
 from faults.nemesis import Episode
-from faults.record import Block, Recorder, Request
+from faults.record import Block, Request
 from faults.report import judge
 from faults.scenarios import Actor, Plan
 from faults.trial import _longest_gaps
@@ -408,7 +409,7 @@ def test_scattered_values_are_read_from_bundles_and_a_wrong_one_is_caught(
 def test_a_collection_that_never_ends_is_caught(tmp_path, monkeypatch):
     play(tmp_path)
     judged = threading.Event()
-    monkeypatch.setattr(audit, "GC_LIMIT_S", 0)
+    monkeypatch.setattr(inquest, "GC_LIMIT_S", 0)
     monkeypatch.setattr(hedgerow.Store, "gc", lambda store: judged.wait())
     violations = verdict(tmp_path).violations
     judged.set()

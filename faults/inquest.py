@@ -5,9 +5,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from audit.recorder import Recorder
 from faults import record
 from faults.client import Client, Target
-from faults.record import Recorder, Request
+from faults.record import Request
 
 THREADS = 16
 REPLAYS = 500
@@ -17,11 +18,11 @@ REPAIR_LIMIT_S = 60.0
 GC_LIMIT_S = 120.0
 
 
-def audit(target: Target, folder: Path) -> list[str]:
+def inquire(target: Target, folder: Path) -> list[str]:
     """Returns a violation for each thing that the store did not answer."""
     calls = record.load(folder)
     run = calls[0].request.ref.split("/")[0]
-    recorder = Recorder(folder / f"audit{time.time_ns()}.calls")
+    recorder = Recorder(folder / f"inquest{time.time_ns()}.calls")
     client = Client(target, recorder, NODE_TIMEOUT_S)
     originals: dict[str | None, Request] = {}
     for call in calls:

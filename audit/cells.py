@@ -1,0 +1,175 @@
+"""The laws for one cell: a row, or one key of an id and a payload. No ruling here knows whether the cell shows.
+
+A cell is a set of revisions, and a merge is their union. A revision is its own name, so equal work is one revision.
+"""
+
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
+
+Content = Hashable
+Choose = Callable[[Hashable, Sequence[Any]], Any]
+"""Picks an answer to a question that the documents, or the record's times, leave open."""
+
+
+class Moment(NamedTuple):
+    """An operation, which took its place in the journal at some time between these two."""
+
+    op: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True, eq=False)
+class Put:
+    content: Content
+    over: frozenset["Put | Cut"]  # It supersedes these puts, and suspends these cuts while it stands.
+    is_first: bool
+
+
+@dataclass(frozen=True)
+class Cut:
+    """A removal, of these names and of their content under any other."""
+
+    content: Content
+    over: frozenset[Put]
+    moment: Moment
+
+
+class Writing(NamedTuple):
+    """One occasion on which a put was made, or may have been stored again by a merge."""
+
+    put: Put
+    moment: Moment
+    how: str  # "write", "revert", "prefer" or "merge"
+
+
+class Cell(NamedTuple):
+    writings: frozenset[Writing] = frozenset()
+    cuts: frozenset[Cut] = frozenset()
+    removed: frozenset[Content] = frozenset()  # last on this branch, or on one that was merged since
+
+    def union(self, other: "Cell") -> "Cell":
+        return Cell(self.writings | other.writings, self.cuts | other.cuts, self.removed | other.removed)
+
+    def holds(self, other: "Cell") -> bool:
+        return other.writings <= self.writings and other.cuts <= self.cuts
+
+
+class Refused(Exception):
+    """The cell is in conflict."""
+
+
+EMPTY = Cell()
+_named = cache(Put)
+
+
+@lru_cache(2**16)
+def _live(cell: Cell) -> frozenset[Put]:
+    puts = frozenset(writing.put for writing in cell.writings)
+    return puts.difference(*(put.over for put in puts), *(cut.over for cut in cell.cuts))
+
+
+def names(cell: Cell, content: Content) -> frozenset[Put]:
+    return frozenset(put for put in _live(cell) if put.content == content)
+
+
+def in_force(cell: Cell, content: Content) -> set[Cut]:
+    """Law 3: a restore suspends a removal only while it stands."""
+    cuts = {cut for cut in cell.cuts if cut.content == content}
+    return cuts.difference(*(put.over for put in names(cell, content)))
+
+
+@lru_cache(2**16)
+def standing(cell: Cell) -> frozenset[Content]:
+    return frozenset(put.content for put in _live(cell) if not in_force(cell, put.content))
+
+
+def value(cell: Cell) -> Content:
+    return next(iter(standing(cell)), None)
+
+
+def last_removed(cell: Cell) -> list[Content]:
+    """What an empty cell may have held last. After a merge of removals there are several."""
+    return sorted(cell.removed | {put.content for put in _live(cell)}, key=repr) or [()]
+
+
+def remove(cell: Cell, content: Content, moment: Moment) -> Cell:
+    if content is None:
+        return cell
+    return Cell(cell.writings, cell.cuts | {Cut(content, names(cell, content), moment)}, frozenset([content]))
+
+
+def put(cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool = False) -> Cell:
+    """Law 4: it is named by its content and what it supersedes."""
+    over: set[Put | Cut] = {writing.put for writing in cell.writings if writing.put.content == content}
+    over.update(cut for cut in cell.cuts if cut.content == content)
+    over.update(*(names(cell, rival) for rival in standing(cell)))
+    made = _named(content, frozenset(over), not over and (is_plain or cell == EMPTY))
+    return Cell(cell.writings | {Writing(made, moment, how)}, cell.cuts)
+
+
+def write(cell: Cell, content: Content, replace: bool, moment: Moment) -> Cell:
+    if value(cell) == content:
+        return cell
+    if not replace and (standing(cell) or in_force(cell, content)):
+        raise Refused
+    return put(cell, content, moment, "write", is_plain=not replace)
+
+
+def revert(cell: Cell, before: Content, after: Content, moment: Moment) -> Cell:
+    if before == after or value(cell) == before:
+        return cell
+    if value(cell) != after:
+        raise Refused
+    cell = remove(cell, after, moment)
+    return cell if before is None else put(cell, before, moment, "revert")
+
+
+def _is_late(writing: Writing, cut: Cut, choose: Choose) -> bool:
+    wrote, removed = writing.moment, cut.moment
+    if writing.how == "merge" or cut in writing.put.over or wrote.end < removed.start:
+        return False
+    if writing.how != "write" and not choose(("does this write?", writing.how), (True, False)):
+        return False
+    return removed.end < wrote.start or choose(("which came later?", wrote, removed), (True, False))
+
+
+def _late_work(cell: Cell, name: Put, cut: Cut, choose: Choose) -> Iterator[bool]:
+    return (_is_late(writing, cut, choose) for writing in cell.writings if writing.put is name)
+
+
+def _loses_late_work(side: Cell, other: Cell, both: Cell, choose: Choose) -> bool:
+    """Work that the other side has left out before is not new to it, and nor is a rerun of that work."""
+    return any(
+        any(_late_work(side, name, cut, choose)) and not any(_late_work(other, name, cut, choose))
+        for cut in in_force(both, value(side))
+        for name in names(side, value(side))
+    )
+
+
+def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
+    both = ours.union(theirs)
+    return (
+        len(standing(both)) > 1
+        or not standing(both) <= {value(ours), value(theirs)}
+        or _loses_late_work(ours, theirs, both, choose)
+        or _loses_late_work(theirs, ours, both, choose)
+    )
+
+
+def join(ours: Cell, theirs: Cell, moment: Moment) -> Cell:
+    both = ours.union(theirs)
+    if (_live(both), both.cuts) == (_live(ours), ours.cuts):
+        return both
+    return both.union(Cell(frozenset(Writing(name, moment, "merge") for name in _live(both))))
+
+
+def settle(both: Cell, winner: Content, moment: Moment) -> Cell:
+    """What `prefer` makes of a contested cell."""
+    if winner is not None:
+        return both if standing(both) == {winner} else put(both, winner, moment, "prefer")
+    for content in standing(both):
+        both = remove(both, content, moment)
+    return both

@@ -1,0 +1,67 @@
+"""Law 5: what a commit must count, and whether a protected branch takes it from a plain writer."""
+
+from dataclasses import dataclass
+
+from .cells import EMPTY, Cell, in_force, value
+from .states import Sample, shown
+
+
+@dataclass
+class Counts:
+    added: int = 0
+    removed: int = 0
+    suppressed: int = 0
+    unchanged: int | None = None
+    hidden: int = (
+        0  # values replaced or restored out of sight, which count under any of the first three names
+    )
+    unneeded: int = 0  # what else a merge brought that does not show, which may count as suppressed
+    needs_right: bool = False
+    may_need_right: bool = False  # It supersedes, though nothing that the branch has.
+
+    def add(self, before: Sample, after: Sample, source: Sample | None, size: int) -> None:
+        showed, shows = shown(before), shown(after)
+        for slot, cell in after.items():
+            earlier = before.get(slot, EMPTY)
+            old, new = value(earlier), value(cell)
+            arrives_hidden = new is not None and new != old and slot not in shows
+            if slot in shows:
+                self.added += size * (showed.get(slot) != new)
+            elif slot in showed or (old is not None and new is None):
+                self.removed += size
+                self.unneeded += size * arrives_hidden
+            elif arrives_hidden and source is not None and old is None:
+                self.suppressed += size
+            elif arrives_hidden:
+                self.hidden += size
+            if source is not None:
+                self._add_left_out(earlier, source.get(slot, EMPTY), cell, slot in shows, size)
+            brought = cell.writings - earlier.writings
+            is_restored = new != old and bool(in_force(earlier, new))
+            self.needs_right |= old not in (None, new) or cell.cuts != earlier.cuts or is_restored
+            self.may_need_right |= any(writing.put.over for writing in brought if writing.how != "merge")
+
+    def _add_left_out(self, ours: Cell, theirs: Cell, both: Cell, shows: bool, size: int) -> None:
+        brought = theirs.writings - ours.writings
+        written = {writing.put.content for writing in brought if writing.how != "merge"}
+        for content in {writing.put.content for writing in brought}:
+            if content == value(theirs) and content in written and in_force(both, content):
+                self.suppressed += size
+            elif content != value(both) or (not shows and content == value(ours)):
+                self.unneeded += size * (not shows or bool(in_force(both, content)))
+
+    def errors(self, added: int, removed: int, suppressed: int, unchanged: int) -> list[str]:
+        """What is wrong with a commit's counts."""
+        bounds = {
+            "added": (added, self.added, self.hidden),
+            "removed": (removed, self.removed, self.hidden),
+            "suppressed": (suppressed, self.suppressed, self.hidden + self.unneeded),
+            "unchanged": (unchanged, unchanged if self.unchanged is None else self.unchanged, 0),
+        }
+        errors = [
+            f"{name} is {found}, not {least}" + f" to {least + more}" * bool(more)
+            for name, (found, least, more) in bounds.items()
+            if not least <= found <= least + more
+        ]
+        uncounted = self.added + self.removed + self.suppressed + self.hidden - added - removed - suppressed
+        return errors or [f"{uncounted} hidden changes are not counted"] * (uncounted > 0)

@@ -1,0 +1,44 @@
+"""Runs this test's load and the audit's side by side, and has each checked by its own checks."""
+
+import os
+import secrets
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import audit.load
+import audit.report
+from faults import report, workers
+from faults.client import Target
+from faults.scenarios import Plan
+
+
+class Loads(ThreadPoolExecutor):
+    def __init__(self, target: Target, folder: Path, with_audit: bool, **load: Any) -> None:
+        super().__init__()
+        self._target, self._folder = target, folder
+        self._audit: Future[Any] | None = None
+        folder.mkdir(exist_ok=True)
+        if with_audit:  # Its clients and commands find these as any user's would.
+            settings = {"HEDGEROW_TOKEN": target.token, "HEDGEROW_CA": target.ca_file}
+            os.environ.update({name: value for name, value in settings.items() if value})
+            self._audit = self.submit(audit.load.start(target.url, folder, load["seconds"]))
+        self.plan = Plan(run=secrets.token_hex(4), start=time.monotonic(), **load)
+        self._own = self.submit(workers.work, target, self.plan, folder)
+
+    def wait(self) -> None:
+        self._own.result()
+
+    def judge(self) -> report.Verdict:
+        """The store must be idle, with every node up."""
+        if self._audit:
+            audit.load.conclude(self._audit.result())
+        return judge(self._target, self._folder)
+
+
+def judge(target: Target, folder: Path) -> report.Verdict:
+    verdict = report.judge(target, folder)
+    if any(folder.glob("*.events")):
+        verdict.violations += audit.report.report(folder)
+    return verdict
