@@ -317,3 +317,33 @@ def test_a_row_that_comes_back_to_the_branch_that_undid_it_is_not_counted(store,
     store.merge(n.job, n.main)
     store.revert(fix.id, n.job)
     assert store.merge(n.main, n.job).suppressed == 0
+
+
+@pytest.mark.parametrize("of_rows", [False, True])
+def test_a_merge_that_would_show_what_both_sides_keep_out_is_refused(store, n, trunk, of_rows):
+    removals = {}
+    for name in n.one, n.other:
+        branch = store.create_branch(name, n.main)
+        removals[name] = (branch.remove(["a"]) if of_rows else branch.detach("p", ids=["a"])).id
+        store.revert(removals[name], name)
+    store.merge(removals[n.other], n.one)
+    store.merge(removals[n.one], n.other)
+    assert "both sides keep out" in str(refused(store, n.one, n.other))
+    assert counts(store.merge(n.one, n.other, prefer="source"))[::2] == (0, 0)
+    store.merge(n.other, n.one)
+    assert values(store, n.one).get("a") is values(store, n.other).get("a") is None
+
+
+def test_a_value_leaves_if_each_side_has_superseded_the_others_revision(store, n, trunk):
+    for name, first in (n.one, "v"), (n.other, "w"):
+        branch = store.create_branch(name, n.main)
+        for value in first, "y":
+            branch.attach("p", {"id": ["a"], "k": [value]}, replace=True)
+        onward = store.create_branch(name + "-onward", name)
+        onward.attach("p", {"id": ["a"], "k": ["z"]}, replace=True)
+        onward.detach("p", ids=["a"])
+    store.merge(n.other + "-onward", n.one)
+    store.merge(n.one + "-onward", n.other)
+    assert values(store, n.one)["a"] == values(store, n.other)["a"] == "y"
+    assert counts(store.merge(n.one, n.other)) == (0, 0, 1, 1)
+    assert store.snapshot(n.other).count("p/k") == 1
