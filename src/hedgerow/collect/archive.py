@@ -69,7 +69,10 @@ class Archiver:
         await epochs.open_next(self._engine.refs, self._last_segment, step)
 
     async def evict(self) -> None:
-        """Delete the keys that no open operation, and no later sweep, can look for in the ref store."""
+        """Delete the keys that no open operation, and no later sweep, can look for in the ref store.
+
+        Call it after `publish`, whose epoch has every reader look as far as all the earlier steps.
+        """
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
         leaving = ((key, None) for key, at in self._resident if at <= upto)

@@ -36,7 +36,7 @@ async def open_next(
     """Open an epoch, atomically with the changes that `beside` gives for its number, unless a guard fails."""
     while True:
         last, revision = await keys.load(refs, records.EPOCH, Epoch(0))
-        epoch = Epoch(last.number + 1, max(last.archived, archived), parked or last.parked)
+        epoch = Epoch(last.number + 1, max(last.archived, archived), parked or last.parked, last.archived)
         changes = {records.EPOCH: encode(epoch), records.open_key(epoch.number): b"", **beside(epoch.number)}
         if opened := await refs.commit({records.EPOCH: revision, records.ROLE: 0, **guards}, changes):
             return Fence(epoch.number, opened)

@@ -13,6 +13,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.coordination.answers import Answers, MemoryBoard
 from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.data.bundles import Bundles
+from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.segment_log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
@@ -29,7 +30,7 @@ from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import BULK_KEYS, Entry, OnDisk, Refs
-from hedgerow.util.tasks import Cache
+from hedgerow.util.tasks import Cache, abandon
 
 _MERGES_REMEMBERED = 256
 
@@ -83,6 +84,7 @@ class Engine:
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
     turns: Turns = field(default_factory=Turns)
+    lookups: Lookups = field(default_factory=Lookups)
     uptime: Callable[[], Awaitable[float]] | None = None
     """`OnDisk.uptime`, if the refs have it."""
 
@@ -133,14 +135,28 @@ class Engine:
     async def read_with_epoch(
         self, keys: Sequence[str], settled: Sequence[str]
     ) -> tuple[Epoch, Fence, list[Entry | None], list[bytes | None]]:
-        current, *found = await self.refs.get(records.EPOCH, *keys, *settled)
-        assert current
-        epoch = decode(current.value, type=Epoch)
-        stored = {key: entry.value for key, entry in zip(settled, found[len(keys) :], strict=True) if entry}
-        if epoch.archived and (absent := [key for key in settled if key not in stored]):
-            stored |= await self.read_archive(absent, epoch.archived)
-        fence = Fence(epoch.number, current.revision)
-        return epoch, fence, found[: len(keys)], [stored.get(key) for key in settled]
+        """A lone settled key, as an op id is, is looked for in the archive meanwhile, as far as the last read said."""
+        guessed = self.lookups.evicted if len(settled) == 1 else 0
+        early = [self.lookups.start(self.read_archive, settled[0], guessed)] if guessed else []
+        try:
+            current, *found = await self.refs.get(records.EPOCH, *keys, *settled)
+            assert current
+            epoch = decode(current.value, type=Epoch)
+            self.lookups.evicted = upto = epoch.archived if epoch.evicted is None else epoch.evicted
+            stored = [entry and entry.value for entry in found[len(keys) :]]
+            if upto and None in stored:
+                if len(settled) == 1:
+                    is_enough = guessed >= upto
+                    stored[0] = await (
+                        early[0] if is_enough else self.lookups.start(self.read_archive, settled[0], upto)
+                    )
+                else:
+                    absent = [key for key, value in zip(settled, stored, strict=True) if value is None]
+                    archived = await self.read_archive(absent, upto)
+                    stored = [archived.get(key, value) for key, value in zip(settled, stored, strict=True)]
+        finally:
+            abandon(early)
+        return epoch, Fence(epoch.number, current.revision), found[: len(keys)], stored
 
     async def read_settled(self, keys: list[str]) -> list[bytes | None]:
         found: list[bytes | None] = []

@@ -82,9 +82,11 @@ class SortedTable(msgspec.Struct, frozen=True, array_like=True):
 class Epoch(msgspec.Struct, frozen=True, array_like=True):
     number: int
     archived: int = 0
-    """Every key that has left the ref store is in an archive segment with at most this number."""
+    """Every key that leaves the ref store before this epoch closes is in an archive segment up to this number."""
     parked: tuple[SortedTable, ...] = ()
     """The tables of the refs that have left the ref store, newest first."""
+    evicted: int | None = None
+    """As `archived`, for the keys that leave before the next epoch opens. It is a round older, so no index lacks it."""
 
 
 Holders: TypeAlias = dict[str, tuple[int, int]]

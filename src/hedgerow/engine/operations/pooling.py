@@ -4,8 +4,8 @@ Every call waits for a shared one that starts after it does, which keeps it line
 """
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, fields
-from typing import Any, TypeAlias
+from dataclasses import dataclass, field, replace
+from typing import TypeAlias
 
 from hedgerow.engine.core import Engine
 from hedgerow.storage.refs import BULK_KEYS, REIGN, Entry, Guard, Refs
@@ -16,28 +16,10 @@ AT_ONCE = 250
 
 _Get: TypeAlias = Waiting[tuple[str, ...], list[Entry | None]]
 _Commit: TypeAlias = Waiting[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]
-_Lookup: TypeAlias = tuple[list[str], int]
 
 
 def pooled(engine: Engine) -> Engine:
-    async def look_up(waiting: list[Waiting[_Lookup, dict[str, bytes]]]) -> None:
-        """A settled key never changes, so it does no harm to look further in the archive than a caller asked."""
-        keys = sorted({key for each in waiting for key in each.item[0]})
-        found = await engine.read_archive(keys, max(each.item[1] for each in waiting))
-        for each in waiting:
-            each.answer.set_result({key: found[key] for key in each.item[0] if key in found})
-
-    parts: dict[str, Any] = {part.name: getattr(engine, part.name) for part in fields(Engine)}
-    parts["refs"] = PooledRefs(engine.refs)
-    return _PooledEngine(**parts, lookups=Batcher(look_up))
-
-
-@dataclass(frozen=True, kw_only=True)
-class _PooledEngine(Engine):
-    lookups: Batcher[_Lookup, dict[str, bytes]]
-
-    async def read_archive(self, keys: list[str], upto: int) -> dict[str, bytes]:
-        return await self.lookups.submit((keys, upto))
+    return replace(engine, refs=PooledRefs(engine.refs))
 
 
 class PooledRefs:

@@ -1,0 +1,42 @@
+"""Looking in the archive for op ids. Every operation must, and nearly all find nothing."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
+
+from hedgerow.util.tasks import spawn
+
+Read: TypeAlias = Callable[[list[str], int], Awaitable[dict[str, bytes]]]
+"""Finds keys in the archive's segments up to a number."""
+
+
+class Lookups:
+    """Those that start in one turn of the loop share a probe. None waits for an earlier probe, which may be stuck."""
+
+    def __init__(self) -> None:
+        self.evicted = 0
+        """How far the last read of the epoch said to look."""
+        self._gathered: list[tuple[str, asyncio.Future[bytes | None]]] = []
+        self._upto = 0
+
+    def start(self, read: Read, key: str, upto: int) -> asyncio.Future[bytes | None]:
+        """A settled key never changes, so it does no harm to look further than was asked."""
+        if not self._gathered:
+            spawn(self._look(read))
+        self._gathered.append((key, found := asyncio.get_running_loop().create_future()))
+        self._upto = max(self._upto, upto)
+        return found
+
+    async def _look(self, read: Read) -> None:
+        gathered, upto = self._gathered, self._upto
+        self._gathered, self._upto = [], 0
+        try:
+            values = await read(list({key: None for key, _ in gathered}), upto)
+        except Exception as error:
+            for _, found in gathered:
+                if not found.done():
+                    found.set_exception(error)
+        else:
+            for key, found in gathered:
+                if not found.done():
+                    found.set_result(values.get(key))
