@@ -1,4 +1,7 @@
-"""The store's rules over plain dictionaries. It has no addresses and no base: a merge compares everything."""
+"""The laws of merging over plain sets. It has no addresses and no base: a cell is all that was ever said about it.
+
+A `turn` is an operation's place in the store's journal. It matters only when a removal meets work written elsewhere.
+"""
 
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -8,70 +11,95 @@ from typing import NamedTuple
 from hedgerow import Conflict
 
 GONE = type("Gone", (), {"__repr__": lambda self: "GONE"})()
-"""The value of a removal."""
+"""What a cell has when no value stands."""
+
+
+class Revision(NamedTuple):
+    """It is known by its value and what it supersedes, so the same work done twice is one revision (law 4)."""
+
+    value: object
+    supersedes: frozenset = frozenset()
+    is_first: bool = False
 
 
 @dataclass(frozen=True, eq=False)
 class Removal:
+    """Each one is new."""
+
     value: object
+    supersedes: frozenset
+    turn: object
 
 
 @dataclass(frozen=True)
 class Cell:
-    value: object = GONE
-    names: frozenset = frozenset()
-    past: frozenset = frozenset()
-    removals: frozenset = frozenset()
-    """Those in force. Each keeps one value out, even once another has taken its place."""
+    said: frozenset = frozenset()
+    """Its revisions and removals."""
+    written: frozenset = frozenset()
+    """The (revision, turn) of each import or attach that added something."""
 
-    @classmethod
-    def first(cls, value):
-        return cls(value, frozenset([("value", value)]))
+    def __or__(self, other):
+        return Cell(self.said | other.said, self.written | other.written)
 
-    @classmethod
-    def superseding(cls, value, *older, removals=frozenset()):
-        past = frozenset().union(*(cell.names | cell.past | cell.removals for cell in older))
-        return cls(value, frozenset([] if value is GONE else [object()]), past - removals, removals)
+    def about(self, value):
+        return frozenset(each for each in self.said if each.value == value)
+
+    @cached_property
+    def revisions(self):
+        """Those that nothing supersedes."""
+        past = frozenset().union(*(each.supersedes for each in self.said))
+        return frozenset(each for each in self.said - past if isinstance(each, Revision))
+
+    @cached_property
+    def removals(self):
+        """Those that no standing restore suspends (law 3)."""
+        suspended = frozenset().union(*(each.supersedes for each in self.revisions))
+        return frozenset(each for each in self.said - suspended if isinstance(each, Removal))
 
     def keeps_out(self, value):
         return any(removal.value == value for removal in self.removals)
 
-    def undone(self, value=GONE):
-        """With its value removed, and perhaps an earlier one in its place."""
-        if self.value is GONE:
-            return self.replaced(value)
-        return self.merged(Cell(past=Cell.first(self.value).names, removals={Removal(self.value)})).replaced(
-            value
+    @cached_property
+    def standing(self):
+        return {each.value for each in self.revisions if not self.keeps_out(each.value)}
+
+    @cached_property
+    def value(self):
+        [value] = self.standing or [GONE]
+        return value
+
+    def removed(self, value, turn):
+        return self | Cell(frozenset([Removal(value, self.revisions & self.about(value), turn)]))
+
+    def given(self, value, turn=None, is_plain=False):
+        """With this value in place of its rivals, and of its own removals."""
+        over = self.about(value) | {each for each in self.revisions if each.value in self.standing}
+        revision = Revision(value, over, not over and (is_plain or not self.said))
+        return self | Cell(frozenset([revision]), frozenset([] if turn is None else [(revision, turn)]))
+
+    def would_lose_later_work(self, other):
+        """Whether a removal would take a value that this side wrote after it, and that the other never left out."""
+        cuts = [cut.turn for cut in (self | other).removals if cut.value == self.value]
+        return any(
+            turn > cut and not any(theirs == revision and at > cut for theirs, at in other.written)
+            for revision, turn in self.written
+            if revision in self.revisions and revision.value == self.value
+            for cut in cuts
         )
 
-    def replaced(self, value):
-        kept = frozenset(removal for removal in self.removals if removal.value != value)
-        return Cell.superseding(value, self, removals=kept)
+    def conflicts_with(self, other):
+        standing = (self | other).standing
+        is_new = not standing <= {self.value, other.value}
+        is_late = self.would_lose_later_work(other) or other.would_lose_later_work(self)
+        return len(standing) > 1 or is_new or is_late
 
-    def filled(self, value):
-        """With a first value in place of none, or of an equal one."""
-        names = (self.names | Cell.first(value).names) - self.past
-        return Cell(value, names or frozenset([object()]), self.past, self.removals)
-
-    def merged(self, other, prefer=None):
-        """The cell that holds both, or None if they conflict."""
-        past, names = self.past | other.past, self.names | other.names
-        gone = Cell(GONE, frozenset(), past | names, (self.removals | other.removals) - past)
-        sides = [cell for cell in (self, other) if cell.value is not GONE and not gone.keeps_out(cell.value)]
-        if len(sides) == 2 and self.value == other.value:
-            return Cell(self.value, names - past or frozenset([object()]), past, gone.removals)
-        # A rival need supersede only one of a value's names.
-        standing = [c for c in sides if (not c.names & past if len(sides) == 2 else c.names - past)]
-        if len(sides) == 2 and len(standing) != 1:
-            if prefer == "stays":  # It keeps its names, so a replacement that was made earlier still wins.
-                kept = self.names - past or frozenset([object()])
-                return Cell(self.value, kept, gone.past - kept, gone.removals)
-            value = (self if prefer == "into" else other).value
-            return prefer and Cell.superseding(value, self, other, removals=gone.removals)
-        if standing:
-            names = standing[0].names - past
-            return Cell(standing[0].value, names, gone.past - names, gone.removals)
-        return gone
+    def settled_over(self, other, turn):
+        both = self | other
+        if self.value is not GONE:
+            return both if both.standing == {self.value} else both.given(self.value)
+        for value in both.standing:
+            both = both.removed(value, turn)
+        return both
 
 
 class Place(NamedTuple):
@@ -87,38 +115,42 @@ def row_value(row):
     return tuple(sorted((name, value) for name, value in row.items() if value is not None))
 
 
-def is_key(place):
-    return place.producer is not None
-
-
-def shows(cells, place):
-    """Whether the row that a place belongs to is there."""
-    row = cells.get(Place(place.id), Cell()).value
-    return row is not GONE and (not is_key(place) or dict(row).get("payload") == place.payload)
+def has_payload(row):
+    return row is not GONE and "payload" in dict(row)
 
 
 @dataclass(frozen=True)
 class Content:
     cells: dict = field(default_factory=dict)
-    """Place -> Cell, those out of sight included. A row's value is its columns that are not null."""
-    had: frozenset = frozenset()
-    """The (id, payload) of each row that it has or had, or has been told of."""
-    settled_unseen: frozenset = frozenset()
-    """A token for each merge so far that kept one of two differing values for a row that was out of sight."""
+    """Place -> Cell. A row's value is its columns that are not null."""
+
+    def cell(self, place):
+        return self.cells.get(place) or Cell()
+
+    @cached_property
+    def held(self):
+        """Place -> value, shown or hidden."""
+        return {place: cell.value for place, cell in self.cells.items() if cell.value is not GONE}
 
     @cached_property
     def rows(self):
-        return {p.id: dict(c.value) for p, c in self.cells.items() if not p.producer and c.value is not GONE}
+        return {place.id: dict(value) for place, value in self.held.items() if not place.producer}
 
     @cached_property
     def live(self):
         """Place -> value, of all that a scan shows."""
-        return {p: c.value for p, c in self.cells.items() if c.value is not GONE and shows(self.cells, p)}
+        clips = {(id, row.get("payload")) for id, row in self.rows.items()}
+        return {p: value for p, value in self.held.items() if not p.producer or (p.id, p.payload) in clips}
 
     @cached_property
     def values(self):
         """(id, producer, key) -> value, of the rows and keys that a scan shows."""
         return {place[:3]: value for place, value in self.live.items()}
+
+    @property
+    def ids(self):
+        """Of the rows that it has, had or has been told of."""
+        return {place.id for place in self.cells if not place.producer}
 
     def types(self):
         """The Python types of the values in each column that has any."""
@@ -132,75 +164,86 @@ class Content:
         theirs = other.types()
         return any(len(types | theirs[column]) > 1 for column, types in self.types().items())
 
-    def _result(self, cells, clashes, had=frozenset(), settled=frozenset()):
+    def _result(self, changed, clashes=()):
         """The new content, and the (id, producer, key) that conflict. A clash of types has no id."""
-        had |= {(id, row.get("payload")) for id, row in Content(cells).rows.items()}
-        content = Content(cells, self.had | had, self.settled_unseen | settled)
+        content = Content(self.cells | changed)
         mixed = {(None, *name) for name, types in content.types().items() if len(types) > 1}
         return content, mixed | {place[:3] for place in clashes}
 
-    def imported(self, rows, replace=False):
-        return self._written({Place(id): row_value(row) for id, row in rows.items()}, replace)
+    def corrected(self, id, columns):
+        """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
+        removed = [dict(removal.value) for removal in self.cell(Place(id)).removals]
+        return {
+            row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
+        }
 
-    def attached(self, values, replace):
-        rows = self.rows
-        return self._written(
-            {Place(*place, rows[place[0]].get("payload")): value for place, value in values.items()}, replace
-        )
+    def imported(self, rows, replace, turn):
+        """The rows are whole."""
+        return self._written({Place(id): row_value(row) for id, row in rows.items()}, replace, turn)
 
-    def _written(self, values, replace):
-        cells, clashes = dict(self.cells), set()
+    def attached(self, values, replace, turn):
+        places = {Place(*name, self.rows[name[0]].get("payload")): value for name, value in values.items()}
+        return self._written(places, replace, turn)
+
+    def _written(self, values, replace, turn):
+        changed, clashes = {}, set()
         for place, value in values.items():
-            old = cells.get(place, Cell())
-            if replace and place in cells and old.value != value:
-                cells[place] = old.replaced(value)
-            elif old.value == value or (old.value is GONE and not old.keeps_out(value)):
-                cells[place] = old.filled(value)
+            if (cell := self.cell(place)).value == value:
+                continue
+            if replace or (cell.value is GONE and not cell.keeps_out(value)):
+                changed[place] = cell.given(value, turn, is_plain=not replace)
             else:
                 clashes.add(place)
-        return self._result(cells, clashes)
+        return self._result(changed, clashes)
 
-    def without(self, is_meant):
-        """After a removal of the rows or values for which `is_meant(place)`."""
-        gone = {place: self.cells[place].undone() for place in self.live if is_meant(place)}
-        return self._result(self.cells | gone, ())
+    def without(self, is_meant, turn):
+        """After a removal of the rows or values, shown or hidden, for which `is_meant(place)`."""
+        return self._result({p: self.cells[p].removed(v, turn) for p, v in self.held.items() if is_meant(p)})
 
-    def merged(self, source, prefer=None):
-        cells, clashes, settled = dict(self.cells), set(), source.settled_unseen
-        for place in sorted(source.cells, key=is_key):
-            ours, theirs = cells.get(place, Cell()), source.cells[place]
-            is_hidden = is_key(place) and not shows(cells, place)
-            if cell := ours.merged(theirs, prefer):
-                cells[place] = cell
-            elif is_hidden:
-                cells[place], settled = ours.merged(theirs, "stays"), settled | {object()}
+    def merged(self, source, prefer, turn):
+        changed, clashes = {}, set()
+        for place, theirs in source.cells.items():
+            ours = self.cell(place)
+            winner, loser = (ours, theirs) if prefer == "into" else (theirs, ours)
+            if not ours.conflicts_with(theirs):
+                changed[place] = ours | theirs
+            elif not prefer or (not place.producer and takes_a_payload(winner, loser)):
+                clashes.add(place)
             else:
+                changed[place] = winner.settled_over(loser, turn)
+        return self._result(changed, clashes)
+
+    def reverted(self, before, after, turn):
+        """After undoing the commit that turned `before` into `after`."""
+        changed, clashes = {}, set()
+        for place in sorted(after.cells, key=lambda place: bool(place.producer)):
+            was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
+            if was in (made, cell.value):
+                continue
+            if cell.value != made:
                 clashes.add(place)
-        return self._result(cells, clashes, source.had, settled)
-
-    def reverted(self, before, after):
-        """After undoing the commit that turned `before` into `after`. The keys of a new row just leave with it."""
-        cells, clashes = dict(self.cells), set()
-        for place in sorted(after.cells, key=is_key):
-            was, made, now = (side.get(place, Cell()) for side in (before.cells, after.cells, cells))
-            if was.value == made.value or now.value == was.value:
                 continue
-            if is_key(place) and (place.id, place.payload) not in before.had:
-                continue
-            if is_key(place) and (place.id, place.payload) not in self.had and not shows(cells, place):
-                continue
-            if now.value == made.value:
-                cells[place] = now.undone(was.value)
-            elif not is_key(place) or shows(cells, place):
-                clashes.add(place)
-        return self._result(cells, clashes)
+            row = changed.get(Place(place.id)) or self.cell(Place(place.id))
+            if place.producer and all(dict(each.value).get("payload") != place.payload for each in row.said):
+                continue  # The commit is from elsewhere, and this branch never had the key's row.
+            cell = cell if made is GONE else cell.removed(made, turn)
+            changed[place] = cell if was is GONE else cell.given(was)
+        return self._result(changed, clashes)
 
-    def added_since(self, old):
-        before = old.live
-        return sum(before.get(place, GONE) != value for place, value in self.live.items())
+    def counts_since(self, old, is_merge):
+        """What a commit has `added` and `removed`. A merge counts the hidden values that it brings as suppressed."""
+        added = {place for place, value in self.live.items() if old.live.get(place, GONE) != value}
+        if not is_merge:
+            added |= {place for place, value in self.held.items() if old.held.get(place, GONE) != value}
+        return len(added), len((old.live.keys() - self.live.keys()) | (old.held.keys() - self.held.keys()))
 
-    def removed_since(self, old):
-        return len(old.live.keys() - self.live.keys())
+    def explaining(self, commit, results):
+        """The first of these (content, conflicts) that could be what a commit made of this content."""
+        for content, clashes in results:
+            counts = clashes or content.counts_since(self, len(commit.parents) == 2)
+            if counts == (commit.added, commit.removed):
+                return content
+        raise AssertionError(f"{commit} should have had {counts}")
 
     def size(self):
         return len(self.cells)
@@ -212,6 +255,12 @@ class Content:
             if producer and value is not None:
                 samples[id][f"{producer}/{key}"] = value
         return [samples[id] for id in sorted(samples)]
+
+
+def takes_a_payload(winner, loser):
+    """Whether a row that never had a payload would displace one that has."""
+    never_had_one = not any(has_payload(each.value) for each in winner.said)
+    return winner.value is not GONE and never_had_one and has_payload(loser.value)
 
 
 def without_nulls(table):

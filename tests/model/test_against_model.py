@@ -161,7 +161,7 @@ class Histories(RuleBasedStateMachine):
         schema = [("id", pa.string()), ("payload", pa.binary()), ("note", pa.string())][: 2 + variant % 2]
         data = pa.Table.from_pylist([{"id": id, **row} for id, row in rows.items()], pa.schema(schema))
         branch = self.store.branch(name)
-        expected = self.heads[name].content.imported(rows)
+        expected = self.heads[name].content.imported(rows, False, len(self.answers))
         if commit := self.apply(name, lambda op_id: branch.import_rows(data, op_id=op_id), *expected):
             assert commit.added + commit.unchanged == len(rows)
 
@@ -194,7 +194,7 @@ class Histories(RuleBasedStateMachine):
                 branch.attach(producer, data, replace=replace)
             return
         values = {(row["id"], producer, key): row[key] for row in data.to_pylist() for key in columns}
-        expected = content.attached(values, replace)
+        expected = content.attached(values, replace, len(self.answers))
         if commit := self.apply(name, lambda op_id: branch.attach(producer, data, replace, op_id), *expected):
             assert commit.added + commit.unchanged == len(values)
 
@@ -213,7 +213,7 @@ class Histories(RuleBasedStateMachine):
         if source == into:
             return
         taken_in = point.id in self.heads[into].history()
-        expected = self.heads[into].content.merged(point.content, prefer)
+        expected = self.heads[into].content.merged(point.content, prefer, len(self.answers))
         if commit := self.apply(
             into, lambda op_id: self.store.merge(source, into, prefer, op_id), *expected, point
         ):
@@ -243,7 +243,8 @@ class Histories(RuleBasedStateMachine):
             return None
         assert isinstance(answer, hedgerow.Commit)
         assert set(answer.parents) == {head.id, *(point.id for point in merged)}
-        assert (answer.parents[0], answer.added) == (head.id, content.added_since(head.content))
+        assert answer.parents[0] == head.id
+        assert (answer.added, answer.removed) == content.counts_since(head.content, bool(merged))
         self.heads[name] = Point(answer.id, content, (head, *merged), self.lines[name])
         self.check(name, self.heads[name])
         return answer

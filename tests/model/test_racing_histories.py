@@ -7,6 +7,7 @@ Whatever order the races took, each commit must be what its operation gives on t
 import asyncio
 import os
 import random
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from itertools import product, takewhile
@@ -15,6 +16,7 @@ from typing import NamedTuple
 import pyarrow as pa
 import pytest
 from plain_model import Content, answer_of, are_named, without_nulls
+from turns import Turn, in_any_order
 
 import hedgerow
 from hedgerow.engine.landing.queue import Queues
@@ -30,8 +32,9 @@ STEPS_PER_NEW_ID = 2
 class Step(NamedTuple):
     branch: str
     answer: object
+    turn: Turn
     expect: object
-    """Gives the content and the conflicts from the contents of the parents."""
+    """Gives the content and the conflicts from its turn and the contents of the parents."""
     heads: tuple = ()
     """For a refusal, the commits that each branch concerned was at meanwhile."""
 
@@ -67,7 +70,9 @@ class Worker:
     def import_rows(self, branch, ids):
         data, rows = pa.table({"id": ids, "x": ids}), {id: {"x": id} for id in ids}
         self.record(
-            [branch], lambda: self.store.branch(branch).import_rows(data), lambda head: head.imported(rows)
+            [branch],
+            lambda: self.store.branch(branch).import_rows(data),
+            lambda turn, head: head.imported(rows, False, turn),
         )
 
     def undo(self, name, ids):
@@ -77,14 +82,14 @@ class Worker:
             self.record(
                 [name],
                 lambda: branch.remove(ids),
-                lambda head: head.without(lambda p: p.id in ids and not p.key),
+                lambda turn, head: head.without(lambda p: p.id in ids and not p.key, turn),
             )
         elif kind == 1:
             among = rng.choice([None, ids])
             self.record(
                 [name],
                 lambda: branch.detach("p", ids=among),
-                lambda head: head.without(lambda p: p.key and p.id in (among or [p.id])),
+                lambda turn, head: head.without(lambda p: p.key and p.id in (among or [p.id]), turn),
             )
         elif kind == 2:
             row = {"x": rng.choice("ab"), "payload": rng.choice([None, b"other"])}
@@ -92,14 +97,16 @@ class Worker:
             self.record(
                 [name],
                 lambda: branch.import_rows(data, replace=True),
-                lambda head: head.imported(dict.fromkeys(ids, row), True),
+                lambda turn, head: head.imported(dict.fromkeys(ids, row), True, turn),
             )
         elif commits := [commit for commit in self.store.log(name, limit=8) if commit.parents]:
             commit = rng.choice(commits)
             self.record(
                 [name],
                 lambda: self.store.revert(commit.id, name),
-                lambda head: head.reverted(self.contents[commit.parents[0]], self.contents[commit.id]),
+                lambda turn, head: head.reverted(
+                    self.contents[commit.parents[0]], self.contents[commit.id], turn
+                ),
             )
 
     def attach(self, branch, ids):
@@ -111,7 +118,9 @@ class Worker:
             [branch],
             lambda: self.store.branch(branch).attach("p", data, replace),
             # A head that lacks one of the rows explains neither a commit nor a conflict.
-            lambda head: head.attached(values, replace) if head.rows.keys() >= set(ids) else (head, {ABSENT}),
+            lambda turn, head: (
+                head.attached(values, replace, turn) if head.rows.keys() >= set(ids) else (head, {ABSENT})
+            ),
         )
 
     def merge(self, source, into):
@@ -119,11 +128,12 @@ class Worker:
         self.record(
             [into, source],
             lambda: self.store.merge(source, into, prefer),
-            lambda head, other: head.merged(other, prefer),
+            lambda turn, head, other: head.merged(other, prefer, turn),
         )
 
     def record(self, branches, call, expect):
         starts = {name: self.store.snapshot(name).id for name in branches}
+        start = time.monotonic()
         try:
             answer = answer_of(call)
         except hedgerow.NotFound:  # A row was removed meanwhile, or nothing was attached yet.
@@ -132,10 +142,11 @@ class Worker:
         if answer == (1, {(None, None, None)}):  # That very merge stands reverted.
             assert self.undoes and len(branches) == 2
             return
+        turn = Turn(start, time.monotonic(), getattr(answer, "time", None))
         heads = (
             () if isinstance(answer, hedgerow.Commit) else tuple(self.since(*item) for item in starts.items())
         )
-        self.steps.append(Step(branches[0], answer, expect, heads))
+        self.steps.append(Step(branches[0], answer, turn, expect, heads))
 
     def since(self, name, start):
         return [start, *takewhile(start.__ne__, (commit.id for commit in self.store.log(name)))]
@@ -223,9 +234,8 @@ def verify(store, n, steps, contents):
     for step in sorted(landed, key=lambda step: step.answer.time):
         commit = step.answer
         assert commit.id in logs[step.branch]
-        content, clashes = step.expect(*(contents[parent] for parent in commit.parents))
-        assert (clashes, commit.added) == (set(), content.added_since(contents[commit.parents[0]]))
-        assert commit.removed == content.removed_since(contents[commit.parents[0]])
+        parents = [contents[parent] for parent in commit.parents]
+        content = parents[0].explaining(commit, in_any_order(step.expect, step.turn, *parents))
         snapshot = store.snapshot(commit.id)
         assert without_nulls(snapshot.scan().read_all().sort_by("id")) == content.samples()
         assert snapshot.keys() == Counter(
@@ -238,5 +248,7 @@ def verify(store, n, steps, contents):
             total, places = step.answer
             assert total == len(places)
             assert any(
-                are_named(step.expect(*map(contents.get, ids))[1], places) for ids in product(*step.heads)
+                are_named(clashes, places)
+                for ids in product(*step.heads)
+                for _, clashes in in_any_order(step.expect, step.turn, *map(contents.get, ids))
             )

@@ -22,13 +22,10 @@ class WithSubsets(History):
         rng, source = self.rng, self.heads[name]
         ids = self.some(self.ids)
         chosen = set(ids) & set(source.content.rows)
-        content = Content(
-            {place: cell for place, cell in source.content.cells.items() if place.id in chosen},
-            frozenset(pair for pair in source.content.had if pair[0] in chosen),
-        )
+        content = Content({place: cell for place, cell in source.content.cells.items() if place.id in chosen})
         self.forks += 1
         pin = self.store.pin(name, f"subset{self.forks}", where=f"id in {ids}")
-        point = Point(pin.id, content, reverts=source.reverts)
+        point = Point(pin.id, content, subset_of=source)
         self.told.append(f"{pin.id[8:16]} is the subset {sorted(chosen)} of {name}")
         whole = self.store.snapshot(name)
         assert pin.scan().read_all() == whole.scan(where=f"id in {ids}").read_all()

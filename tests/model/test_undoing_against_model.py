@@ -12,7 +12,8 @@ from itertools import chain, permutations
 
 import pyarrow as pa
 import pytest
-from plain_model import GONE, Content, answer_of, are_named, without_nulls
+from plain_model import GONE, Content, answer_of, are_named, row_value, without_nulls
+from reverted_merges import may_refuse, refusing_reverts
 
 import hedgerow
 from hedgerow import Commit, InvalidInput, NotFound
@@ -29,12 +30,16 @@ class Point:
     id: str
     content: Content = field(default_factory=Content)
     parents: tuple = ()
-    reverts: dict = field(default_factory=dict)
-    """For each source whose merge stands reverted along its first parents, the revert."""
+    undone: "Point | None" = None
+    subset_of: "Point | None" = None
     digest: str = ""
 
     def __post_init__(self):
         self.history = {self}.union(*(parent.history for parent in self.parents))
+
+    @property
+    def changes_something(self):
+        return self.content.held != self.parents[0].content.held
 
 
 class History:
@@ -70,6 +75,10 @@ class History:
             assert self.store.snapshot(point.id).digest() == point.digest
         checked = self.store.check()
         assert (checked.missing, checked.damaged) == (0, 0)
+
+    @property
+    def turn(self):
+        return len(self.answers)
 
     def fork(self, name, point):
         self.store.create_branch(name, source=point.id)
@@ -127,21 +136,40 @@ class History:
             how(name, *args)
 
     def write_rows(self, name, rows, replace):
-        data, content = (
-            pa.Table.from_pylist([{"id": id, **row} for id, row in rows.items()]),
-            self.heads[name].content,
-        )
+        """A row has every column of its write, even as a null. So rows that end with different ones go apart."""
+        content = self.heads[name].content
+        if Content().imported(rows, False, 0)[0].clashes_with(content):
+            self.told.append(f"{name}: import {rows} {replace=} (invalid)")
+            with pytest.raises(InvalidInput, match="note"):
+                self.store.branch(name).import_rows(table_of(rows), replace=replace)
+            return
+        whole = {id: self.corrected(name, id, row) if replace else row for id, row in rows.items()}
+        for has_note in False, True:
+            if part := {id: row for id, row in rows.items() if ("note" in whole[id]) == has_note}:
+                self.write_alike_rows(name, part, {id: whole[id] for id in part}, replace)
+
+    def write_alike_rows(self, name, rows, whole, replace):
+        content = self.heads[name].content
         self.told.append(f"{name}: import {rows} {replace=}")
 
         def call(op_id):
-            return self.store.branch(name).import_rows(data, op_id, replace=replace)
+            return self.store.branch(name).import_rows(table_of(rows), op_id, replace=replace)
 
-        offered = {(id, None, None): tuple(sorted(row.items())) for id, row in rows.items()}
-        if Content().imported(rows)[0].clashes_with(content):
-            with pytest.raises(InvalidInput, match="note"):
-                call(None)
-        elif commit := self.apply(name, call, *content.imported(rows, replace)):
-            assert commit.unchanged == len(offered.items() & content.values.items())
+        if commit := self.apply(name, call, *content.imported(whole, replace, self.turn)):
+            assert commit.unchanged == sum(content.rows.get(id) == row for id, row in whole.items())
+
+    def corrected(self, name, id, columns):
+        """The whole row. If several rows of this id were removed, a trial on a fork says which it starts from."""
+        head = self.heads[name]
+        choices = head.content.corrected(id, columns)
+        if len(choices) > 1:
+            trial = self.store.branch(self.new_branch(head))
+            trial.remove(list(head.content.ids))
+            commit = trial.import_rows(table_of({id: columns}), replace=True)
+            [row] = self.store.snapshot(commit.id).scan().read_all().to_pylist()
+            choices &= {row_value({key: row[key] for key in row if key != "id" and "/" not in key})}
+        [row] = choices
+        return dict(row)
 
     def write_keys(self, name, values, replace):
         content, columns = self.heads[name].content, {}
@@ -160,30 +188,31 @@ class History:
         elif set(ids) - set(content.rows):
             with pytest.raises(NotFound):
                 call(None)
-        elif commit := self.apply(name, call, *content.attached(values, replace)):
+        elif commit := self.apply(name, call, *content.attached(values, replace, self.turn)):
             assert commit.added + commit.unchanged == len(values)
 
     def remove(self, name):
         content, branch = self.heads[name].content, self.store.branch(name)
-        known = {id for id, _ in content.had}
+        known = content.ids
         if unknown := sorted(set(self.ids) - known)[:1]:
             with pytest.raises(NotFound):
                 branch.remove([*content.rows, *unknown])
         ids = self.some(known)
         self.told.append(f"{name}: remove {ids}")
-        expected = content.without(lambda place: place.id in ids and not place.producer)
+        expected = content.without(lambda place: place.id in ids and not place.producer, self.turn)
         commit = self.apply(name, lambda op_id: branch.remove(ids, op_id), *expected)
         assert commit.unchanged == len(set(ids) - set(content.rows))
 
     def detach(self, name):
         rng, content = self.rng, self.heads[name].content
-        if not (columns := sorted({place[1:] for place in content.values if place[1]})):
+        if not (columns := sorted({place[1:3] for place in content.held if place.producer})):
             return self.attach(name)
         producer, key = rng.choice(columns)
-        keys, ids = rng.choice([None, [key]]), rng.choice([None, self.some(content.rows)])
+        keys, ids = rng.choice([None, [key]]), rng.choice([None, self.some(content.ids)])
         self.told.append(f"{name}: detach {producer} {keys} {ids}")
         expected = content.without(
-            lambda p: p.producer == producer and p.key in (keys or [p.key]) and p.id in (ids or [p.id])
+            lambda p: p.producer == producer and p.key in (keys or [p.key]) and p.id in (ids or [p.id]),
+            self.turn,
         )
         self.apply(name, lambda op_id: self.store.branch(name).detach(producer, keys, ids, op_id), *expected)
 
@@ -194,11 +223,9 @@ class History:
             return
         point = self.recent(points)
         self.told.append(f"{name}: revert {self.label(point)}")
-        expected = head.content.reverted(point.parents[0].content, point.content)
+        expected = head.content.reverted(point.parents[0].content, point.content, self.turn)
         if self.apply(name, lambda op_id: self.store.revert(point.id, name, op_id), *expected):
-            revert = self.heads[name]
-            revert.reverts = {source: by for source, by in head.reverts.items() if by is not point}
-            revert.reverts |= dict.fromkeys(point.parents[1:], revert)
+            self.heads[name].undone = point
 
     def merge(self, into):
         source = self.rng.choice([name for name in BRANCHES if name != into])
@@ -223,13 +250,10 @@ class History:
 
     def merge_in_every_order(self, _):
         points, ends = [self.heads[name] for name in BRANCHES], []
-        settled = set().union(*(point.content.settled_unseen for point in points))
         for first, *others in permutations(points):
             name = self.new_branch(first)
-            succeeds = all(self.merge_point(point.id, point, name, None) for point in others)
-            # The exception is two values for a row that is out of sight, of which the first stays.
-            if succeeds and self.heads[name].content.settled_unseen == settled:
-                ends.append(self.heads[name].content.samples())
+            if all(self.merge_point(point.id, point, name, None) for point in others):
+                ends.append(self.heads[name].content.held)
         assert all(end == ends[0] for end in ends)
 
     def merge_point(self, source, point, into, prefer):
@@ -239,11 +263,11 @@ class History:
         def call(op_id):
             return self.store.merge(source, into, prefer, op_id)
 
-        if point in head.reverts:
-            with pytest.raises(hedgerow.Conflict, match=head.reverts[point].id):
+        if self.is_refused_by_a_revert(source, point, into, prefer):
+            with pytest.raises(hedgerow.Conflict, match="revert"):
                 call(None)
             return None
-        content, clashes = head.content.merged(point.content, prefer)
+        content, clashes = head.content.merged(point.content, prefer, self.turn)
         if commit := self.apply(into, call, content, clashes, point):
             # What the source shows and the result does not, must be counted, unless the target knew it already.
             vanished = point.content.live.keys() - content.live.keys()
@@ -260,6 +284,17 @@ class History:
             if point in head.history:
                 self.check_repeated(commit)
         return commit
+
+    def is_refused_by_a_revert(self, source, point, into, prefer):
+        try:
+            self.store.merge(source, into, prefer, dry_run=True)
+        except hedgerow.Conflict as conflict:
+            if conflict.cells.select(["id", "key"]).to_pylist() == [{"id": None, "key": None}]:
+                reverts = [each for each in self.points if each.undone and each.id in str(conflict)]
+                assert any(may_refuse(revert, point) for revert in reverts)
+                return True
+        assert not any(refusing_reverts(self.heads[into], point))
+        return False
 
     def check_repeated(self, merge):
         assert (merge.added, merge.unchanged, merge.removed, merge.suppressed) == (0, 0, 0, 0)
@@ -286,14 +321,11 @@ class History:
             assert self.store.snapshot(name).id == head.id
             return None
         assert isinstance(answer, Commit)
-        self.heads[name] = point = Point(answer.id, content, (head, *merged), head.reverts)
+        self.heads[name] = point = Point(answer.id, content, (head, *merged))
         self.points.append(point)
         self.told[-1] += f" = {self.label(point)}"
         self.check(point)
-        assert (answer.added, answer.removed) == (
-            content.added_since(head.content),
-            content.removed_since(head.content),
-        )
+        assert (answer.added, answer.removed) == content.counts_since(head.content, bool(merged))
         assert merged or not answer.suppressed
         self.check_diff(head, point)
         return answer
@@ -342,7 +374,7 @@ class History:
             assert snapshot.count(f"{producer}/{key}") == len(order) - len(missing)
         self.check_diff(point, self.heads[name])
         self.check_diff(rng.choice(self.points), point)
-        for id in self.some({id for id, _ in point.content.had})[:3]:
+        for id in self.some(point.content.ids)[:3]:
             self.check_history(point, id)
         self.store.pin(point.id, pin := f"pin{len(self.told)}")
         assert self.store.copy(pin, self.other_store).digest() == point.digest
@@ -376,6 +408,10 @@ class History:
         ]
         found = self.store.diff(old.id, new.id).read_all().to_pylist()
         assert Counter(tuple(cell.values()) for cell in found) == Counter(expected)
+
+
+def table_of(rows):
+    return pa.Table.from_pylist([{"id": id, **row} for id, row in rows.items()])
 
 
 def shrink_limits(monkeypatch, rows):

@@ -1,6 +1,7 @@
 """What clients asked and were told, and the check of a store against that."""
 
 import asyncio
+import math
 from contextlib import suppress
 
 import pyarrow as pa
@@ -19,15 +20,19 @@ class History:
         self.processes = processes
         self.asked = {}
         self.told = {}
+        self.times = {}
+        """When each operation was first sent, and when it was answered."""
 
     async def do(self, kind, *args, data=None, on=None, tries=PATIENT):
         """Submit an operation until it is answered. After `tries` it is abandoned, and the outcome is None."""
         request = kind(*args, op_id=f"op{len(self.asked)}")
         self.asked[request.op_id] = request, data
+        self.times[request.op_id] = [self.world.loop.now, math.inf]
         for _ in range(tries):
             with suppress(Unavailable):
                 process = on or self.world.random.choice(self.processes)
                 self.told[request.op_id] = await process.request(request, data)
+                self.times[request.op_id][1] = self.world.loop.now
                 return self.told[request.op_id]
             await asyncio.sleep(0.3)
         assert tries < PATIENT, f"{request} is never answered"

@@ -9,10 +9,12 @@ from history import PATIENT, History
 from msgspec.structs import replace
 from plain_model import Content
 from test_random_histories import SEEDS, Story, assert_no_surprises
+from turns import Turn, in_any_order
 from world import simulate
 
 from hedgerow.engine.landing import batch
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.errors import HedgerowError
 from hedgerow.service import messages
 
 SHORT_TAILS = [(batch, "SHARED_TAIL", 4), (batch, "PRIVATE_TAIL", 4)]
@@ -25,27 +27,28 @@ class UndoingHistory(History):
         super().__init__(*args)
         self.models, self.parents = {}, {}
 
-    def _content(self, commit, contents):
+    def _expected(self, commit, turn, head, *source):
         request, data = self.asked[commit.op_id]
-        head, *source = (self.models.get(parent, Content()) for parent in commit.parents)
         given = {} if data is None else {row.pop("id"): row for row in data.to_pylist()}
         match request:
             case messages.ImportRows():
-                content, clashes = head.imported(given, request.replace)
+                return head.imported(given, request.replace, turn)
             case messages.Attach():
                 values = {(id, "p", "k"): row["k"] for id, row in given.items()}
-                content, clashes = head.attached(values, request.policy == "replace")
+                return head.attached(values, request.policy == "replace", turn)
             case messages.Merge():
-                content, clashes = head.merged(*source, None if request.policy == "merge" else request.policy)
+                return head.merged(*source, None if request.policy == "merge" else request.policy, turn)
             case messages.Remove():
-                content, clashes = head.without(lambda place: place.id in given and not place.key)
+                return head.without(lambda place: place.id in given and not place.key, turn)
             case messages.Detach():
-                content, clashes = head.without(lambda p: p.key and (request.from_all or p.id in given))
-            case messages.Revert():
-                before = self.models.get(self.parents[request.commit], Content())
-                content, clashes = head.reverted(before, self.models[request.commit])
-        assert not clashes, f"{commit.op_id} hid a conflict"
-        assert (commit.added, commit.removed) == (content.added_since(head), content.removed_since(head))
+                return head.without(lambda p: p.key and (request.from_all or p.id in given), turn)
+        before = self.models.get(self.parents[request.commit], Content())
+        return head.reverted(before, self.models[request.commit], turn)
+
+    def _content(self, commit, contents):
+        parents = [self.models.get(parent, Content()) for parent in commit.parents]
+        turn = Turn(*self.times[commit.op_id], commit.time)
+        content = parents[0].explaining(commit, in_any_order(self._expected, commit, turn, *parents))
         self.models[commit.id], self.parents[commit.id] = content, commit.parents[0]
         cells = content.values.items()
         return {("p/k", id) if key else ("x", id): v if key else dict(v)["x"] for (id, _, key), v in cells}
@@ -111,6 +114,7 @@ def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):
         return replace(premises(self), attaches=None)
 
     monkeypatch.setattr(Draft, "premises", careless)
-    with pytest.raises(AssertionError):
+    # Either the model catches it, or the engine's own check of its counts.
+    with pytest.raises((AssertionError, HedgerowError), match=r"should have had|assert|do not account for"):
         for seed in range(40):
             run(seed)

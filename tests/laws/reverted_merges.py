@@ -1,0 +1,41 @@
+"""When a reverted merge refuses its source, as far as the manual promises either answer.
+
+A point has `parents`, a `history` and `changes_something`. A revert has `undone`, and a subset `subset_of`.
+"""
+
+
+def first_parents(point):
+    yield point
+    while point.parents:
+        point = point.parents[0]
+        yield point
+
+
+def lineage(point):
+    """Its history, and that of the sources of its subsets."""
+    return point.history.union(*(lineage(each.subset_of) for each in point.history if each.subset_of))
+
+
+def refusing_reverts(head, source):
+    """The reverts on the target's own line that must refuse this source."""
+    for revert in first_parents(head):
+        if (merge := revert.undone) is None:
+            continue
+        if merge.undone is not None:  # Whatever is older may have been brought back.
+            return
+        if len(merge.parents) == 2 and merge in first_parents(revert) and revert.changes_something:
+            work, later = merge.parents[1], head.history - revert.history
+            is_undone = any(point.undone is revert for point in later)
+            got_it_otherwise = lineage(source) & {merge, revert} or work in lineage(merge.parents[0])
+            if work in source.history and not (is_undone or got_it_otherwise):
+                yield revert
+
+
+def may_refuse(revert, source):
+    """Only if the source has the reverted work, and was not forked since the merge."""
+    merge = revert.undone
+    while merge.undone is not None:
+        merge = merge.undone
+    return (
+        len(merge.parents) == 2 and merge.parents[1] in lineage(source) and merge not in first_parents(source)
+    )

@@ -1,0 +1,39 @@
+"""The laws of merging, held against observed answers.
+
+`every_history.py` and `random_histories.py`, run as scripts, search for longer.
+"""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from every_history import search
+from random_histories import Wanderer, seeds_of, try_seed
+
+import hedgerow
+
+SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
+
+
+@pytest.mark.parametrize(("start", "states"), [("row", [1, 4, 31]), ("empty", [1, 2, 13])])
+def test_every_short_history_obeys_the_laws(start, states):
+    levels = list(search(start, len(states) - 1))
+    for _, faults in levels:
+        assert not faults, str(faults[0])
+    assert [found for found, _ in levels] == states
+
+
+@pytest.mark.parametrize("number", range(SEEDS))
+def test_random_histories_obey_the_laws(number):
+    _, fault = try_seed(number)
+    assert not fault, str(fault)
+
+
+@pytest.mark.parametrize("number", range(1000, 1000 + SEEDS // 2))
+def test_a_cluster_obeys_them_and_a_plain_writer_only_adds(shared_cluster, n, number):
+    url, admin = shared_cluster["url"], shared_cluster["token"]
+    command = [sys.executable, "-m", "hedgerow", "token", "create", n.prefix.strip("/"), "--access", "write"]
+    env = os.environ | {"HEDGEROW_STORE": url, "HEDGEROW_TOKEN": admin}
+    writer = subprocess.check_output(command, env=env, text=True).strip()
+    Wanderer(hedgerow.connect(url, admin), number % 2, hedgerow.connect(url, writer)).run(seeds_of(number))

@@ -1,0 +1,471 @@
+"""Makes public calls, observes what each one leaves, and holds that to the laws of merging."""
+
+import uuid
+from dataclasses import dataclass, field
+from itertools import count, permutations
+
+import pyarrow as pa
+from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, writes
+from observing import NULL, Place, State, fork, observe, payload_of, row_value
+from reverted_merges import may_refuse, refusing_reverts
+
+from hedgerow import Commit, Conflict, InvalidInput, NotFound, Unauthorized
+
+NONE = frozenset()
+
+
+class Broken(AssertionError):
+    """Its arguments are the law, what was seen, and the calls that show it."""
+
+    def __str__(self):
+        return "\n".join(self.args)
+
+
+@dataclass(eq=False)
+class Point:
+    """A commit, or a refusal: then `state` is None."""
+
+    turn: int
+    call: str
+    parents: tuple = ()
+    undone: "Point | None" = None
+    subset_of: "Point | None" = None
+    answer: object = None
+    id: str = ""
+    state: State | None = None
+    acts: dict = field(default_factory=dict)
+
+    def __post_init__(self):
+        self.history = {self}.union(*(parent.history for parent in self.parents))
+
+    def __bool__(self):
+        return self.state is not None
+
+    def __str__(self):
+        return f"c{self.turn}"
+
+    def at(self, place):
+        return self.acts.get(place, NONE)
+
+    def causes(self):
+        others = {point.undone or point.subset_of for point in self.history} - {None}
+        return self.history.union(*(cause.causes() for cause in others - self.history))
+
+    @property
+    def changes_something(self):
+        return self.outcome != self.parents[0].outcome
+
+    @property
+    def named(self):
+        return {(cell["id"], cell["producer"], cell["key"]) for cell in self.answer.cells.to_pylist()}
+
+    @property
+    def outcome(self):
+        return self.state.cells if self else type(self.answer).__name__
+
+    @property
+    def counts(self):
+        commit = self.answer
+        return commit.added, commit.unchanged, commit.removed, commit.suppressed
+
+
+def require(holds, law, seen, *points):
+    if not holds:
+        causes = sorted(set().union(*(point.causes() for point in points)), key=lambda point: point.turn)
+        calls = (f"{p} = {p.call}" + ("" if p else f"  # {p.answer!r:.200}") for p in causes)
+        raise Broken(law, str(seen), "\n".join(calls))
+
+
+def differences(old, new):
+    places = sorted(old.keys() | new.keys(), key=repr)
+    return {place: (old.get(place), new.get(place)) for place in places if old.get(place) != new.get(place)}
+
+
+def typed(data):
+    return {(each.name, each.type) for each in data.schema if each.type != pa.null()}
+
+
+def clashing(*types):
+    """The columns that have two types."""
+    pairs = set().union(*types)
+    return {name for name, one in pairs for other_name, other in pairs if name == other_name and one != other}
+
+
+def spelled(data):
+    nulls = [f"{name}: {data[name].type}" for name in data.column_names if data[name].null_count]
+    return f"{data.to_pydict()}" + f" <{', '.join(nulls)}>" * bool(nulls)
+
+
+class Witness:
+    """Each call takes the point that it starts from, and gives a new one.
+
+    With `plain_writer`, a store opened without the right to replace, each merge and revert is also tried on a
+    protected fork.
+    """
+
+    def __init__(self, store, plain_writer=None):
+        self.store, self.plain_writer = store, plain_writer
+        self.turns, self.payloads, self.columns = count(1), {NULL: None}, set()
+        self.key_types, self.merges = set(), {}
+        branch = store.create_branch(uuid.uuid4().hex[:20] + "/root")
+        self.root = Point(0, "empty", id=store.snapshot(branch.name).id, state=State({}, {}, set()))
+        self.branches = {self.root: branch}
+
+    def import_rows(self, head, data, replace=False):
+        rows = {Place(row.pop("id")): row for row in data.to_pylist()}
+        self.payloads |= {repr(row.get("payload")): row.get("payload") for row in rows.values()}
+        self.columns |= set(data.column_names) - {"id", "payload"}
+        call = f"import_rows({spelled(data)}, {replace=})"
+        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head)
+        given = {place: row_value(row) for place, row in rows.items()}
+        for place, row in rows.items() if point and replace else ():
+            now = head.state.cells.get(place)
+            starts = [now] if now is not None else [act.old for act in head.at(place) if act.old is not None]
+            kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
+            made = point.state.cells.get(place)
+            is_right = made in [tuple(sorted(rest + given[place])) for rest in kept]
+            require(is_right, "a replace changes only the columns that it gives", made, point)
+            given[place] = made
+        return self._check_write(point, given, replace, typed(data))
+
+    def attach(self, head, producer, data, replace=False):
+        types = {(f"{producer}/{name}", type) for name, type in typed(data) if name != "id"}
+        self.key_types |= types
+        call = f"attach({producer!r}, {spelled(data)}, {replace=})"
+        point = self._run(call, lambda on: on.attach(producer, data, replace), head)
+        given = {
+            Place(row["id"], f"{producer}/{key}", payload_of(head.state.cells[Place(row["id"])])): repr(value)
+            for row in data.to_pylist()
+            for key, value in row.items()
+            if key != "id"
+        }
+        return self._check_write(point, given, replace, types)
+
+    def remove(self, head, ids):
+        point = self._run(f"remove({ids})", lambda on: on.remove(ids), head)
+        require(point, "a row that the branch had can be removed", ids, point)
+        return self._check_changes(point, dict.fromkeys(map(Place, ids)), "remove", "law 1: remove")
+
+    def detach(self, head, producer, keys=None, ids=None):
+        point = self._run(
+            f"detach({producer!r}, {keys}, {ids})", lambda on: on.detach(producer, keys, ids), head
+        )
+        meant = [
+            place
+            for place in head.state.cells
+            if place.name[1] == producer
+            and place.name[2] in (keys or [place.name[2]])
+            and place.id in (ids or [place.id])
+        ]
+        if not point:
+            require(
+                isinstance(point.answer, NotFound) and not meant, "law 1: detach is refused", meant, point
+            )
+            return point
+        return self._check_changes(point, dict.fromkeys(meant), "remove", "law 1: detach")
+
+    def revert(self, head, undone):
+        def revert(on, store=self.store):
+            return store.revert(undone.id, on.name)
+
+        point = self._run(f"revert({undone})", revert, head, undone=undone)
+        before = undone.parents[0].state
+        changes = differences(before.cells, undone.state.cells)
+        since = {place.name for place, both in changes.items() if head.state.cells.get(place) not in both}
+        if not point:
+            require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
+            named = point.named - self._type_clashes(point, head.state.types, before.types)
+            require(named <= since, "law 6: a revert is refused", named, point)
+            return point
+        require(not since, "law 6: a revert passes over a later change", since, point)
+        wanted = {place: old for place, (old, _) in changes.items()}
+        clips = {
+            (place.id, payload_of(act.new))
+            for place in head.acts
+            if not place.column
+            for act in head.at(place)
+            if act.new is not None
+        }
+        clips |= {
+            (place.id, payload_of(row))
+            for place, row in wanted.items()
+            if not place.column and row is not None
+        }
+        # A commit from elsewhere may have had keys for a row that this branch never had.
+        wanted = {p: value for p, value in wanted.items() if not p.column or (p.id, p.payload) in clips}
+        self._check_changes(point, wanted, "revert", "law 6")
+        self._check_protection(point, revert)
+        return point
+
+    def merge(self, head, source, prefer=None):
+        if (head, source, prefer) not in self.merges:
+            self.merges[head, source, prefer] = self._merge(head, source, prefer)
+        return self.merges[head, source, prefer]
+
+    def _merge(self, head, source, prefer):
+        def merge(on, store=self.store):
+            return store.merge(source.id, on.name, prefer)
+
+        plain = self.merge(head, source) if prefer else None
+        point = self._run(f"merge({source}, {prefer=})", merge, head, source)
+        if not point:
+            self._check_refusal(point, prefer)
+            return point
+        if plain:
+            require(
+                plain.outcome == point.outcome, "prefer settles only conflicts", plain.outcome, plain, point
+            )
+        settled = plain.named if prefer and not plain else set()
+        point.acts = {place: head.at(place) | source.at(place) for place in head.acts | source.acts}
+        require(
+            point.state.cells.keys() <= point.acts.keys(), "a merge invents a value", point.outcome, point
+        )
+        for place in point.acts:
+            # A clash of types can be reported alone, without the cells that conflict too.
+            differs = head.state.cells.get(place) != source.state.cells.get(place)
+            if place.name in settled or (differs and any(id is None for id, _, _ in settled)):
+                self._check_settled(point, place, prefer, place.name in settled)
+            else:
+                self._check_merged(point, place)
+        require(not any(refusing_reverts(head, source)), "a reverted merge is made again", "", point)
+        self._check_counts(point)
+        self._check_protection(point, merge)
+        return point
+
+    def subset(self, head, ids):
+        pin = self.store.pin(head.id, uuid.uuid4().hex[:20] + "/subset", where=f"id in {ids}")
+        chosen = {id for id in ids if Place(id) in head.state.cells}
+        point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id)
+        point.state = self._observe(pin.id, head)
+        point.acts = {place: acts for place, acts in head.acts.items() if place.id in chosen}
+        expected = {place: value for place, value in head.state.cells.items() if place.id in chosen}
+        require(point.outcome == expected, "a subset holds its rows", point.outcome, point)
+        return point
+
+    def retry(self, head):
+        """Writes all that a point shows once more, with and without `replace`."""
+        table = self.store.snapshot(head.id).scan().read_all()
+        ids = table["id"].to_pylist()
+        keys = {place.column for place in head.state.shown if place.column}
+        for replace in (False, True) if ids else ():
+            rows = table.select([name for name in table.column_names if "/" not in name])
+            head = self.import_rows(head, rows, replace)
+            for column in sorted(keys):
+                producer, key = column.split("/")
+                holders = {place.id for place in head.state.shown if place.column == column}
+                values = pa.table({"id": ids, key: table[column]}).filter([id in holders for id in ids])
+                head = self.attach(head, producer, values, replace)
+        return head
+
+    def merge_in_every_order(self, points):
+        """Law 3. Gives the result of each pair, and of each order whose first merge succeeds."""
+        results = {(i, j): self.merge(points[i], points[j]) for i, j in permutations(range(3), 2)}
+        for i, j, k in permutations(range(3)):
+            one, other = results[i, j], results[j, i]
+            if not any(self._named_reverts(p) or self._meets_an_empty_column(p) for p in (one, other)):
+                require(one.outcome == other.outcome, "law 3: the direction matters", one.outcome, one, other)
+            if one:
+                results[i, j, k] = self.merge(one, points[k])
+        ends = [point for order, point in results.items() if len(order) == 3 and point]
+        for end in ends:
+            require(end.outcome == ends[0].outcome, "law 3: the order matters", end.outcome, ends[0], end)
+        return results
+
+    def _run(self, call, operation, head, *source, undone=None):
+        """The first call from a point goes on its own branch, and later ones on forks."""
+        point = Point(next(self.turns), f"{head}.{call}", (head, *source), undone, acts=head.acts)
+        branch = self.branches.pop(head, None) or fork(self.store, head.id)
+        try:
+            point.answer = operation(branch)
+        except (Conflict, InvalidInput, NotFound) as refusal:
+            point.answer, self.branches[head] = refusal, branch
+            require(self.store.snapshot(branch.name).id == head.id, "a refusal changes nothing", "", point)
+            return point
+        except Exception as error:
+            point.answer = error
+            require(False, "a call fails", repr(error), point)
+        point.id, self.branches[point] = point.answer.id, branch
+        try:
+            point.state = self._observe(point.id, *point.parents, *([undone] if undone else []))
+        except Exception as error:
+            require(False, "a commit cannot be read, or its rows restored", repr(error), point)
+        return point
+
+    def _observe(self, commit, *points):
+        places = {place for point in points for place in point.acts if place.column}
+        clips = {(place.id, self.payloads[place.payload]) for place in places}
+        return observe(self.store, commit, clips, self.columns)
+
+    def _act(self, point, place, old, new, by, is_sure=True):
+        """A scan does not tell a null's own type, so acts on nulls of a key that has had two are not sure."""
+        is_sure &= not (NULL in (old, new) and place.column in clashing(self.key_types))
+        return Act(old, new, by, point.turn, point.at(place), is_sure)
+
+    def _check_changes(self, point, wanted, by, law):
+        """Just the `wanted` places have changed."""
+        before = point.parents[0].state.cells
+        wrong = differences(before | wanted, point.state.cells)
+        require(not wrong, law, f"(expected, found): {wrong}", point)
+        point.acts = point.acts | {
+            place: point.at(place) | {self._act(point, place, old, new, by)}
+            for place, (old, new) in differences(before, point.state.cells).items()
+        }
+        self._check_counts(point)
+        return point
+
+    def _check_write(self, point, given, replace, types):
+        head = point.parents[0]
+        now = head.state.cells
+        if isinstance(point.answer, InvalidInput):
+            require(clashing(types, head.state.types), "a write is refused", given, point)
+            return point
+        certain, possible = set(), set()
+        for place, value in () if replace else given.items():
+            acts = head.at(place)
+            cuts = removals(acts, value) if place not in now else []
+            if now.get(place, value) != value:
+                certain.add(place.name)
+            if any(cut.is_sure and not any(cut in w.knew for w in writes(acts, value)) for cut in cuts):
+                certain.add(place.name)
+            possible |= {place.name} if cuts else set()
+        if not point:
+            require(isinstance(point.answer, Conflict), "a write is refused", given, point)
+            clashes = self._type_clashes(point, types, head.state.types)
+            is_right = point.named - clashes <= certain | possible and (clashes or certain <= point.named)
+            require(is_right, "a write is refused", point.named, point)
+            return point
+        require(not certain, "law 2: a plain write replaces or restores", certain, point)
+        equal = sum(now.get(place) == value for place, value in given.items())
+        require(point.answer.unchanged == equal, "law 5: unchanged", point.counts, point)
+        return self._check_changes(point, given, "write", "law 1: a write")
+
+    def _type_clashes(self, point, *types):
+        columns = clashing(*types)
+        return {name for name in point.named if not name[0] and "/".join(filter(None, name)) in columns}
+
+    def _named_reverts(self, point):
+        if point or point.named != {(None, None, None)}:
+            return []
+        return [p for p in point.causes() if p and p.undone and p.id[:12] in str(point.answer)]
+
+    def _meets_an_empty_column(self, point):
+        """A merge brings only the types of what it adds, but a target keeps those of a subset, and of null columns."""
+        if point:
+            return False
+        cells = point.parents[0].state.shown
+        used = {place.column for place in cells} | {
+            name for p in cells if not p.column for name, _ in cells[p]
+        }
+        return all(not name[0] and "/".join(filter(None, name)) not in used for name in point.named)
+
+    def _check_refusal(self, point, prefer):
+        """Law 8."""
+        head, source = point.parents
+        require(isinstance(point.answer, Conflict), "law 8: a merge fails", "", point)
+        require(source not in head.history or self._named_reverts(point), "law 8: an ancestor", "", point)
+        if reverts := self._named_reverts(point):
+            require(
+                any(may_refuse(p, source) for p in reverts), "law 8: a revert refuses other work", "", point
+            )
+            return
+        unexplained = point.named - self._type_clashes(point, head.state.types, source.state.types)
+        for place in head.acts | source.acts:
+            ours, theirs = head.at(place), source.at(place)
+            acts, values = ours | theirs, (head.state.cells.get(place), source.state.cells.get(place))
+            standing = {act.new for act in acts if act.new is not None and may_stand(acts, act.new)}
+            is_stray = any(removals(acts, value) for value in standing - set(values))
+            late = any(
+                value is not None and not must_stand(acts, value) and may_be_late(side, other, value)
+                for side, other, value in [(ours, theirs, values[0]), (theirs, ours, values[1])]
+            )
+            if prefer:
+                if self._would_lose_payload(point, place, prefer):
+                    unexplained.discard(place.name)
+            elif (len(standing) > 1 and values[0] != values[1]) or is_stray or late:
+                unexplained.discard(place.name)
+        # Until two rows are settled, their differing keys may be listed whatever their payloads.
+        rows = {id for id, producer, _ in point.named - unexplained if not producer}
+        unexplained = {name for name in unexplained if not (name[0] in rows and name[1])}
+        require(not unexplained, "law 8: refused without cause", unexplained, point)
+
+    def _would_lose_payload(self, point, place, prefer):
+        winner, loser = point.parents if prefer == "into" else point.parents[::-1]
+        rows = [side.state.cells.get(place) for side in (winner, loser)]
+        return not place.column and None not in rows and payload_of(rows[0]) == NULL != payload_of(rows[1])
+
+    def _check_merged(self, point, place):
+        head, source = point.parents
+        ours, theirs, result = (each.state.cells.get(place) for each in (head, source, point))
+        acts, seen = point.at(place), f"{place}: {ours} and {theirs} give {result}"
+        require(result in (ours, theirs, None), "law 3: it shows what neither side shows", seen, point)
+        require(ours != theirs or result == ours, "law 2: both sides lose their value", seen, point)
+        require(result is None or may_stand(acts, result), "law 6: it returns unrestored", seen, point)
+        for side, other, value in (head, source, ours), (source, head, theirs):
+            if value not in (None, result):
+                said = any(act.old == value for act in other.at(place))
+                require(said and not must_stand(acts, value), "law 2: a value gives way", seen, point)
+                late = is_late(side.at(place), other.at(place), value)
+                require(not late, "a removal takes later work", seen, point)
+
+    def _check_settled(self, point, place, prefer, is_named):
+        head, source = point.parents
+        winner, loser = (
+            side.state.cells.get(place) for side in (head, source)[:: 1 if prefer == "into" else -1]
+        )
+        result, acts = point.state.cells.get(place), point.at(place)
+        seen = f"{place}: {winner}, preferred to {loser}, gives {result}"
+        # A conflict does not say which payload it means.
+        is_meant = is_named and [other.name for other in point.acts].count(place.name) == 1
+        if self._would_lose_payload(point, place, prefer):
+            if all(
+                payload_of(act.new or ()) == NULL for act in (head if prefer == "into" else source).at(place)
+            ):
+                require(payload_of(result or ()) != NULL, "prefer drops a payload", seen, point)
+        else:
+            is_right = result == winner if is_meant else result in (winner, loser, None)
+            require(is_right, "prefer keeps that side's state", seen, point)
+        is_sure = is_meant and result == winner and not any(act.removes for act in acts)
+        others = [loser] if is_sure else {act.new for act in acts} - {None}
+        point.acts[place] |= {self._act(point, place, old, result, "prefer", is_sure) for old in others}
+
+    def _check_counts(self, point):
+        """Law 5. A value counts as well when its row hides it or shows it again."""
+        head, *source = point.parents
+        old, new = head.state, point.state
+        added, unchanged, removed, suppressed = point.counts
+        seen = f"(added, unchanged, removed, suppressed) = {point.counts}"
+        shown = {place for place, value in new.shown.items() if old.shown.get(place) != value}
+        hidden = {place for place, value in new.cells.items() if old.cells.get(place) != value} - shown
+        lost = (old.shown.keys() - new.shown.keys()) | (old.cells.keys() - new.cells.keys())
+        require(len(shown) <= added <= len(shown | hidden) <= added + suppressed, "law 5: added", seen, point)
+        require(removed == len(lost), "law 5: removed", seen, point)
+        if source:
+            brought = source[0].state.cells
+            out = {place for place, value in brought.items() if new.shown.get(place) != value}
+            news = {p for p in out if p not in new.shown and not writes(head.at(p), brought[p])}
+            kept_out = {p for p in news if p in new.cells or removals(point.at(p), brought[p])}
+            least = len({p for p in kept_out if p in source[0].state.shown and p not in lost})
+            require(least - (added - len(shown)) <= suppressed <= len(out), "law 5: suppressed", seen, point)
+            require(unchanged <= len(brought), "law 5: unchanged", seen, point)
+
+    def _check_protection(self, point, operation):
+        """Law 5: without the right to replace, nothing is superseded, and no removal is planted."""
+        if not self.plain_writer:
+            return
+        head = point.parents[0]
+        try:
+            answer = operation(self.store.protect(fork(self.store, head.id).name), self.plain_writer)
+        except Unauthorized as refusal:
+            answer = refusal
+        news = [(place, act) for place, acts in point.acts.items() for act in acts - head.at(place)]
+        if isinstance(answer, Commit):
+            require(head.state.cells.items() <= point.state.cells.items(), "law 5: protection", "", point)
+            planted = [
+                place
+                for place, act in news
+                if act.is_sure and act.removes and point.state.cells.get(place) != act.old
+            ]
+            require(not planted, "law 5: a plain writer plants a removal", planted, point)
+        else:
+            only_adds = all(act.old is None and not act.knew and not head.at(place) for place, act in news)
+            require(not only_adds, "law 8: a plain writer may add", "", point)
