@@ -16,7 +16,8 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 from hedgerow import values
 from hedgerow.format import VERSION, check_version
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
-from hedgerow.storage.objects import Bytes, Span, object_name
+from hedgerow.storage.naming import named
+from hedgerow.storage.objects import Bytes, Objects, Span
 
 MAX_ROWS = 1 << POSITION_BITS
 TARGET_BYTES = 32 << 20
@@ -191,8 +192,9 @@ def encode(
     columns: Mapping[str, pa.Array],
     claims: Claims,
     is_removal: bool = False,
+    objects: Objects | None = None,
 ) -> Encoded:
-    """Exact claims must be those of the `claimed_column`, if there is one."""
+    """Exact claims must be those of the `claimed_column`, if there is one. Its name suits `objects`."""
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [b"hedgerow segment" + os.urandom(16)]
     offset = len(parts[0])
@@ -207,13 +209,13 @@ def encode(
     words = b"" if claims.exact else encode_words(producer or "", claims)
     stored = packed if claims.exact and not claimed_column(columns) else words
     header = msgspec.msgpack.encode(Header(VERSION, op_id, described))
-    data = b"".join([*parts, stored, header])
+    object, data = named(objects, epoch, [*parts, stored, header])
     sums = [_sum(part) & 0xFFFFFFFF for part in _split(packed, bounds)]
     claims_hash = xxh3_128_digest(packed)
     layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
     content = blake3(layout + xxh3_128_digest(memoryview(data)[len(parts[0]) : offset]))
     segment = Segment(
-        object=object_name(epoch, data),
+        object=object,
         size=len(next(iter(columns.values()))),
         producer=producer,
         keys=keys,

@@ -1,0 +1,34 @@
+"""Chosen names. A name decides where a cluster keeps the copies, so a choice of names is a choice of machines."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+
+from blake3 import blake3
+
+from hedgerow.storage.objects import Bytes, Objects, epoch_prefix
+
+MOST_CHOICES = 512
+_SALTS = [number.to_bytes(2) for number in range(MOST_CHOICES)]
+
+
+class Choosing(ABC):
+    """Objects for which some names are better than others. Any thread may ask."""
+
+    @abstractmethod
+    def choices(self, size_bytes: int) -> int:
+        """How many names are worth trying for an object of this size."""
+
+    @abstractmethod
+    def choose(self, hash_starts: bytes) -> int:
+        """The position of the best name, given the first two bytes of each one's hash."""
+
+
+def named(objects: Objects | None, epoch: int, parts: Sequence[Bytes]) -> tuple[str, bytes]:
+    """A new object's name and bytes: the parts, and perhaps two more bytes at the end, which readers must ignore."""
+    hasher, salt = blake3(), b""
+    for part in parts:
+        hasher.update(part)
+    if isinstance(objects, Choosing) and (count := objects.choices(sum(map(len, parts)))) > 1:
+        starts = [hasher.copy().update(each).digest(2) for each in _SALTS[:count]]
+        salt = _SALTS[objects.choose(b"".join(starts))]
+    return epoch_prefix(epoch) + hasher.update(salt).hexdigest(20), b"".join([*parts, salt])
