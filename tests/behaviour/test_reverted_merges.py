@@ -33,6 +33,12 @@ def assert_refused(store, source, into, revert):
     assert store.snapshot(into).id == head
 
 
+def test_the_revert_of_a_merge_that_brought_nothing_refuses_no_other_branch(store, n, fork, job):
+    fork(n.idle)
+    store.revert(store.merge(n.idle, n.main).id, n.main)
+    assert store.merge(n.job, n.main).added == 2
+
+
 def test_a_repaired_source_is_refused_for_as_long_as_the_revert_stands(store, n, job, merge):
     revert = store.revert(merge.id, n.main)
     store.revert(merge.id, n.main)  # It undoes nothing, so reverting it would bring nothing back.

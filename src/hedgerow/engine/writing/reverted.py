@@ -104,6 +104,8 @@ class _Route:
     async def is_direct(self, start: Pointer) -> bool:
         """First parents are searched first, so the route that is found is the one by which the work first came."""
         commits, waiting, visited = self.engine.commits, [start], set()
+        if self.merge and await self._has_work(await commits.version(self.merge.parents[0])):
+            return False  # The merge brought nothing, so its revert left nothing out.
         while waiting:
             if (commit_id := waiting.pop()) in visited:
                 continue
