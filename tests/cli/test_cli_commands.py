@@ -74,6 +74,9 @@ def test_a_refused_merge_prints_the_sample_the_key_and_both_values(run, store, n
 @pytest.mark.parametrize("address", ["folder"], indirect=True)
 def test_a_mistaken_folder_is_refused_and_left_alone(run, tmp_path):
     assert "no folder" in run("show", "main", "--store", tmp_path / "typo", status=1).stderr
+    (unmounted := tmp_path / "unmounted").mkdir()
+    assert "is its disk mounted?" in run("gc", "--store", unmounted, status=1).stderr
+    unmounted.rmdir()  # It fails unless the folder is still empty.
     (tmp_path / "cluster.toml").touch()
     assert "cluster's folder" in run("branch", "create", "main", "--store", tmp_path, status=1).stderr
     assert [path.name for path in tmp_path.iterdir()] == ["cluster.toml"]

@@ -5,19 +5,15 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
-from pathlib import Path
 
 import click
 from tqdm import tqdm
 
 import hedgerow
 from hedgerow.api.outcomes import Copied
-from hedgerow.cli.novelty import close_stores, making_store
+from hedgerow.cli.novelty import making_store
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json, safe
-
-_SIGNS_OF_A_STORE = "refs.sqlite", "objects/marks", "cluster.toml"
-"""Beside any of these, opening the folder either works or says what is wrong."""
 
 
 @click.command()
@@ -31,10 +27,6 @@ _SIGNS_OF_A_STORE = "refs.sqlite", "objects/marks", "cluster.toml"
 @json_option
 def backup(store: tuple[str, str | None, float], folder: str, verify: bool, as_json: bool) -> None:
     """Copy one instant of the store, with its history, while it serves. Run again, it sends what is new."""
-    if "://" not in (target := store[0]) and not any(Path(target, it).exists() for it in _SIGNS_OF_A_STORE):
-        raise hedgerow.NotFound(
-            f"there is no store in {target!r}. Is its disk mounted?{close_stores(target)}"
-        )
     with making_store(folder), _progress() as progress:
         copied = hedgerow.connect(*store).backup(folder, verify=verify, progress=progress)
     checked = "Every object was read." if verify else "Files that have not changed were not read again."

@@ -20,6 +20,8 @@ Callback = Callable[..., Any]
 
 UNIT_SECONDS = {"w": 604_800, "d": 86_400, "h": 3_600, "m": 60, "s": 1}
 _AGE = re.compile(r"[0-9]{1,8}[wdhms]")
+_SIGNS_OF_A_STORE = "refs.sqlite", "objects/marks", "cluster.toml"
+"""Beside any of these, opening the folder either works or says what is wrong."""
 
 
 def parse_age(_: click.Context, __: click.Parameter, text: str | None) -> timedelta | None:
@@ -69,6 +71,18 @@ json_option = click.option(
 )
 
 
+def _require_store(folder: str) -> None:
+    if not any(Path(folder, sign).exists() for sign in _SIGNS_OF_A_STORE):
+        lack = (
+            f"no store in {folder!r} (is its disk mounted?)"
+            if Path(folder).exists()
+            else f"no folder {folder!r}"
+        )
+        raise hedgerow.NotFound(
+            f"there is {lack}; `import` or `branch create` makes a new store.{novelty.close_stores(folder)}"
+        )
+
+
 def store_option(command: Callback, may_be_new: bool = False, connects: bool = True) -> Callback:
     """Adds --store, --token-file and --timeout, and passes the connected store as `store`.
 
@@ -93,11 +107,8 @@ def store_option(command: Callback, may_be_new: bool = False, connects: bool = T
     )
     @functools.wraps(command)
     def connected(store: str, token_file: Path | None, timeout: float, **options: Any) -> Any:
-        if not (may_be_new or "://" in store or os.path.exists(store)):
-            raise hedgerow.NotFound(
-                f"there is no folder {store!r}; `import` or `branch create` makes a new store."
-                + novelty.close_stores(store)
-            )
+        if not (may_be_new or "://" in store):
+            _require_store(store)
         arguments = store, read_token(token_file), timeout
         return command(store=novelty.connect(*arguments) if connects else arguments, **options)
 
@@ -105,4 +116,4 @@ def store_option(command: Callback, may_be_new: bool = False, connects: bool = T
 
 
 new_store_option = functools.partial(store_option, may_be_new=True)
-"""For the commands that start a store. To the others, a folder that is not there is a typing mistake."""
+"""For the commands that start a store. To the others, a folder without one is a typing mistake, or not mounted."""
