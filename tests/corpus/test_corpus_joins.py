@@ -163,6 +163,8 @@ def test_a_second_list_of_recordings_is_not_dropped(lab):
     [
         ({"t.jsonl": jsonl(RECORDING)}, {"times": "ignore"}),
         ({"t.csv": "segment_id,path\nr_1,r.wav\n"}, {"id_column": "path"}),
+        ({"train.scp": "u r.wav\n"}, {"format": "folder"}),
+        ({"train.scp": "u r.wav\n"}, {}),
     ],
 )
 def test_a_rerun_keeps_the_ids_that_the_branch_has(lab, files, first):

@@ -13,6 +13,7 @@ import pyarrow as pa
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
+from hedgerow.corpus.formats.kaldi import is_other_list
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
 from hedgerow.corpus.names import DURATION_KEY
@@ -82,6 +83,11 @@ class Corpus:
         )
         if options.audio and not self.has_audio and not keys:
             self._reading.note("this corpus names no audio, so its rows have no payload; see --audio-root")
+
+    @property
+    def is_named_by_a_loose_list(self) -> bool:
+        """Whether its ids come from a list such as train.scp, which was merely found in a folder of clips."""
+        return any(source.in_folder and is_other_list(source.path.name) for source in self._sources)
 
     def settle(self) -> Report:
         """Fixes the types, and starts the report."""

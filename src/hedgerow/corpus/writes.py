@@ -2,18 +2,20 @@
 
 from __future__ import annotations
 
+import dataclasses
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from functools import cache
+from contextlib import suppress
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow import Branch, Commit, Store, values
+from hedgerow import Branch, Commit, Snapshot, Store, values
 from hedgerow.corpus.corpus import Corpus, PathLike
 from hedgerow.corpus.corrections import corrections
 from hedgerow.corpus.durations import Durations, unstated
@@ -157,13 +159,26 @@ def _corpus(store: Store, into: str, path: PathLike | list[PathLike], options: O
 
     while True:
         try:
-            return Corpus(
+            corpus = Corpus(
                 path, options, types, is_ordinary=lambda name, row: name in repeating or is_stored(name, *row)
             )
+            break
         except NotAnId as error:
             if error.column.lower() not in CLIP_ID_COLUMNS or error.column in repeating:
                 raise
             repeating.add(error.column)
+    if types and options.format is None and corpus.is_named_by_a_loose_list:
+        with suppress(InvalidInput):  # The folder may hold no clips.
+            as_folder = partial(Corpus, path, dataclasses.replace(options, format="folder"), types)
+            if _holds_any(store.snapshot(into), as_folder()):
+                return as_folder()
+    return corpus
+
+
+def _holds_any(snapshot: Snapshot, corpus: Corpus) -> bool:
+    corpus.settle()
+    ids = (item.table["id"] for item in corpus if isinstance(item, Chunk))
+    return any(snapshot.count(where=pc.field("id").isin(each)) for each in ids)
 
 
 def _column_types(store: Store, branch: str, prefix: str = "") -> dict[str, pa.DataType]:

@@ -76,7 +76,7 @@ def files_of(member: Path) -> dict[str, Path]:
     """
     folder = member.parent
     found = {name: tree.named(folder, name, f"{name}.txt", f"{name}.gz") for name in FILES}
-    if _is_other_list(member.name):
+    if is_other_list(member.name):
         found["wav.scp"], added = member, _words(member.name) - {"wav", "audio", "scp"}
         for file in sorted(folder.iterdir()):
             found |= {name: file for name in FILES[1:] if _words(file.name) == {name, *added}}
@@ -87,13 +87,13 @@ def _words(name: str) -> set[str]:
     return set(re.split("[-_.]", name.lower())) - {"txt", "gz"}
 
 
-def _is_other_list(name: str) -> bool:
+def is_other_list(name: str) -> bool:
     return re.fullmatch(r"(?i)(?!wav\.scp).+\.scp(\.txt|\.gz)?", name) is not None
 
 
 def lists_audio(path: Path, reading: Reading) -> bool:
     """Whether this is a wav.scp under another name. Other lists hold features or vectors."""
-    if not _is_other_list(path.name):
+    if not is_other_list(path.name):
         return False
     entries = (entry for entry in islice(_entries(path, reading), 20) if not isinstance(entry, Problem))
     words = (word for *_, rest in entries for word in rest.split())
@@ -107,7 +107,7 @@ def _utterance_list(files: dict[str, Path]) -> Path:
 def source_of(member: Path) -> Path:
     """The file that stands for a data directory, or for a list of another name."""
     files = files_of(member)
-    return member if _is_other_list(member.name) or "wav.scp" not in files else _utterance_list(files)
+    return member if is_other_list(member.name) or "wav.scp" not in files else _utterance_list(files)
 
 
 def _entries(path: Path, reading: Reading) -> Iterator[tuple[int, str, str] | Problem]:
