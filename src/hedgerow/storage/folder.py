@@ -32,6 +32,7 @@ from hedgerow.storage.objects import (
     Span,
     epoch_of,
     epoch_prefix,
+    extent,
     matches,
     prefix_of,
 )
@@ -86,7 +87,7 @@ class FolderObjects(Local):
 
     def get_cached(self, name: str, span: Span | None = None) -> Bytes | None:
         """The bytes, if they are few, intact, and can be had without waiting for the disk."""
-        data = self._read_now(name, *_extent(span))
+        data = self._read_now(name, *extent(span))
         return data if data is not None and matches(name, span, data) else None
 
     def place(self, name: str) -> Place | None:
@@ -218,7 +219,7 @@ class FolderObjects(Local):
         sync_folder(self.epoch_folder(epoch_of(name)))
 
     def _get(self, name: str, span: Span | None) -> Bytes:
-        data = self._read(name, *_extent(span))
+        data = self._read(name, *extent(span))
         if not matches(name, span, data):
             raise Damaged(f"the copy of {name} in {self._root} is damaged")
         return data
@@ -267,10 +268,6 @@ def _list(folder: str) -> list[str]:
         return os.listdir(folder)
     except (FileNotFoundError, NotADirectoryError):
         return []
-
-
-def _extent(span: Span | None) -> tuple[int, int | None]:
-    return (0, None) if span is None else (span.offset, span.length)
 
 
 def _pooled(size: int) -> memoryview:

@@ -53,6 +53,11 @@ class Span(NamedTuple):
     verify: Callable[[Bytes], bool]
 
 
+def extent(span: Span | None) -> tuple[int, int | None]:
+    """The offset and length to read. A length of None is all of the object."""
+    return (0, None) if span is None else (span.offset, span.length)
+
+
 def matches(name: str, span: Span | None, data: Bytes) -> bool:
     """Whether `data` is the object, or the span of it."""
     return is_intact(name, data) if span is None else len(data) == span.length and span.verify(data)

@@ -68,13 +68,9 @@ class Listing:
         self._close(self.log.descriptor)
 
     def find(self, digest: bytes) -> list[Record]:
-        """The records of an object, from a glance at where its hash should be. Damage can mislead it."""
-        count = self.view.indexed
-        guess, reach = int.from_bytes(digest[:4]) * count >> 32, 2 * math.isqrt(count) + 16
-        nearby = self._read_entries(max(guess - reach, 0), min(guess + reach, count))
-        return [
-            record for part in (nearby, self.view.tail, self._unsettled) for record in self._in(part, digest)
-        ]
+        """The records of an object, from the part of the index where its hash belongs. Damage can mislead it."""
+        parts = self._entries_around(digest), self.view.tail, self._unsettled
+        return [record for part in parts for record in self._in(part, digest)]
 
     def search(self, digest: bytes) -> list[Record]:
         """`find`, for certain, at the cost of reading the whole index."""
@@ -146,6 +142,24 @@ class Listing:
             self._catch_up(View(self.view.header))
             return self.view.tail
         return indexed + self.view.tail
+
+    def _entries_around(self, digest: bytes) -> bytes:
+        """Guess the place as if hashes were spread evenly, and then bisect: a node may own, or have, only some."""
+        low, high = 0, self.view.indexed
+        guess, reach = int.from_bytes(digest[:4]) * high >> 32, math.isqrt(high) + 16
+        while True:
+            first, stop = max(guess - reach, low), min(guess + reach, high)
+            entries = self._read_entries(first, stop)
+            least, most = entries[:DIGEST_BYTES], entries[-_ENTRY.size :][:DIGEST_BYTES]
+            if first > low and digest < least:
+                high = first
+            elif stop < high and digest > most:
+                low = stop
+            elif digest in (least, most):  # Its other records may lie just outside.
+                return self._read_entries(max(first - reach, 0), min(stop + reach, self.view.indexed))
+            else:
+                return entries
+            guess = (low + high) // 2
 
     def _read_entries(self, first: int, stop: int) -> bytes:
         if self._index is None:

@@ -3,7 +3,7 @@
 import asyncio
 import fcntl
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import groupby
@@ -32,6 +32,7 @@ from hedgerow.util.tasks import spawn
 
 RECORDS_A_WRITE = 256
 VIEWS_KEPT = 64
+BYTES_A_READ = 2 << 20
 
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
@@ -40,6 +41,7 @@ _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
 T = TypeVar("T")
 _Put: TypeAlias = tuple[str, Bytes, asyncio.Future[None]]
+_Read: TypeAlias = tuple[str, int, int | None]
 
 
 class LoggedObjects(FolderObjects):
@@ -82,6 +84,10 @@ class LoggedObjects(FolderObjects):
             return data
         return super().get_cached(name, span)
 
+    async def read_many(self, reads: Sequence[_Read]) -> list[bytes | None]:
+        """`read` for the first few, as far as `BYTES_A_READ`, with None for each that fails."""
+        return await self._in_thread("read", partial(self._read_many, reads))
+
     async def sync(self, epoch: int) -> None:
         await super().sync(epoch)
         await self._in_thread(
@@ -90,6 +96,18 @@ class LoggedObjects(FolderObjects):
 
     def holds(self, name: str) -> bool:
         return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
+
+    def holding(self, names: Iterable[str]) -> set[str]:
+        """Those of these for which `holds` is true."""
+
+        def logged(group: list[str], listing: Listing) -> list[str]:
+            return [name for name in group if listing.find(hash_of(name))]
+
+        held: set[str] = set()
+        for epoch, each in groupby(sorted(names), epoch_of):
+            held.update(self._with_log(epoch, partial(logged, group := list(each))) or ())
+            held.update(name for name in group if name not in held and FolderObjects.holds(self, name))
+        return held
 
     def log_file(self, epoch: int) -> str:
         return f"{self.epoch_folder(epoch)}/{LOG}"
@@ -211,6 +229,30 @@ class LoggedObjects(FolderObjects):
             if (data := self._with_log(epoch_of(name), read)) is None:
                 raise
             return data
+
+    def _read_many(self, reads: Sequence[_Read]) -> list[bytes | None]:
+        answers: list[bytes | None] = []
+        room = BYTES_A_READ
+
+        def read(group: list[_Read], listing: Listing | None) -> bool:
+            nonlocal room
+            for name, offset, length in group:
+                if room <= 0:
+                    break
+                found, data = listing.find(hash_of(name)) if listing else [], None
+                with suppress(Unavailable):
+                    if listing and len(found) == 1:
+                        data = listing.log.read_object(found[0], offset, length)
+                    else:
+                        data = self._read(name, offset, length)
+                answers.append(None if data is None else bytes(data))
+                room -= len(data or b"")
+            return True
+
+        for epoch, each in groupby(reads, lambda read: epoch_of(read[0])):
+            if room > 0 and not self._with_log(epoch, partial(read, group := list(each))):
+                read(group, None)
+        return answers
 
     def _remove(self, names: Sequence[str]) -> None:
         for epoch, group in groupby(sorted(names), epoch_of):
