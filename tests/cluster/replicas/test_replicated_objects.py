@@ -3,9 +3,11 @@ import asyncio
 import pytest
 from replica_rig import eventually, with_rig
 
-from hedgerow.cluster.replicas import open_objects, writing
+from hedgerow.cluster.replicas import open_objects, reading, writing
 from hedgerow.errors import Unavailable
 from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.gathering import get_many
+from hedgerow.storage.object_logs import objects as logged
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import Absent, Span, object_name
 
@@ -61,6 +63,7 @@ async def test_bytes_that_do_not_match_their_name_are_refused(rig):
 async def test_a_stuck_node_holds_up_nothing_and_is_sent_a_bounded_backlog(rig, monkeypatch):
     received = []
     monkeypatch.setattr(writing, "BACKLOG_BYTES", 5 * writing.LEAST_COST_BYTES)
+    monkeypatch.setattr(writing, "BACKLOG_SECONDS", 1000)
     rig.describe("a b c")
     await rig.start("a", keeper=False, get=stuck, put=lambda body: stuck(received.append(body)))
     await rig.start("b c", keeper=False)
@@ -103,3 +106,29 @@ async def test_damaged_copies_are_skipped_and_audited(rig):
         name: Copies(damaged=["a", "b"], unreachable=["c"]),
         NEVER_STORED: Copies(missing=["a", "b"], unreachable=["c"]),
     }
+
+
+@pytest.mark.usefixtures("either_layout")
+@pytest.mark.parametrize("nodes", ["a b c", "a1 a2 b1 b2 c1 c2"])
+@with_rig
+async def test_many_reads_take_a_call_to_each_machine_and_pass_over_bad_copies(rig, nodes, monkeypatch):
+    rig.describe(nodes)
+    await rig.start()
+    stored = await rig.fill(60, epoch=1) | await rig.fill(60, epoch=2)
+    await rig.settled(stored)
+    await rig.start(keeper=False)
+    wanted = [(name, None) for name in stored]
+    wanted += [(name, Span(10, 50, data[10:60].__eq__)) for name, data in stored.items()]
+    expected = [*stored.values(), *(data[10:60] for data in stored.values())]
+    with monkeypatch.context() as patch:
+        patch.setattr(reading, "HEDGE_SECONDS", 1000)
+        patch.setattr(reading.Reader, "get", None)
+        assert await get_many(rig.objects, wanted) == expected
+    monkeypatch.setattr(logged, "BYTES_A_READ", 20_000)
+    first = nodes.split()[0]
+    rig.harm(first, stored[min(rig.held(first))], "flip")
+    await rig.stop(nodes.split()[-1])
+    for objects in rig.objects, rig.objects_on(first):
+        assert await get_many(objects, wanted) == expected
+        with pytest.raises(Unavailable):
+            await get_many(objects, [*wanted, (NEVER_STORED, None)])

@@ -14,6 +14,7 @@ and cannot come back with an old disk.
 import asyncio
 import fcntl
 import os
+import shutil
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -30,6 +31,7 @@ from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import EPOCH, NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
+WEIGHING_SECONDS = 0.25
 
 
 class Disk:
@@ -39,6 +41,15 @@ class Disk:
         self.catalog = self.notes / "catalog"
         self._wanted = self.notes / "wanted"
         self._deleted = self.notes / "deleted"
+        self._free_share, self._weigh_at = 1.0, 0.0
+
+    def free_share(self) -> float:
+        """About how much of the disk objects can still take."""
+        if (now := time.monotonic()) >= self._weigh_at:
+            self._weigh_at = now + WEIGHING_SECONDS
+            with suppress(OSError, ZeroDivisionError):
+                self._free_share = max(self.objects.room(), 0) / shutil.disk_usage(self.objects.path).total
+        return self._free_share
 
     def explain_miss(self, name: str, layout: str) -> Unavailable:
         """`Absent` if this node can vouch that it never acknowledged the object, or deleted it since."""

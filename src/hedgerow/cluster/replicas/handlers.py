@@ -3,33 +3,32 @@
 import asyncio
 import shutil
 
-from msgspec import msgpack, structs
+from msgspec import structs
 
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import read_feed
-from hedgerow.cluster.replicas.messages import FeedPage, FeedRequest, Inspection, NodeStatus, Read
+from hedgerow.cluster.replicas.messages import GET, PUT, FeedPage, FeedRequest, Inspection, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import NAME_LENGTH, Absent, Bytes, Damaged, passes
+from hedgerow.storage.objects import Absent, Bytes, Damaged, passes
 
 
 def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     disk = Disk(me)
     layout = Placement(cluster).layout
-    decode_read = msgpack.Decoder(Read).decode
 
     async def put(body: bytes) -> Bytes:
-        name, data = body[:NAME_LENGTH].decode(), memoryview(body)[NAME_LENGTH:]
+        name, data = PUT.request(body)
         if not await passes(name, None, data):
             raise Unavailable(f"the bytes that arrived are not those of {name}")
-        await disk.objects.put(name, data)
-        return b""
+        await disk.objects.start_put(name, data)
+        return PUT.answer(disk.free_share())
 
     async def get(body: bytes) -> Bytes:
-        request = decode_read(body)
+        request = GET.request(body)
         try:
             return await disk.objects.read(request.name, request.offset, request.length)
         except Absent:
@@ -37,6 +36,9 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         except Damaged:
             disk.want(request.name)
             raise
+
+    async def get_many(reads: list[Read]) -> list[bytes | None]:
+        return await disk.objects.read_many([(read.name, read.offset, read.length) for read in reads])
 
     async def inspect(names: list[str]) -> Inspection:
         return Inspection(layout, await disk.inspect(names))
@@ -57,8 +59,9 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         )
 
     return {
-        "put": put,
-        "get": get,
+        PUT.name: put,
+        GET.name: get,
+        **messages.GET_MANY.served_by(get_many),
         **messages.STATUS.served_by(status),
         **messages.EPOCHS.served_by(lambda _: disk.objects.epochs()),
         **messages.NAMES.served_by(disk.objects.names),

@@ -1,10 +1,15 @@
-"""What nodes say to each other's `blobs` role. The body of a `put` is the object's name, then its bytes."""
+"""What nodes say to each other's `blobs` role."""
 
+import asyncio
 from typing import Literal, TypeAlias
 
 import msgspec
 
 from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.storage.objects import NAME_LENGTH, Bytes
 
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
 
@@ -13,7 +18,43 @@ class Read(msgspec.Struct, array_like=True):
     name: str
     offset: int
     length: int | None
-    layout: str
+    layout: str = ""
+    """Only a node that has the same layout may say that the object is absent."""
+
+
+class _Put:
+    """The request is an object's name, then its bytes. The answer says how much of the disk is left."""
+
+    name = "put"
+    _PARTS = 1 << 31
+
+    def start(self, peers: Peers, node: Node, name: str, data: Bytes) -> asyncio.Future[bytes]:
+        try:
+            return peers.start(node, "blobs", self.name, [name.encode(), data])
+        except Unavailable as error:
+            refused = asyncio.get_running_loop().create_future()
+            refused.set_exception(error)
+            return refused
+
+    def request(self, body: Bytes) -> tuple[str, memoryview]:
+        view = memoryview(body)
+        return str(view[:NAME_LENGTH], "ascii"), view[NAME_LENGTH:]
+
+    def answer(self, free_share: float) -> bytes:
+        return int(free_share * self._PARTS).to_bytes(4)
+
+    def free_share(self, answer: Bytes) -> float:
+        return int.from_bytes(answer) / self._PARTS
+
+
+class _Get:
+    """The request is a `Read`, and the answer the bare bytes."""
+
+    name = "get"
+    request = msgspec.msgpack.Decoder(Read).decode
+
+    async def call(self, peers: Peers, node: Node, request: Read) -> bytes:
+        return await peers.call(node, "blobs", self.name, msgspec.msgpack.encode(request))
 
 
 class Inspection(msgspec.Struct):
@@ -60,6 +101,10 @@ class NodeStatus(Progress, kw_only=True):
     layout: str
 
 
+PUT = _Put()
+GET = _Get()
+GET_MANY = Method[list[Read], list[bytes | None]]("blobs", "get_many")
+"""It answers as many of the first reads as make a call's worth of bytes, with None for each that failed."""
 STATUS = Method[None, NodeStatus]("blobs", "status")
 EPOCHS = Method[None, list[int]]("blobs", "epochs")
 NAMES = Method[int, list[str]]("blobs", "names")

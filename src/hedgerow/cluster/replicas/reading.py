@@ -2,25 +2,31 @@
 
 import asyncio
 import random
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
-
-import msgspec
 
 from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import (
+    GET,
+    GET_MANY,
     INSPECT,
     Read,
 )
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, passes
+from hedgerow.storage.gathering import READS_AT_ONCE, Wanted
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Span, extent, matches, passes
+from hedgerow.util.tasks import map_limited, offload
 
 HEDGE_SECONDS = 0.05
 HEDGE_BYTES_PER_SECOND = 20 << 20
 USUAL_OBJECT_BYTES = 2 << 20
+READS_A_CALL = 1024
+HEDGE_SECONDS_A_READ = 0.001
+CALLS_AT_ONCE = 8
 
 
 class Reader:
@@ -33,7 +39,8 @@ class Reader:
         self._reports: dict[tuple[str, str], asyncio.Task[None]] = {}
 
     async def get(self, name: str, span: Span | None) -> Bytes:
-        if self._me.storage and (data := self._disk.objects.get_cached(name, span)) is not None:
+        is_owner = self._me in self._placement.owners(name)
+        if is_owner and (data := self._disk.objects.get_cached(name, span)) is not None:
             return data
         nodes = self._placement.nodes
         healthy = [node for node in nodes if not self._peers.is_suspect(node, "blobs")]
@@ -46,6 +53,51 @@ class Reader:
                 pass
         return await self._search(name, span, nodes)
 
+    async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]:
+        """Ask few machines, each for many. Whatever they do not give is then searched for singly."""
+        nodes = self._nearest_first(self._placement.nodes)
+        rank = {node: rank for rank, node in enumerate(self._peers.healthy_first(nodes, "blobs"))}
+        shares: dict[Node, list[int]] = {}
+        for position, (name, _) in enumerate(wanted):
+            shares.setdefault(min(self._placement.owners(name), key=rank.__getitem__), []).append(position)
+        found: dict[int, Bytes] = {}
+
+        async def singly(positions: list[int]) -> list[Bytes]:
+            return await map_limited(lambda at: self.get(*wanted[at]), positions, READS_AT_ONCE)
+
+        async def together(node: Node, positions: list[int]) -> Sequence[Bytes | None]:
+            return await self.read_some_from(node, [wanted[at] for at in positions])
+
+        async def gather(share: tuple[Node, list[int]]) -> None:
+            node, left = share
+            while left:
+                asked = left[:READS_A_CALL]
+                wait = HEDGE_SECONDS + USUAL_OBJECT_BYTES / HEDGE_BYTES_PER_SECOND
+                attempts: list[Callable[[], Awaitable[Sequence[Bytes | None]]]]
+                attempts = [partial(together, node, asked), partial(singly, asked)]
+                answers = await self._hedging.first_answer(attempts, wait + len(asked) * HEDGE_SECONDS_A_READ)
+                found.update((at, data) for at, data in zip(asked, answers, strict=False) if data is not None)
+                left = left[len(answers) :]
+
+        await map_limited(gather, shares.items(), CALLS_AT_ONCE)
+        missed = [at for at in range(len(wanted)) if at not in found]
+        found.update(zip(missed, await singly(missed), strict=True))
+        return [found[at] for at in range(len(wanted))]
+
+    async def read_some_from(self, node: Node, wanted: Sequence[Wanted]) -> list[bytes | None]:
+        """One node's copies of the first few, at least one. None stands for any that it did not give intact."""
+        reads = [Read(name, *extent(span)) for name, span in wanted]
+        if node.name == self._me.name:
+            answers = await self._disk.objects.read_many([(it.name, it.offset, it.length) for it in reads])
+        else:
+            answers = await GET_MANY.call(self._peers, node, reads)
+
+        def check() -> list[bytes | None]:
+            pairs = zip(wanted, answers, strict=False)
+            return [data if data is not None and matches(*each, data) else None for each, data in pairs]
+
+        return await offload(sum(len(data) for data in answers if data), check)
+
     async def read_from(self, node: Node, name: str, span: Span | None = None) -> Bytes:
         """Read one node's copy. `Absent` is that node's word alone."""
         layout = self._placement.layout
@@ -55,8 +107,7 @@ class Reader:
                     return await self._disk.objects.get(name, span)
                 except Absent:
                     raise self._disk.explain_miss(name, layout) from None
-            request = Read(name, span.offset, span.length, layout) if span else Read(name, 0, None, layout)
-            data = await self._peers.call(node, "blobs", "get", msgspec.msgpack.encode(request))
+            data = await GET.call(self._peers, node, Read(name, *extent(span), layout))
             if not await passes(name, span, data):
                 raise Damaged(f"the copy on {node.name} is damaged")
             return data
@@ -65,13 +116,18 @@ class Reader:
                 self._reports[node.name, name] = asyncio.create_task(self._report(node, name))
             raise
 
+    def _nearest_first(self, nodes: list[Node]) -> list[Node]:
+        def distance(node: Node) -> tuple[bool, bool, float]:
+            is_near = self._me.storage and node.zone == self._me.zone
+            return self._peers.is_behind(node, "blobs"), not is_near, random.random()
+
+        return sorted(nodes, key=distance)
+
     async def _search(self, name: str, span: Span | None, nodes: list[Node]) -> Bytes:
         reachable = {node.name for node in nodes}
-        owners = [node for node in self._placement.owners(name) if node.name in reachable]
-        random.shuffle(owners)
-        if self._me.storage:
-            owners.sort(key=lambda node: node.zone != self._me.zone)
-        owners.sort(key=lambda node: self._peers.is_behind(node, "blobs"))
+        owners = self._nearest_first(
+            [node for node in self._placement.owners(name) if node.name in reachable]
+        )
         failures: dict[str, Unavailable] = {}
 
         async def attempt(node: Node) -> Bytes:

@@ -22,6 +22,8 @@ from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.audit import Copies
+from hedgerow.storage.gathering import Gathering, Wanted
+from hedgerow.storage.naming import Choosing
 from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
 
 DELETE_BATCH = 5000
@@ -49,7 +51,7 @@ def open_bucket(cluster: Cluster) -> Objects | None:
     )
 
 
-class ReplicatedObjects(Local):
+class ReplicatedObjects(Local, Choosing, Gathering):
     def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
         self._placement = Placement(cluster)
         self._peers = peers
@@ -63,6 +65,15 @@ class ReplicatedObjects(Local):
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
         return await self._reader.get(name, span)
+
+    async def get_many(self, wanted: Sequence[Wanted]) -> list[Bytes]:
+        return await self._reader.get_many(wanted)
+
+    def choices(self, size_bytes: int) -> int:
+        return self._writer.load.choices(size_bytes)
+
+    def choose(self, hash_starts: bytes) -> int:
+        return self._writer.load.choose(hash_starts)
 
     def place(self, name: str) -> Place | None:
         return self._own.place(name) if self._own else None

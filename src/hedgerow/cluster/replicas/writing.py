@@ -1,126 +1,190 @@
-"""Writes an object to every zone, and returns when a majority have it on disk."""
+"""Writes an object to its owners, and returns when a majority of zones have it on disk."""
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 from time import monotonic
-from typing import Any
+from typing import Any, TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.messages import (
-    INSPECT,
-)
+from hedgerow.cluster.replicas.load import Load
+from hedgerow.cluster.replicas.messages import INSPECT, PUT
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.objects import NAME_LENGTH, Bytes
+from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import spawn
 
 BACKLOG_BYTES = 48 << 20
-"""A node this far behind is sent only the copies that a majority needs. Repair fetches the rest."""
+BACKLOG_SECONDS = 1.0
+"""A node that is this far behind, in either, is sent only the copies that a majority needs. Repair fetches the rest."""
 
 LEAST_COST_BYTES = 32 << 10
 RESTART_SECONDS = 1.0
 """A node that may have lost copies waits this long before it catches up, so a quicker put has ended by then."""
 
+LEAST_PATIENCE_SECONDS = 0.1
+PATIENCE_RATIO = 5
+"""A spare is sent a copy when an owner takes this many times as long as is usual."""
+
+_Copy: TypeAlias = asyncio.Future[Any]
+
 
 class Writer:
     def __init__(self, placement: Placement, me: Node, disk: Disk, peers: Peers) -> None:
-        self._placement = placement
+        self.placement = placement
+        self.load = Load(placement, me, peers)
         self._me = me
         self._disk = disk
         self._peers = peers
-        self._backlog: Counter[str] = Counter()
+        self._backlog_bytes: Counter[str] = Counter()
+        self._stragglers: defaultdict[str, dict[_Copy, float]] = defaultdict(dict)
+        """For each node, the copies that their puts no longer wait for, and since when."""
 
     async def put(self, name: str, data: Bytes) -> None:
-        body = b"".join((name.encode(), data))
         began = monotonic()
-        holders = await self._spread(name, body)
-        if monotonic() - began < RESTART_SECONDS:
-            return
-        # A node that lost its copy before the last one was stored may have caught up without finding any.
-        # The order of the answers does not tell which was last.
-        for node in holders[: self._placement.majority]:
-            if node.name == self._me.name:
-                conditions = await self._disk.inspect([name])
-            else:
-                conditions = (await INSPECT.call(self._peers, node, [name])).conditions
-            if conditions != ["good"]:
-                raise Unavailable(f"{node.name} lost object {name} while it was being stored")
+        holders = await _Put(self, name, bytes(data)).run()  # Stragglers outlive the caller's buffer.
+        if monotonic() - began >= RESTART_SECONDS:
+            # A node that lost its copy before the last one was stored may have caught up without finding any.
+            # The order of the answers does not tell which was last.
+            for node in holders:
+                await self._confirm(node, name)
 
-    async def _spread(self, name: str, body: bytes) -> list[Node]:
-        """The nodes of a majority of zones that took the object, in the order of their answers."""
-        holders: list[Node] = []
-        owners = self._placement.owners(name)
-        # The last resorts are the owners that lag, and then the other machines of zones whose owners failed.
-        untried = sorted(owners, key=self._lags)
-        failed: list[Node] = []
-        errors: list[str] = []
-        running: dict[asyncio.Future[Any], Node] = {}
-        needed = self._placement.majority
-        loop = asyncio.get_running_loop()
-        news, ended = loop.create_future(), list[asyncio.Future[Any]]()
+    def lags(self, node: Node) -> bool:
+        oldest = next(iter(self._stragglers[node.name].values()), None)
+        return self._peers.is_suspect(node, "blobs") or (
+            oldest is not None
+            and (monotonic() - oldest > BACKLOG_SECONDS or self._backlog_bytes[node.name] >= BACKLOG_BYTES)
+        )
 
-        def note(copy: asyncio.Future[Any]) -> None:
-            ended.append(copy)
-            is_failure = copy.cancelled() or copy.exception()  # Repair makes up for a straggler's.
-            if (is_failure or len(ended) >= needed) and not news.done():
-                news.set_result(None)
+    def send(self, node: Node, name: str, data: Bytes) -> _Copy:
+        is_own = node.name == self._me.name
+        began = self.load.begin(node)
 
-        def follow(copy: asyncio.Future[Any], node: Node) -> None:
-            running[copy] = node
-            copy.add_done_callback(note)
+        def note(copy: _Copy) -> None:
+            share = None
+            if not copy.cancelled() and not copy.exception():
+                share = self._disk.free_share() if is_own else PUT.free_share(copy.result())
+            self.load.end(node, began, len(data), share)
 
-        try:
-            while needed > 0:
-                while untried and (len(running) < needed or not self._lags(untried[0])):
-                    follow(self._start(untried[0], name, body), untried.pop(0))
-                while failed and len(running) < needed:
-                    if stand_ins := self._placement.stand_ins(name, failed.pop(0).zone):
-                        follow(spawn(self._send_any(stand_ins, name, body)), stand_ins[0])
-                if len(running) < needed:
-                    raise Unavailable(f"too few zones took object {name}: {'; '.join(errors)}")
-                await news
-                news = loop.create_future()
-                while ended:
-                    node = running.pop(copy := ended.pop(0))
-                    try:
-                        holders.append(copy.result() or node)
-                        needed -= 1
-                    except Unavailable as error:
-                        errors.append(str(error))
-                        if node in owners:
-                            failed.append(node)
-            return holders
-        finally:
-            for copy, node in running.items():
-                self._count_backlog(copy, node, max(len(body), LEAST_COST_BYTES))
+        copy: _Copy = (
+            self._disk.objects.start_put(name, data) if is_own else PUT.start(self._peers, node, name, data)
+        )
+        copy.add_done_callback(note)
+        return copy
 
-    def _lags(self, node: Node) -> bool:
-        return self._backlog[node.name] >= BACKLOG_BYTES or self._peers.is_suspect(node, "blobs")
+    def leave(self, copy: _Copy, node: Node, size_bytes: int) -> None:
+        """Count a copy that nobody waits for any more. If it fails, repair makes up for it."""
+        cost = max(size_bytes, LEAST_COST_BYTES)
 
-    def _start(self, node: Node, name: str, body: bytes) -> asyncio.Future[Any]:
-        """Its result is empty."""
+        def finished(_: object) -> None:
+            self._backlog_bytes[node.name] -= cost
+            del self._stragglers[node.name][copy]
+
+        self._backlog_bytes[node.name] += cost
+        self._stragglers[node.name][copy] = monotonic()
+        copy.add_done_callback(finished)
+
+    async def _confirm(self, node: Node, name: str) -> None:
         if node.name == self._me.name:
-            return self._disk.objects.start_put(name, memoryview(body)[NAME_LENGTH:])
-        try:
-            return self._peers.start(node, "blobs", "put", body)
-        except Unavailable as error:
-            refused = asyncio.get_running_loop().create_future()
-            refused.set_exception(error)
-            return refused
+            conditions = await self._disk.inspect([name])
+        else:
+            conditions = (await INSPECT.call(self._peers, node, [name])).conditions
+        if conditions != ["good"]:
+            raise Unavailable(f"{node.name} lost object {name} while it was being stored")
 
-    async def _send_any(self, nodes: list[Node], name: str, body: bytes) -> Node:
+
+class _Put:
+    """It tries one machine of a zone at a time, so its holders are all in different zones."""
+
+    def __init__(self, writer: Writer, name: str, data: Bytes) -> None:
+        self._writer = writer
+        self._placement = writer.placement
+        self._name = name
+        self._data = data
+        self._running: dict[_Copy, Node] = {}
+        self._slow: set[Node] = set()
+        """Those that are not counted on, while there are others to try."""
+        self._untried: list[Node] = []
+        self._failed: list[Node] = []
+        self._holders: list[Node] = []
+        self._errors: list[str] = []
+        self._ended: asyncio.Future[list[Node]] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> list[Node]:
+        """The nodes of a majority of zones that took the object."""
+        writer, size_bytes, timer = self._writer, len(self._data), None
+        owners = self._placement.owners(self._name)
+        for node in owners:
+            if writer.lags(node):
+                self._untried.append(node)
+            else:
+                self._start(node)
+        if self._placement.has_spares:
+            expected = partial(writer.load.expected_seconds, size_bytes=size_bytes)
+            patience = max(LEAST_PATIENCE_SECONDS, PATIENCE_RATIO * writer.load.usual_seconds(size_bytes))
+            self._slow = {node for node in owners if expected(node) > patience}
+            self._untried += self._placement.spares(self._name)
+            self._untried.sort(key=lambda node: (writer.lags(node), expected(node)))
+            timer = asyncio.get_running_loop().call_later(patience, self._lose_patience)
+        try:
+            self._top_up()
+            return await self._ended
+        finally:
+            if timer:
+                timer.cancel()
+            for copy, node in self._running.items():
+                writer.leave(copy, node, size_bytes)
+
+    def _start(self, node: Node) -> None:
+        self._follow(self._writer.send(node, self._name, self._data), node)
+
+    def _follow(self, copy: _Copy, node: Node) -> None:
+        self._running[copy] = node
+        copy.add_done_callback(self._note)
+
+    def _lose_patience(self) -> None:
+        if not self._ended.done():
+            self._slow.update(self._running.values())
+            self._top_up()
+
+    def _top_up(self) -> None:
+        """The last resorts are the machines that lag, and then the others in the zones of those that failed."""
+        running, needed = self._running, self._placement.majority - len(self._holders)
+        while self._untried and (
+            len(running) < needed
+            or (len(set(running.values()) - self._slow) < needed and not self._writer.lags(self._untried[0]))
+        ):
+            self._start(self._untried.pop(0))
+        while self._failed and len(running) < needed:
+            if stand_ins := self._placement.stand_ins(self._name, self._failed.pop(0).zone):
+                self._follow(spawn(self._send_any(stand_ins)), stand_ins[0])
+        if len(running) < needed:
+            reasons = "; ".join(self._errors)
+            self._ended.set_exception(Unavailable(f"too few zones took object {self._name}: {reasons}"))
+
+    def _note(self, copy: _Copy) -> None:
+        node = self._running.pop(copy)
+        error = Unavailable("it was cancelled") if copy.cancelled() else copy.exception()
+        if self._ended.done():
+            return
+        if error is None:
+            self._holders.append(stand_in if isinstance(stand_in := copy.result(), Node) else node)
+            if len(self._holders) == self._placement.majority:
+                self._ended.set_result(self._holders)
+        elif isinstance(error, Unavailable):
+            self._errors.append(str(error))
+            if node not in self._placement.stand_ins(self._name, node.zone):
+                self._failed.append(node)
+            self._top_up()
+        else:
+            self._ended.set_exception(error)
+
+    async def _send_any(self, nodes: list[Node]) -> Node:
         async def send(node: Node) -> Node:
-            await self._start(node, name, body)
+            await self._writer.send(node, self._name, self._data)
             return node
 
-        return await first_answer((partial(send, node) for node in sorted(nodes, key=self._lags)[:2]), None)
-
-    def _count_backlog(self, copy: asyncio.Future[Any], node: Node, cost: int) -> None:
-        def finished(_: object) -> None:
-            self._backlog[node.name] -= cost
-
-        self._backlog[node.name] += cost
-        copy.add_done_callback(finished)
+        healthiest = sorted(nodes, key=self._writer.lags)[:2]
+        return await first_answer((partial(send, node) for node in healthiest), None)

@@ -1,0 +1,125 @@
+"""How quick and how full one process has found each machine, and the choice of owners that follows.
+
+A machine's cost is the logarithm of its delay, so that only ratios count, with a bounded term for its room.
+journal/chosen-copies.md has the measurements.
+"""
+
+import random
+from dataclasses import dataclass
+from math import log, prod
+from statistics import median
+from time import monotonic
+
+import numpy as np
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Node
+from hedgerow.storage.naming import MOST_CHOICES
+
+BYTES_A_CHOICE = 4 << 10
+"""Trying a name costs about as much as hashing this much more."""
+DOUBLING_BYTES = 512 << 10
+"""A put of this size is expected to take twice as long as a tiny one."""
+LEAST_DELAY_SECONDS = 0.004
+"""Below this, a machine is simply idle."""
+FAILURE_SECONDS = 5.0
+"""What a refusal counts as."""
+HALF_LIFE_SECONDS = 2.0
+"""Bad news fades, so that a machine that was slow is tried again."""
+NEWS_WEIGHT = 0.3
+NOISE = 0.25
+"""It keeps writers that know the same from all choosing the same."""
+
+ROOM_WEIGHT = 20
+ROOM_BOUND = 0.75
+"""Room outweighs a delay of up to twice the usual, and never that of a machine in trouble."""
+OWN_ROOM_SHARE = 0.98
+OWN_DELAY_RATIO = 3
+OWN_COST = -4.0
+"""A writer keeps a copy, which saves a transfer, unless it is this much fuller or slower than the rest."""
+
+
+@dataclass(slots=True)
+class _Machine:
+    delay: float = 0
+    """The seconds that a tiny put has lately taken."""
+    timed_at: float = 0
+    puts: int = 0
+    """Those under way."""
+    silent_since: float = 0
+    free_share: float | None = None
+
+    def remembered(self, now: float) -> float:
+        return float(self.delay * 0.5 ** ((now - self.timed_at) / HALF_LIFE_SECONDS))
+
+    def expected(self, now: float) -> float:
+        return max(self.remembered(now), now - self.silent_since if self.puts else 0, LEAST_DELAY_SECONDS)
+
+
+class Load:
+    """One event loop reports to it, and any thread may choose."""
+
+    def __init__(self, placement: Placement, me: Node, peers: Peers) -> None:
+        self._placement = placement
+        self._me = me
+        self._peers = peers
+        self._machines = {node.name: _Machine() for node in placement.nodes}
+        self._rivals = [placement.nodes] if placement.has_spares else list(placement.zones.values())
+        """The groups whose machines can take bytes off each other."""
+        has_choice = len(placement.nodes) > placement.copies
+        self._most_choices = min(8 * prod(map(len, self._rivals)), MOST_CHOICES) if has_choice else 1
+
+    def begin(self, node: Node) -> float:
+        machine, now = self._machines[node.name], monotonic()
+        if not machine.puts:
+            machine.silent_since = now
+        machine.puts += 1
+        return now
+
+    def end(self, node: Node, began: float, size_bytes: int, free_share: float | None) -> None:
+        """A put has ended. If it failed, there is no `free_share`."""
+        machine, now = self._machines[node.name], monotonic()
+        seconds = FAILURE_SECONDS if free_share is None else (now - began) / _weight(size_bytes)
+        machine.delay = (1 - NEWS_WEIGHT) * machine.remembered(now) + NEWS_WEIGHT * seconds
+        machine.timed_at = machine.silent_since = now
+        machine.puts -= 1
+        if free_share is not None:
+            machine.free_share = free_share
+
+    def expected_seconds(self, node: Node, size_bytes: int) -> float:
+        return self._machines[node.name].expected(monotonic()) * _weight(size_bytes)
+
+    def usual_seconds(self, size_bytes: int) -> float:
+        delays = [machine.delay for machine in self._machines.values() if machine.delay]
+        return median(delays or [LEAST_DELAY_SECONDS]) * _weight(size_bytes)
+
+    def choices(self, size_bytes: int) -> int:
+        return min(self._most_choices, 16 + size_bytes // BYTES_A_CHOICE)
+
+    def choose(self, hash_starts: bytes) -> int:
+        costs = {name: cost for rivals in self._rivals for name, cost in self._costs(rivals).items()}
+        by_position = np.array([costs.get(node.name, 0) for node in self._placement.nodes])
+        owners = self._placement.owner_table[np.frombuffer(hash_starts, ">u2") >> 4]
+        return int(by_position[owners].sum(axis=1).argmin())
+
+    def _costs(self, rivals: list[Node]) -> dict[str, float]:
+        now, machines = monotonic(), [self._machines[node.name] for node in rivals]
+        delays = [machine.expected(now) for machine in machines]
+        usual_delay = median(delays)
+        usual_share = median([each.free_share for each in machines if each.free_share] or [1])
+        costs = {}
+        for node, machine, delay in zip(rivals, machines, delays, strict=True):
+            room = 1 if machine.free_share is None else max(machine.free_share / usual_share, 1e-9)
+            cost = min(max(-ROOM_WEIGHT * log(room), -ROOM_BOUND), ROOM_BOUND) + random.gauss(0, NOISE)
+            if node.name == self._me.name:
+                cost += OWN_COST * (room >= OWN_ROOM_SHARE and delay <= OWN_DELAY_RATIO * usual_delay)
+                delay = max(delay, usual_delay)  # Its own disk always looks quick, with no link in the way.
+            elif self._peers.is_suspect(node, "blobs"):
+                delay = max(delay, FAILURE_SECONDS)
+            costs[node.name] = cost + log(delay)
+        return costs
+
+
+def _weight(size_bytes: int) -> float:
+    return 1 + size_bytes / DOUBLING_BYTES
