@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .cells import EMPTY, Cell, in_force, value
+from .cells import EMPTY, Cell, in_force, names, value
 from .states import Sample, shown
 
 
@@ -43,9 +43,10 @@ class Counts:
 
     def _add_left_out(self, ours: Cell, theirs: Cell, both: Cell, shows: bool, size: int) -> None:
         brought = theirs.writings - ours.writings
-        written = {writing.put.content for writing in brought if writing.how != "merge"}
+        # Equal rows are kept once, so the source may hold only the copy that this branch has had.
+        copies = {w for w in theirs.writings if w.how != "merge" and w.put in names(theirs, value(theirs))}
         for content in {writing.put.content for writing in brought}:
-            if content == value(theirs) and content in written and in_force(both, content):
+            if content == value(theirs) and not copies & ours.writings and in_force(both, content):
                 self.suppressed += size
             elif content != value(both) or (not shows and content == value(ours)):
                 self.unneeded += size * (not shows or bool(in_force(both, content)))

@@ -388,12 +388,13 @@ def process(number, ready, *arguments):
 
 
 def make_tokens(url, run):
+    if not url.startswith("hedgerow://"):
+        return {"admin": None}
     tokens = {"admin": os.environ.get("HEDGEROW_TOKEN")}
     writer = ["--access", "write", "--refs", f"{run}/*", "--expires"]
     for name, options in {"reader": [], "writer": [*writer, "3h"], "expired": [*writer, "1s"]}.items():
-        if url.startswith("hedgerow://"):
-            made = command("token", "create", f"{run}-{name}", *options, "--store", url, check=True)
-            tokens[name] = made.stdout.strip()
+        made = command("token", "create", f"{run}-{name}", *options, "--store", url, check=True)
+        tokens[name] = made.stdout.strip()
     return tokens
 
 

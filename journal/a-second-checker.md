@@ -50,7 +50,7 @@ It was first run on 0.4.0's rules, to see that it can fail: 49 of 60 knots did. 
 1. A revert that found nothing left to undo did not bar its merge's source once that had further commits. The rows stayed out, uncounted.
 2. The fix of that went too far. Reverting a merge that had brought nothing then barred every branch that was forked before it.
 3. A plain writer could land a removal on a protected branch, and supersede its value, by detaching and reverting on a fork first.
-4. A branch's own work, coming back through another's merge after it was undone, counted as suppressed.
+4. A branch's own work, coming back through another's merge after it was undone, counted as suppressed. It still does at times, when that merge stored it again.
 
 ### Each change to the model after it met the store
 
@@ -61,6 +61,7 @@ It was first run on 0.4.0's rules, to see that it can fail: 49 of 60 knots did. 
 | A refusal of further commits after the revert of a merge that changed no value | The API speaks of "that work", and there was none. Both pass. |
 | That a subset's schema has no key without a value | Misread: "a subset keeps its source's columns". |
 | That a branch's own work, coming back after it undid it, is not counted as suppressed | The manual says that a merge may store a value again (`rewritten_by`), and nothing says that this is not "brought". Both pass, though none would be plainer. |
+| That an equal row is counted as suppressed though an earlier merge had left it out as `unchanged` | Misread: "a row that both sides imported is kept once". Only a copy that the target never had must count. |
 | That a replace starts from the latest of several removed rows | The API says "a removed row". The store may take the one that this branch removed itself. Either passes. |
 | That reverting a commit which the branch never had restores keys of a row which it never had | The documents are silent, and "keys belong to their row". Both pass. |
 
