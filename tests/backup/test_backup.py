@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
+from stored_packs import riding
 
 import hedgerow
 from hedgerow.cli import main
@@ -32,6 +33,10 @@ def state(store):
 
 def objects(folder):
     return {path.name: path for path in Path(folder).glob("objects/0*/*")}
+
+
+def names(folder):
+    return objects(folder).keys() | riding(folder)
 
 
 @pytest.fixture
@@ -63,12 +68,12 @@ def test_a_backup_opens_and_restores_with_the_same_ids_and_replays(store, tmp_pa
 
 def test_a_second_run_sends_only_what_is_new_and_an_open_reader_follows(store, tmp_path):
     first = store.backup(tmp_path / "backup")
-    assert first.objects == len(objects(tmp_path / "store"))
+    assert first.objects == len(names(tmp_path / "store"))
     reader = hedgerow.connect(tmp_path / "backup")
     assert reader.snapshot("main").get(["a-0"]).num_rows == 1
     assert store.backup(tmp_path / "backup").objects == 0
     cycle(store, "b")
-    assert store.backup(tmp_path / "backup").objects == len(objects(tmp_path / "store")) - first.objects
+    assert store.backup(tmp_path / "backup").objects == len(names(tmp_path / "store")) - first.objects
     assert reader.snapshot("main").get(["b-0"]).num_rows == 1
     assert state(reader) == state(store)
 
@@ -120,7 +125,7 @@ def test_a_restored_store_goes_on_with_its_backup_and_an_older_one_may_not(store
     cycle(new := hedgerow.connect(tmp_path / "new"), "f")
     assert new.backup(folder).objects == 5
     assert state(hedgerow.connect(folder)) == state(new)
-    assert objects(folder).keys() == objects(tmp_path / "new").keys()
+    assert objects(folder).keys() == names(tmp_path / "new")
 
 
 def test_wrong_places_are_refused_and_left_alone(store, tmp_path):
@@ -260,5 +265,5 @@ def test_the_commands(store, tmp_path):
 
     assert "is whole" in run("backup", "--store", tmp_path / "store", "--to", tmp_path / "backup")
     restored = json.loads(run("restore", tmp_path / "backup", "--store", tmp_path / "new", "--json"))
-    assert restored["objects"] == len(objects(tmp_path / "store"))
+    assert restored["objects"] == len(names(tmp_path / "store"))
     assert state(hedgerow.connect(tmp_path / "new")) == state(store)

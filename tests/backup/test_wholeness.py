@@ -32,7 +32,7 @@ def test_the_next_run_replaces_what_was_harmed(store, tmp_path, harm):  # noqa: 
 
 def test_an_object_that_both_have_lost_fails_every_run(store, tmp_path):  # noqa: F811
     store.backup(folder := tmp_path / "backup")
-    name = min(objects(folder))
+    name = min(objects(tmp_path / "store"))
     for each in folder, tmp_path / "store":
         objects(each)[name].unlink()
     for _ in range(2):

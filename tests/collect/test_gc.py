@@ -3,17 +3,19 @@
 import json
 import os
 import signal
+import sqlite3
 import subprocess
 import sys
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import psutil
 import pyarrow as pa
 import pytest
 from click.testing import CliRunner
+from stored_packs import riding
 
 import hedgerow
 from hedgerow.cli import main
@@ -159,6 +161,7 @@ def test_check_fails_on_damage(tmp_path, victim, problem, harm):
     store = hedgerow.connect(tmp_path)
     store.create_branch("main").import_rows(rows("a"), message="the first import")
     store.branch("main").import_rows(rows("b"))
+    store.gc()  # It makes files of the packs.
     harm(path := file_with(tmp_path, victim))
 
     status, report = run("check", "--store", tmp_path)
@@ -167,11 +170,24 @@ def test_check_fails_on_damage(tmp_path, victim, problem, harm):
     assert [(found["problem"], found["object"]) for found in report["findings"]] == [(problem, path.name)]
 
 
+def test_check_fails_on_a_pack_that_is_damaged_in_the_refs(tmp_path):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows(rows("a"))
+    (name,) = riding(tmp_path)
+    assert run("check", "--store", tmp_path)[0] == 0
+    with closing(sqlite3.connect(tmp_path / "refs.sqlite")) as db, db:
+        db.execute("UPDATE refs SET value = substr(value, 2) WHERE key = ?", [f"pack/{name}"])
+
+    status, report = run("check", "--store", tmp_path)
+
+    assert (status, [found["object"] for found in report["findings"]]) == (1, [name])
+
+
 def test_gc_deletes_nothing_behind_a_pack_that_it_cannot_read(tmp_path, monkeypatch):
     monkeypatch.setattr("hedgerow.service.handlers.collection._TRIES", 1)
     store = hedgerow.connect(tmp_path)
     store.create_branch("main").import_rows(rows("a"))
     store.branch("main").import_rows(rows("b"), message="the head")
+    store.gc()  # It makes files of the packs.
     file_with(tmp_path, b"the head").unlink()
     before = object_files(tmp_path)
     with pytest.raises(hedgerow.Unavailable):

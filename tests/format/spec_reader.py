@@ -33,7 +33,7 @@ class Folder:
         return decode(self.object(held)) if isinstance(held, str) else held
 
     def object(self, name):
-        data = (self.path / "objects" / name[:8] / name).read_bytes()
+        data = self.refs.get(f"pack/{name}") or (self.path / "objects" / name[:8] / name).read_bytes()
         assert blake3(data).hexdigest()[:40] == name[8:]
         return data
 

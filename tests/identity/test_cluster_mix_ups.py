@@ -220,6 +220,7 @@ def test_a_journal_is_restored_under_running_workers(lab, tmp_path):
         node.resume()
 
     (one := lab()).write("a")
+    eventually(lambda: len(one.held()) == 3)  # The root's pack, the segment, and the pack that rode.
     replace_journal(lambda journal: shutil.copytree(journal, tmp_path / "backup"))
     older = one.held()
     one.write("lost")

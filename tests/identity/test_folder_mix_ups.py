@@ -9,6 +9,7 @@ import time
 from contextlib import closing
 
 import pytest
+from stored_packs import riding
 
 import hedgerow
 from hedgerow.client import session
@@ -70,6 +71,10 @@ def assert_reads(path, name, segments=1):
 
 def objects(path):
     return {file.name for file in path.glob("objects/0*/*")}
+
+
+def names(path):
+    return objects(path) | riding(path)
 
 
 def unmark(path):
@@ -174,7 +179,7 @@ def test_older_refs_show_by_the_epochs_where_nothing_is_marked(tmp_path):
     assert "older than the objects" in accept(path)
     for _ in range(2):  # The first leaves the epoch of those objects open.
         start(path).gc()
-    assert objects(path) == objects(tmp_path / "old")
+    assert names(path) == names(tmp_path / "old")
 
 
 def test_a_wal_that_was_left_behind_after_a_crash_is_missed(tmp_path):
@@ -232,7 +237,7 @@ def test_the_command_accepts_older_refs_and_frees_the_newer_objects(tmp_path):
     assert "older than the objects" in answering("y\n").stdout
 
     start(path).gc()
-    assert objects(path) == objects(tmp_path / "old")
+    assert names(path) == names(tmp_path / "old")
     write(path, "b", 6)
     assert_reads(path, "b", 6)
     assert accept(path) == ""
@@ -267,7 +272,7 @@ def test_a_backup_copied_over_the_folder_serves_and_keeps_the_newer_objects(tmp_
     accept(path)
     start(path).gc()
     assert_reads(path, "old", 6)
-    assert objects(path) == objects(tmp_path / "newer")
+    assert names(path) == names(tmp_path / "newer")
 
 
 def test_the_objects_of_a_store_that_another_was_copied_over_are_kept(tmp_path):

@@ -44,7 +44,7 @@ def test_every_commit_is_found_in_few_reads(rewrites_old_leaves):
                 (commit.time - timedelta(0, 0, 1), commit.parents[0]),
             ):
                 reads.append(0)
-                cold = Commits(process.engine.objects, 1 << 26)
+                cold = Commits(process.engine.commits.packs, 1 << 26)
                 assert await search.commit_at(cold, log[-1].id, time) == expected
         assert max(reads) < COMMITS / 10
 

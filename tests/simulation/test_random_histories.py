@@ -21,6 +21,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.collect import archive, full, keys
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing import queue
 from hedgerow.errors import NotFound, Unavailable
@@ -59,6 +60,7 @@ class Story:
 
     async def start(self):
         process = await self.world.start(is_home=True)
+        process.engine.commits.packs.move_seconds = self.random.choice([None, 0.01, 2])
         collector = Collector(process.engine, round_seconds=self.random.choice([0.3, 1, 4]))
         self.tasks.append(asyncio.create_task(collector.run(wanted=lambda: self.running and process.alive)))
         return process
@@ -207,12 +209,17 @@ async def _evict_at_once(self):
     await keys.delete_paced(self._engine.refs, self._engine.refs._refs.scan.args[0].under("op/"))
 
 
+async def _drop_keys(self, names):
+    await self._refs.commit({}, {f"pack/{name}": None for name in names})
+
+
 @pytest.mark.parametrize(
     "planted",
     [
         pytest.param((full._Collection, "_mark_again", _nothing), id="one mark"),
         pytest.param((Fence, "guard", lambda _: {"store": 1}), id="no fence"),
         pytest.param((archive.Archiver, "evict", _evict_at_once), id="early eviction"),
+        pytest.param((Packs, "move", _drop_keys), id="packs that never become objects"),
         pytest.param((Version, "admits", _anything_holds), id="unchecked proposals"),
     ],
 )

@@ -20,6 +20,7 @@ from hedgerow.collect import archive, keys, ledger, logparts, parking, survivors
 from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import segment_log as log
+from hedgerow.engine.graph import packs
 from hedgerow.engine.landing import batch
 from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
@@ -44,7 +45,12 @@ SMALL_SIZES = [
     (survivors, "_INLINE_EPOCHS", 3),
     (batch, "SHARED_TAIL", 6),
     (batch, "PRIVATE_TAIL", 10),
+    (packs, "RIDING_BYTES", 800),
+    (packs, "_PACKS_AT_ONCE", 3),
 ]
+
+# Every pack is then an object before it is published, as a large one is.
+NO_RIDING = [(packs, "RIDING_BYTES", 0)]
 
 # Every ref is then parked as soon as it can be, in tables of several levels.
 EAGER_PARKING = [

@@ -28,6 +28,7 @@ _LEFT_BEHIND = (
     *(CHECKED, SPARED),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.
+    records.PACK,  # They are copied as objects.
 )
 _LAST_KEY = "\U0010ffff"
 _ALL_KEYS = 1 << 31
@@ -52,6 +53,9 @@ class Cut:
         undecided = values.get(keys.FULL) == full.UNDECIDED
         left = (*_LEFT_BEHIND, records.CONDEMNED) if undecided else _LEFT_BEHIND
         self.values = {key: value for key, value in values.items() if not key.startswith(left)}
+        self.packs = {
+            k.removeprefix(records.PACK): v for k, v in values.items() if k.startswith(records.PACK)
+        }
         self.store = decode(values[records.STORE], type=Store)
         self.epoch = decode(values[records.EPOCH], type=Epoch)
         self.log_end = decode(values[records.LOG_END], type=int) if records.LOG_END in values else 0

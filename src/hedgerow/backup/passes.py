@@ -79,6 +79,9 @@ class Copier:
                 return
             if not await passes(name, None, content := protocol.from_data(data)):
                 raise Unavailable(f"the object {name} was damaged on its way; run it again")
+            await keep(name, content)
+
+        async def keep(name: str, content: Bytes) -> None:
             await self.put(name, content)
             self.objects += 1
             self.size_bytes += len(content)
@@ -89,6 +92,15 @@ class Copier:
                 lacking = await self.lacking(names[start : start + _NAMES_AT_ONCE])
                 await map_limited(copy_one, lacking, OBJECTS_AT_ONCE)
 
+        async def copy_pack(name: str) -> None:
+            if await passes(name, None, content := cut.packs[name]):
+                await keep(name, content)
+
+        riding = list(cut.packs)
+        for start in range(0, len(riding), _NAMES_AT_ONCE):
+            await map_limited(
+                copy_pack, await self.lacking(riding[start : start + _NAMES_AT_ONCE]), OBJECTS_AT_ONCE
+            )
         try:
             await contents.walk(cut, base, self.local, need)
         except (Absent, Damaged) as error:

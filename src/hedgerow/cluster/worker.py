@@ -37,6 +37,7 @@ from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Log
+from hedgerow.engine.graph.packs import MOVE_SECONDS
 from hedgerow.engine.identity import Identity, open_store, stamp
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
@@ -61,6 +62,7 @@ async def run_front(
     cache_bytes = int(cluster.memory_gb_per_core * 1e9 * share)
     engine = await open_engine(cluster, me, peers, refs, watcher, cache_bytes, front.refuse)
     engine.answers.board = ClusterBoard(cluster, peers)
+    engine.commits.packs.move_seconds = MOVE_SECONDS
     front.start(engine)
 
 

@@ -1,11 +1,15 @@
 """The archive: keys that never change move out of the ref store into segments, where the index finds them."""
 
+from contextlib import suppress
+
 import msgspec
 import pyarrow as pa
 
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.packs import Packs
+from hedgerow.errors import Unavailable
 from hedgerow.format import records, segment
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import encode
@@ -28,6 +32,13 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
 
 class Archived(msgspec.Struct, frozen=True, array_like=True):
     steps: tuple[Step, ...] = ()
+
+
+async def move_packs(engine: Engine, before: int) -> None:
+    """Make objects of the packs of earlier epochs that still ride in the refs. On a full disk they ride on."""
+    packs = Packs(engine.refs, engine.objects)
+    with suppress(Unavailable):
+        await packs.move(await packs.riding(range(before)))
 
 
 class Archiver:

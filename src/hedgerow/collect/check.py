@@ -35,6 +35,7 @@ class _Check:
         self._mark = mark.Mark(self._read)
         self._kept = Names()
         self._seals: dict[int, bytes] = {}
+        self._unread: set[str] = set()
         self._is_unreadable = False
         self._is_complete = True
         """Whether all could be followed. If not, what seems orphaned may lie behind the damage."""
@@ -46,12 +47,13 @@ class _Check:
         await self._follow_log()
         upkeep = await self._upkeep()
         self._kept.update(upkeep)
+        riding = await self._riding()
         spared = await sparing.spared(engine)
         for epoch in sorted(
             {*self._kept.epochs(), *self._mark.packs.epochs(), *await engine.objects.epochs()}
         ):
             names = self._kept.of(epoch) | self._mark.packs.of(epoch)
-            await self._verify(sorted(names), upkeep)
+            await self._verify(sorted(names), upkeep, riding)
             if epoch < closed and self._is_complete:
                 self._report.orphaned += len(set(await engine.objects.names(epoch)) - names - spared)
         await self._test_index()
@@ -81,6 +83,11 @@ class _Check:
         if batch:
             await test()
 
+    async def _riding(self) -> set[str]:
+        """Any other pack that has been marked is an object by now."""
+        epochs = range(max(self._mark.packs.epochs(), default=0) + 1)
+        return set(await self._engine.commits.packs.riding(epochs)) - self._unread
+
     async def _heads(self) -> set[str]:
         try:
             return await mark.heads(self._engine)
@@ -95,7 +102,8 @@ class _Check:
         except Unavailable:
             if (await audit(self._engine.objects, [name]))[name].good:
                 raise
-            self._is_complete = False  # `_verify` reports it.
+            self._is_complete = False
+            self._unread.add(name)  # `_verify` reports it.
             return []
         for commit in commits:
             self._seals.update(zip(commit.segments, commit.seals, strict=False))  # Format 1 has none.
@@ -127,8 +135,10 @@ class _Check:
             self._lose("the archive", str(error))
         return names
 
-    async def _verify(self, names: Sequence[str], upkeep: set[str]) -> None:
-        found = await audit(self._engine.objects, names)
+    async def _verify(self, names: Sequence[str], upkeep: set[str], riding: set[str]) -> None:
+        """The packs that ride in the refs were hashed when they were read."""
+        found = await audit(self._engine.objects, [name for name in names if name not in riding])
+        self._report.objects += len(riding.intersection(names))
         if self._is_complete and any(not found[name].good for name in upkeep.intersection(names)):
             replaced = upkeep - await self._upkeep()
             found = {name: copies for name, copies in found.items() if name not in replaced}

@@ -12,6 +12,7 @@ from functools import partial
 
 from hedgerow.api.outcomes import Collected
 from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, survivors
+from hedgerow.collect.archive import move_packs
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
 from hedgerow.collect.sweep import Swept, read_op, sweep
@@ -107,6 +108,7 @@ class _Collection:
         began = asyncio.get_running_loop().time()
         start = await epochs.open_next(self._refs)
         await self._sweep_before(start)
+        await move_packs(self._engine, start.epoch)
         await self._mark.walk(await mark.heads(self._engine))
         await self._condemn(start.epoch)
         await self._mark_again(start.epoch)

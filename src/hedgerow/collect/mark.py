@@ -7,6 +7,7 @@ from hedgerow.collect import keys, ledger, logparts
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import roots
 from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.operations import directory
 from hedgerow.format import pack, records
 from hedgerow.format.pack import StoredCommit
@@ -55,7 +56,7 @@ class Mark:
 
 async def read_commits(engine: Engine, name: str) -> list[StoredCommit]:
     """A pack's commits, past the cache: a walk would empty it, and it could hide a loss."""
-    return list(pack.decode(name, await engine.objects.get(name)).commits)
+    return list(pack.decode(name, await Packs(engine.refs, engine.objects).read_old(name)).commits)
 
 
 async def heads(engine: Engine) -> set[str]:

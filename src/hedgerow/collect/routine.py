@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 
 from hedgerow.collect import deletion, epochs, full, keys, ledger, logparts
-from hedgerow.collect.archive import Archived, Archiver
+from hedgerow.collect.archive import Archived, Archiver, move_packs
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
 from hedgerow.engine.coordination.lease import Lease
@@ -116,8 +116,8 @@ class Collector:
         self._interval = min(self._round_seconds, max(self._round_seconds / _MOST_HURRY, wanted))
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
         strays = spawn(self._delete_strays(swept.epoch))
-        others = archiver.evict(), logparts.move_out(engine, swept.log), self._forget_merges()
-        await finish([strays, *map(spawn, others)])
+        moves = archiver.evict(), logparts.move_out(engine, swept.log), move_packs(engine, newest.epoch)
+        await finish([strays, *map(spawn, moves), spawn(self._forget_merges())])
         freed += strays.result()
         seconds = time.monotonic() - began
         level = logging.INFO if freed or seconds > self._interval else logging.DEBUG

@@ -14,7 +14,7 @@ from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.identity import SPARED, Spared
 from hedgerow.errors import HedgerowError
-from hedgerow.format import pack
+from hedgerow.format import pack, segment
 from hedgerow.format.records import encode
 from hedgerow.storage.objects import Absent, Damaged
 
@@ -52,18 +52,23 @@ class Look:
         return cls(engine, now - uptime, now, last, revision)
 
     async def spare(self, unpublished: Collection[str], segments: Collection[str]) -> None:
-        """A write that was acknowledged has a pack. So without one from before the start, none of these is spared."""
+        """A lost write leaves a pack from before the start, or a segment that is not among the log's `segments`.
+
+        A crashed writer seldom leaves either. Without one, none of these is spared.
+        """
         until = {name: end for name, end in self._last.until.items() if end > self._now}
         for name in unpublished:
-            if name not in segments and await self._is_earlier_pack(name):
+            if name not in segments and await self._is_earlier(name):
                 until = dict.fromkeys(unpublished, self._now + SPARED_SECONDS) | until
                 break
         record = encode(Spared(self._last.accepted, self._now, until))
         await keys.swap(self._engine.refs, {SPARED: self._revision}, {SPARED: record})
 
-    async def _is_earlier_pack(self, name: str) -> bool:
+    async def _is_earlier(self, name: str) -> bool:
         with suppress(Absent, Damaged):
             data = await self._engine.objects.get(name)
+            if (made := segment.made_at(data)) is not None:
+                return self._last.accepted < made < self._start
             with suppress(DecodeError, HedgerowError):  # It is another kind of object.
                 times = (each.time.timestamp() for each in pack.decode(name, data).commits)
                 return any(self._last.accepted < time < self._start for time in times)

@@ -17,6 +17,7 @@ from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.segment_log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
+from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.identity import Identity, open_store
 from hedgerow.engine.incarnation import BoundRefs, Incarnation
@@ -102,7 +103,7 @@ class Engine:
         uptime = refs.uptime if isinstance(refs, OnDisk) else None
         refs = BoundRefs(refs, identity.record)
         log = Log(refs, objects, cache_bytes // 8, upstream)
-        commits = Commits(objects, cache_bytes // 8)
+        commits = Commits(Packs(refs, objects), cache_bytes // 8)
         segments = Segments(log, objects, cache_bytes * 5 // 8)
         return cls(
             identity.store,

@@ -27,6 +27,8 @@ CELL = "\tcell"
 """It ends the name of each column of puts, removals and pasts. No key can have a tab in its name."""
 
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
+_MAGIC = b"hedgerow segment"
+_START = struct.Struct("<16sd8s")
 _SLOTS = struct.Struct(f"<{2 * SLOTS}I")
 """For each slot, where its packed claims end, and the low half of their checksum."""
 
@@ -193,10 +195,11 @@ def encode(
     claims: Claims,
     is_removal: bool = False,
     objects: Objects | None = None,
+    made_at: float = 0,
 ) -> Encoded:
     """Exact claims must be those of the `claimed_column`, if there is one. Its name suits `objects`."""
     # The random bytes give each attempt its own object, so no two writers ever share one.
-    parts: list[Bytes] = [b"hedgerow segment" + os.urandom(16)]
+    parts: list[Bytes] = [_START.pack(_MAGIC, made_at, os.urandom(8))]
     offset = len(parts[0])
     described = {}
     for name, array in columns.items():
@@ -232,6 +235,12 @@ def encode(
         has_cells=producer is not None and any(name.endswith(CELL) for name in columns),
     )
     return Encoded(segment, data, packed)
+
+
+def made_at(data: Bytes) -> float | None:
+    """When an object was made, in seconds since 1970, if it is a segment. Before format 3 that is a random number."""
+    is_segment = len(data) >= _START.size and data[: len(_MAGIC)] == _MAGIC
+    return _START.unpack_from(data)[1] if is_segment else None
 
 
 def claimed_column(names: Container[str]) -> str | None:

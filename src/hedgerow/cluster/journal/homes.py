@@ -16,6 +16,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.data.segment_log import Fence, Log
 from hedgerow.engine.graph.commits import Commits
+from hedgerow.engine.graph.packs import MOVE_SECONDS, Packs
 from hedgerow.engine.incarnation import BoundRefs, Replaced
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.format import records
@@ -67,7 +68,10 @@ class _Reign:
     def __init__(self, refs: LeaderRefs, record: bytes, objects: Objects) -> None:
         self.refs = refs
         self.record = record
-        self.homes = LocalHomes(BoundRefs(refs, record), Commits(objects, _CACHE_BYTES))
+        bound = BoundRefs(refs, record)
+        packs = Packs(bound, objects)
+        packs.move_seconds = MOVE_SECONDS
+        self.homes = LocalHomes(bound, Commits(packs, _CACHE_BYTES))
 
     async def append(self, body: bytes) -> bytes:
         incarnation, segment, fence = _APPEND.decode(body)

@@ -12,14 +12,17 @@ from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
 from hedgerow.cluster.journal.protocol import HOLD_SECONDS, NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.errors import Unavailable
+from hedgerow.format import records
 from hedgerow.metadata.election import Order
 from hedgerow.metadata.key_map import KeyMap
 from hedgerow.metadata.member import FAILED
+from hedgerow.storage.objects import NAME_LENGTH
 from hedgerow.storage.refs import REIGN, Entry, Guard
 
 _LOST = "the leader of the refs has lost its majority"
 
 _encode = msgpack.encode
+_REF = msgpack.Decoder(records.Ref)
 _KEYS = msgpack.Decoder(list[str])
 _RANGE = msgpack.Decoder(tuple[str, str, int])
 _TRANSACTION = msgpack.Decoder(tuple[dict[str, Guard], dict[str, bytes | None]])
@@ -52,9 +55,16 @@ class Service:
     def _get(self, body: bytes, reply: Reply) -> None:
         keys = _KEYS.decode(body)
         if REIGN in keys and self._member.is_serving:
-            reply(_encode(self._member.peek(keys)))
+            reply(_encode(self._member.peek(list(map(self._expand, keys)))))
         else:
             self._read(lambda table: table.get(keys), reply)
+
+    def _expand(self, key: str) -> str:
+        """The key that a `HEAD_PACK` stands for now. Any other stands for itself."""
+        if not key.startswith(records.HEAD_PACK):
+            return key
+        ref, _ = self._member.table.rows.get(records.REF + key.removeprefix(records.HEAD_PACK), (b"", 0))
+        return records.PACK + _REF.decode(ref).head[:NAME_LENGTH] if ref else key
 
     def _scan(self, body: bytes, reply: Reply) -> None:
         bounds = _RANGE.decode(body)

@@ -5,12 +5,13 @@ from typing import NamedTuple
 import msgspec
 
 from hedgerow.api.outcomes import Commit
+from hedgerow.engine.graph.packs import Packs
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import NotFound
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.claims import I64
 from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, Pack, Pointer, StoredCommit
-from hedgerow.storage.objects import Objects, object_name
+from hedgerow.storage.objects import Bytes, is_intact, object_name
 from hedgerow.util.tasks import Cache
 
 _DECODED_BYTES_PER_BYTE = 8
@@ -31,15 +32,15 @@ def _describe(commit_id: Pointer, c: StoredCommit) -> Commit:
 
 
 class Commits:
-    def __init__(self, objects: Objects, cache_bytes: int) -> None:
-        self._objects = objects
+    def __init__(self, packs: Packs, cache_bytes: int) -> None:
+        self.packs = packs
         self._packs: Cache[Pack] = Cache(cache_bytes // 2)
         self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
         self._masks: Cache[I64] = Cache(cache_bytes // 8)
 
     async def pack(self, name: str) -> Pack:
         async def fetch() -> tuple[Pack, int]:
-            data = await self._objects.get(name)
+            data = await self.packs.read(name)
             try:
                 content = pack.decode(name, data)
             except msgspec.DecodeError:
@@ -52,12 +53,16 @@ class Commits:
         """Make a pack, on which this process can build before it is stored."""
         data = pack.encode(commits, nodes)
         name = object_name(epoch, data)
-        content = pack.decode(name, data)
-        self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
-        return NewPack(name, data, content)
+        return NewPack(name, data, self._keep(name, data))
+
+    def offer(self, commit_id: Pointer, data: Bytes) -> None:
+        """Take the commit's pack, which came with its ref."""
+        name, _ = pack.split(commit_id)
+        if not self._packs.get(name) and is_intact(name, data):
+            self._keep(name, data)
 
     async def store(self, new: NewPack) -> None:
-        await self._objects.put(new.name, new.data)
+        await self.packs.store(new.name, new.data)
 
     async def write(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> list[Pointer]:
         """Store a pack durably, and return the ids of its commits."""
@@ -101,6 +106,11 @@ class Commits:
             cuts = masks.decode(node.cuts)
             self._masks.put(pointer, cuts, cuts.nbytes)
         return cuts
+
+    def _keep(self, name: str, data: Bytes) -> Pack:
+        content = pack.decode(name, data)
+        self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
+        return content
 
     async def _base(self, pointer: Pointer | None) -> Base:
         node = await self._node(pointer) if pointer else Base()

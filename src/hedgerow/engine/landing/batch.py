@@ -1,6 +1,5 @@
 """A batch of proposals, as one pack of commits and the transaction that publishes it."""
 
-import asyncio
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 
@@ -84,10 +83,10 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
 
 
 async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
-    """Store the pack. Returns the changes that publish it, and their guards, all but that of the ref."""
+    """The changes that publish the pack, and their guards, all but that of the ref."""
     merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
-    recording = merge_records.stage(refs, batch.moved.line, merges)
-    _, (guards, changes) = await asyncio.gather(commits.store(batch.pack), recording)
+    guards, changes = await merge_records.stage(refs, batch.moved.line, merges)
+    changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)
     for proposal in batch.proposals:
         commit = batch.commits[id(proposal)]
         guards[records.OP + proposal.op_id] = 0

@@ -104,6 +104,7 @@ class Queues:
             guards, changes = await stage(self._commits, self._refs, batch)
             if landed := await self._refs.commit({records.REF + name: revision, **guards}, changes):
                 self._heads.put(name, (batch.moved, landed), 1)
+                self._commits.packs.landed(batch.pack.name, batch.pack.data)
                 return batch
             # Something that a guard names has changed. Only the proposals that it concerns leave the batch.
             fence = min(proposal.fence for proposal in proposals)

@@ -37,11 +37,12 @@ async def _expand(engine: Engine, text: str) -> Pointer:
     found: list[Pointer] = []
     if short := limits.SHORT_COMMIT_ID.fullmatch(text):
         start = short["start"]
-        names = [
-            name
-            for name in await engine.objects.names(epoch_of(start))
-            if name.startswith(start[: len(name)])
-        ]
+        epoch = epoch_of(start)
+        stored = {
+            *await engine.commits.packs.riding(range(epoch, epoch + 1)),
+            *await engine.objects.names(epoch),
+        }
+        names = sorted(name for name in stored if name.startswith(start[: len(name)]))
         if len(names) > _MOST_OBJECTS_READ:
             raise InvalidInput(f"{text} is too short to name one commit")
         for name in names:

@@ -131,7 +131,9 @@ async def _attempts(
     async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
         earlier = 0
         while earlier < _MAX_ATTEMPTS:
-            others = [op_lease.key] if earlier else [op_lease.key, REIGN]
+            others = (
+                [op_lease.key] if earlier else [op_lease.key, REIGN, *(records.HEAD_PACK + n for n in names)]
+            )
             fence, found, (leased, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
@@ -140,6 +142,9 @@ async def _attempts(
                 if record.request not in (intent.request, intent.former_request):
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
+            for name, brought in zip(names, quick[1:], strict=False):
+                if brought and (ref := ref_in(found[name])):
+                    engine.commits.offer(ref.head, brought.value)
             reign = quick[0].revision if quick and quick[0] else 0
             try:
                 target = ref_in(found.get(intent.permit.target or ""))

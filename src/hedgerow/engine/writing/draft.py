@@ -173,7 +173,10 @@ class Draft:
         """Store a segment, give it its place in the log, and find its rivals."""
         size_bytes = sum(column.nbytes for column in columns.values())
         args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
-        segment, data, packed = await offload(size_bytes, segments.encode, *args, self.engine.objects)
+        made_at = (await self.engine.now()).timestamp()
+        segment, data, packed = await offload(
+            size_bytes, segments.encode, *args, self.engine.objects, made_at
+        )
         self.engine.index.announce(segment, packed)
         await self.engine.objects.put(segment.object, data)
         if (number := await self.engine.homes.append(segment, self.fence)) is None:

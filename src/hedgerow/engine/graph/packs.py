@@ -1,0 +1,94 @@
+"""Where packs are kept. A small one *rides* in the transaction that publishes it, and becomes an object later.
+
+Its key leaves the ref store only once the object is durable, and never comes back. So a reader that finds no key, and
+then looks among the objects, cannot miss it.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+
+from hedgerow.errors import Unavailable
+from hedgerow.format import records
+from hedgerow.storage.objects import Bytes, Damaged, Objects, epoch_of, epoch_prefix, is_intact
+from hedgerow.storage.refs import REIGN, Refs
+from hedgerow.util.tasks import map_limited, spawn
+
+RIDING_BYTES = 8 << 10
+"""A larger pack is an object first. Each fork of a trunk reads its head's pack, which would swamp a leader."""
+MOVE_SECONDS = 2.0
+"""In a cluster, by when most readers of a pack have come, and enough packs have gathered to share their syncs."""
+_PACKS_AT_ONCE = 256
+_PUTS_AT_ONCE = 64
+
+
+class Packs:
+    def __init__(self, refs: Refs, objects: Objects) -> None:
+        self.move_seconds: float | None = None
+        """If set, the packs that this process lands become objects this much later. The collector moves any others."""
+        self._refs = refs
+        self._objects = objects
+        self._landed: list[str] = []
+        self._newest_epoch = 0
+
+    async def store(self, name: str, data: bytes) -> None:
+        await self._objects.put(name, data)
+
+    async def stage(self, name: str, data: bytes) -> dict[str, bytes]:
+        """The changes that must go with the transaction that publishes a pack."""
+        self._newest_epoch = max(self._newest_epoch, epoch_of(name))
+        if len(data) <= RIDING_BYTES:
+            return {records.PACK + name: data}
+        await self.store(name, data)
+        return {}
+
+    def landed(self, name: str, data: bytes) -> None:
+        if self.move_seconds is not None and len(data) <= RIDING_BYTES:
+            if not self._landed:
+                spawn(self._move_later(self.move_seconds))
+            self._landed.append(name)
+
+    async def read(self, name: str) -> Bytes:
+        """Look first where a pack of its age is likely to be."""
+        self._newest_epoch = max(self._newest_epoch, epoch_of(name))
+        if epoch_of(name) + 1 >= self._newest_epoch:
+            with suppress(Unavailable):
+                if data := await self._riding(name, REIGN):  # A stale answer does if it has the pack.
+                    return data
+        return await self.read_old(name)
+
+    async def read_old(self, name: str) -> Bytes:
+        with suppress(Unavailable):
+            return await self._objects.get(name)
+        return await self._riding(name) or await self._objects.get(name)
+
+    async def riding(self, epochs: range) -> list[str]:
+        """The packs of these epochs that are not yet known to be objects."""
+        names: list[str] = []
+        start, end = (records.PACK + epoch_prefix(epoch) for epoch in (epochs.start, epochs.stop))
+        while page := await self._refs.scan(start, end, _PACKS_AT_ONCE):
+            names += [key.removeprefix(records.PACK) for key, _ in page]
+            start = page[-1][0] + "\0"
+        return names
+
+    async def move(self, names: Sequence[str]) -> None:
+        """Make objects of those that still ride."""
+        for start in range(0, len(names), _PACKS_AT_ONCE):
+            batch = names[start : start + _PACKS_AT_ONCE]
+            entries = zip(batch, await self._refs.get(*(records.PACK + name for name in batch)), strict=True)
+            packs = {name: it.value for name, it in entries if it and is_intact(name, it.value)}
+            if packs:
+                await map_limited(lambda pack: self.store(*pack), packs.items(), _PUTS_AT_ONCE)
+                await self._refs.commit({}, {records.PACK + name: None for name in packs})
+
+    async def _move_later(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        names, self._landed = self._landed, []
+        with suppress(Unavailable):
+            await self.move(names)
+
+    async def _riding(self, name: str, *beside: str) -> bytes | None:
+        entry, *_ = await self._refs.get(records.PACK + name, *beside)
+        if entry and not is_intact(name, entry.value):
+            raise Damaged(f"the pack {name} is damaged in the refs")
+        return entry.value if entry else None
