@@ -13,7 +13,8 @@
 **Which removed row is the start?** An id may have had several payloads. The highest address was the first guess, but a revert brings an older row back
 to its old address. Recording the answer in the revision would leave released stores without it. So the front finds the commit that stored the removal, and looks in its parent; for a merge, in the parent that the removal came from.
 
-Rows are completed together, to keep the order given. So a row may gain a null column that another row of the same write had.
+At first rows were completed together, to keep the order given. A row then gained a null column that another row of the write had, and held its name and type after that other was removed.
+Now each stretch of rows with the same columns is a segment. Past 64 stretches, rows are grouped by their columns instead, and lose the order given.
 The payload is still stored again. `copy` needs a column to go, not to become null, so its request asks for whole rows.
 
 The importer joins files with different columns into one table, padded with nulls, which would now clear. It writes each set of columns apart. Within one

@@ -111,3 +111,16 @@ def test_a_copy_takes_away_a_column_that_the_pin_lacks(store, n, main, tmp_path)
     second = store.pin(n.main, n.second)
     assert store.copy(n.second, laptop).digest() == second.digest()
     assert laptop.snapshot(n.first).id in {commit.id for commit in laptop.log(n.second)}
+
+
+@pytest.mark.parametrize("count", [1, 100])
+def test_a_corrected_row_gains_no_column_of_its_neighbour(store, n, count):
+    branch, ids = store.create_branch(n.main), [f"r{i}" for i in range(3 * count)]
+    branch.import_rows({"id": ids[::3], "note": ["x"] * count})
+    branch.import_rows({"id": ids[1::3]})
+    branch.import_rows({"id": ids, "lang": ids}, replace=True)
+    assert store.snapshot(n.main).get(ids)["lang"].to_pylist() == ids
+    branch.remove(ids[::3])
+
+    assert "note" not in store.snapshot(n.main).schema.names
+    assert branch.import_rows({"id": ["c"], "note": [1]}).added == 1

@@ -51,10 +51,13 @@ class Folder:
             arrays = [read_page(page, schema(type)) for page in pages]
             assert [0, *accumulate(map(len, arrays))] == starts and starts[-1] == size
             columns[column] = [value for array in arrays for value in array.to_pylist()]
+        if aparts := columns.pop("payload\tapart", None):
+            pairs = zip(aparts, columns["payload"], strict=True)
+            columns["payload"] = [self.payload(apart, rest[6]) if apart else small for apart, small in pairs]
         stored = data[claims_at:header_at]
         if self.version == 1 or producer == "/rows":
             claims = sorted((position, *halves) for *halves, position in struct.iter_unpack("<QQH", stored))
-        elif producer in (None, "/archive"):
+        elif producer in (None, "/archive", "/payloads"):
             assert not stored
             claims = id_claims(
                 *((self.secret[::-1], columns["key"]) if producer else (self.secret, columns["id"]))
@@ -71,6 +74,17 @@ class Folder:
             assert (total, checksum(packed) & 0xFFFFFFFF) == (end, low_sum)
         assert slot == 31
         return producer, columns, claims
+
+    def payload(self, apart, parts):
+        chunks = []
+        for number, name, offset, size, chunk_sum in struct.iter_unpack("<Q24sIIQ", apart[40:]):
+            chunks.append(chunk := self.object(name.hex())[offset : offset + size])
+            assert number in parts and self.log[number][0] == name.hex() and checksum(chunk) == chunk_sum
+            producer, columns, _ = self.segment(number)
+            listed = {"key": key_of(chunk), "offset": offset, "checksum": chunk_sum}
+            assert producer is None or listed in records(columns)
+        assert key_of(b"".join(chunks)) == apart[:40]
+        return b"".join(chunks)
 
     def values(self, number):
         """Each row address of a segment of values, with its columns."""
@@ -194,6 +208,11 @@ class Folder:
                     yield from zip((low + steps.cumsum()).tolist(), numbers.tolist(), values, strict=True)
 
 
+def key_of(payload):
+    size = len(payload).to_bytes(8, "little")
+    return blake3(b"\1" + size + payload).digest() + size
+
+
 def read_page(page, schema):
     if page.startswith(b"\xff" * 4):
         return pa.ipc.read_record_batch(page, schema).column("")
@@ -270,7 +289,10 @@ def word_of(producer, key):
 
 
 def id_claims(secret, ids):
-    return [(position, *siphash(secret, name.encode())) for position, name in enumerate(ids)]
+    return [
+        (position, *siphash(secret, name.encode() if isinstance(name, str) else name))
+        for position, name in enumerate(ids)
+    ]
 
 
 def siphash(secret, text):

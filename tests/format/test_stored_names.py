@@ -6,6 +6,7 @@ from hedgerow import errors
 from hedgerow.api.outcomes import Failure
 from hedgerow.service import handlers, messages, registry  # noqa: F401
 from hedgerow.service.fingerprints import STORED_NAMES, fingerprint
+from hedgerow.service.uploads import ImportKeyed
 
 GOLDEN = [
     (messages.CreateRef("branch", "a", None, op_id="o"), "8df4569acbc872b19c4e53a1e4317cca"),
@@ -13,6 +14,7 @@ GOLDEN = [
     (messages.DeleteBranch("a", False, op_id="o"), "555c149d8c6b3929c5d44219ba48d8d1"),
     (messages.DeleteBranch("a", True, op_id="o"), "992e2b198f9aeecae73222fd08298de2"),
     (messages.ImportRows("a", op_id="o", author="x", is_failover=True), "362145e64d01c2d52f7043f3a6c85119"),
+    (ImportKeyed("a", op_id="o", upload="0" * 16, promises={}), "362145e64d01c2d52f7043f3a6c85119"),
     (messages.Attach("a", "p", "replace", op_id="o"), "e99252a4d811dddb0d48650e77a78447"),
     (messages.Merge("a", "b", "into", op_id="o"), "04f16d639deae2e2b068dad9b7da34e1"),
 ]
@@ -37,7 +39,9 @@ def test_every_operation_has_stored_names_for_all_its_fields():
     operations = [kind for kind in registry.REQUESTS.values() if issubclass(kind, messages.Operation)]
     assert set(operations) == set(STORED_NAMES)
     for kind, (_, fields) in STORED_NAMES.items():
-        assert set(fields) == set(kind.__struct_fields__) - {"op_id", "author", "is_failover", "message"}
+        how_sent = {"upload", "promises", "former_digests"} if kind is ImportKeyed else set()
+        unhashed = {"op_id", "author", "is_failover", "message", *how_sent}
+        assert set(fields) == set(kind.__struct_fields__) - unhashed
 
 
 @pytest.mark.parametrize(("name", "kind"), ERRORS.items())

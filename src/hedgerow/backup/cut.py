@@ -25,6 +25,7 @@ RESTORED = "restored"
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
+    records.UPLOAD,
     *(CHECKED, SPARED),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.

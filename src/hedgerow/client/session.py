@@ -12,9 +12,9 @@ import pyarrow as pa
 
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
-from hedgerow.client import keyring
+from hedgerow.client import keyring, uploads
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
-from hedgerow.service.messages import Operation
+from hedgerow.service.messages import ImportRows, Operation
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
@@ -59,7 +59,10 @@ class Session:
         return self.exchange(request, data)[1]
 
     def operate(self, request: Operation, data: pa.Table | None = None) -> Any:
-        outcome = self.call(request, data)
+        if isinstance(request, ImportRows):
+            outcome = uploads.import_rows(self.call, request, data)
+        else:
+            outcome = self.call(request, data)
         if isinstance(outcome, Failure):
             raise outcome.exception()
         return outcome

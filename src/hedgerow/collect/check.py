@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import deletion, epochs, keys, logparts, mark, sparing
+from hedgerow.collect import deletion, epochs, keys, logparts, mark, parts, sparing
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
@@ -111,6 +111,7 @@ class _Check:
 
     async def _follow_log(self) -> None:
         try:
+            await parts.unnamed(self._engine, self._mark)
             async for number, segment in logparts.entries(self._engine, 1):
                 if segment and self._mark.holds(number, segment):
                     self._kept.add(segment.object)

@@ -2,6 +2,7 @@
 
 Any published commit can be pinned by its id, so an unreachable one is first *condemned*, which stops that. Once
 the operations that began earlier are fenced off, a second mark starts from all that can still be named.
+Any part can be named by the hash of a payload, so parts go the same way.
 """
 
 import asyncio
@@ -11,7 +12,7 @@ from datetime import datetime
 from functools import partial
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, survivors
+from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, parts, survivors
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
@@ -30,6 +31,8 @@ DUE_SECONDS = 86400
 """A full collection starts by itself once this many branches were deleted by force, or one was this long ago."""
 UNDECIDED = b"undecided"
 """The value of `keys.FULL` while any condemned pack may be spared. Once some are gone, so may others' parents be."""
+_PART = b"part"
+"""The value under which a part is condemned."""
 _PACKS_A_READ = BULK_KEYS
 _REST_RATIO = 20
 _GRACE_SECONDS = 0.5
@@ -109,8 +112,10 @@ class _Collection:
         start = await epochs.open_next(self._refs)
         await self._sweep_before(start)
         await move_packs(self._engine, start.epoch)
+        oldest_upload = await parts.oldest_upload(self._refs, start.epoch)
         await self._mark.walk(await mark.heads(self._engine))
         await self._condemn(start.epoch)
+        await self._condemn_parts(oldest_upload)
         await self._mark_again(start.epoch)
         packs = await self._decide()
         await survivors.record(self._engine, self._mark.packs, start.epoch)
@@ -140,15 +145,22 @@ class _Collection:
         searched = await survivors.epochs_to_search(self._engine, self._mark.packs, before)
         async for published in ledger.read(self._engine, searched):
             unmarked = sorted(published.packs() - self._mark.packs.of(published.epoch))
-            batches = (unmarked[at : at + _PACKS_A_READ] for at in range(0, len(unmarked), _PACKS_A_READ))
-            await map_limited(self._condemn_unless_gone, batches, keys.LANES)
+            await self._condemn_unless_gone(unmarked, b"")
 
-    async def _condemn_unless_gone(self, packs: list[str]) -> None:
-        gone = await self._engine.read_settled([records.GONE + name for name in packs])
-        condemned = (name for name, note in zip(packs, gone, strict=True) if note is None)
-        await keys.write_paced(
-            self._refs, ((records.CONDEMNED + name, b"") for name in condemned), self._guard
-        )
+    async def _condemn_parts(self, before: int) -> None:
+        unnamed = await parts.unnamed(self._engine, self._mark)
+        await self._condemn_unless_gone(sorted(name for name in unnamed if epoch_of(name) < before), _PART)
+
+    async def _condemn_unless_gone(self, names: list[str], kind: bytes) -> None:
+        async def condemn(batch: list[str]) -> None:
+            gone = await self._engine.read_settled([records.GONE + name for name in batch])
+            condemned = (name for name, note in zip(batch, gone, strict=True) if note is None)
+            await keys.write_paced(
+                self._refs, ((records.CONDEMNED + name, kind) for name in condemned), self._guard
+            )
+
+        batches = (names[at : at + _PACKS_A_READ] for at in range(0, len(names), _PACKS_A_READ))
+        await map_limited(condemn, batches, keys.LANES)
 
     async def _mark_again(self, since: int) -> None:
         """Mark from every pack that is too new to be condemned, and from every head that a ref has had since then.
@@ -171,20 +183,21 @@ class _Collection:
             await self._mark.walk(published.packs())
 
     async def _decide(self) -> int:
-        """Spare each condemned pack, or record it as gone. Those of a crashed collection are among them."""
+        """Spare each condemned pack or part, or record it as gone. Those of a crashed collection are among them."""
+        unnamed = await parts.unnamed(self._engine, self._mark)
         await self._enter(b"")
         count, epoch, marked = 0, 0, set[str]()
         async for page in keys.pages(self._refs, records.CONDEMNED):
             gone = []
-            for key, _ in page:
+            for key, entry in page:
                 name = key.removeprefix(records.CONDEMNED)
                 if epoch_of(name) != epoch:
                     epoch, marked = epoch_of(name), self._mark.packs.of(epoch_of(name))
-                if name not in marked:
+                if name in unnamed if entry.value == _PART else name not in marked:
                     gone.append((records.GONE + name, b""))
+                    count += entry.value != _PART
             await keys.write_in_lanes(self._refs, gone, self._guard)
             await keys.write_in_lanes(self._refs, ((key, None) for key, _ in page), self._guard)
-            count += len(gone)
         # Without this, a rival could have spared our condemned packs before we read them.
         await keys.swap(self._refs, self._guard, {keys.FULL_LEASE: b""})
         return count
@@ -196,13 +209,22 @@ class _Collection:
     async def _delete(self, before: int) -> int:
         """Erase the entries of unmarked segments, and then delete every unmarked object of the swept epochs."""
         engine, kept, dead = self._engine, Names(), []
+        unnamed: dict[int, str] = {}
         async for number, segment in logparts.entries(engine, 1):
             if segment and epoch_of(segment.object) < before:
                 if self._mark.holds(number, segment):
                     kept.add(segment.object)
+                elif segment.producer == records.PART_PRODUCER:
+                    unnamed[number] = segment.object
                 else:
                     dead.append(number)
-        await logparts.erase(engine, dead)
+        gone = await engine.read_settled([records.GONE + name for name in unnamed.values()])
+        for (number, name), note in zip(unnamed.items(), gone, strict=True):
+            if note is None:  # A write may name it at any moment.
+                kept.add(name)
+            else:
+                dead.append(number)
+        await logparts.erase(engine, sorted(dead))
         swept, _ = await keys.load(self._refs, keys.SWEPT, Swept())
         async for name in mark.upkeep(engine, swept.epoch):
             kept.add(name)

@@ -36,8 +36,7 @@ class Mark:
                 for parent in (*commit.parents, *(pack.pointer(each, 0) for each in commit.packs)):
                     waiting[epoch_of(parent)].add(pack.split(parent)[0])
                 for number in commit.segments:
-                    self._segments += bytes(max(0, number + 1 - len(self._segments)))
-                    self._segments[number] = 1
+                    self.add(number)
 
         while waiting:
             epoch = max(waiting)
@@ -46,6 +45,10 @@ class Mark:
                 marked.update(wave)
                 self.packs.update(wave)
                 await map_limited(visit, wave, _PACKS_AT_ONCE)
+
+    def add(self, number: int) -> None:
+        self._segments += bytes(max(0, number + 1 - len(self._segments)))
+        self._segments[number] = 1
 
     def wrote(self, number: int) -> bool:
         return number < len(self._segments) and self._segments[number] == 1

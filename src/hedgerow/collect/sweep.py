@@ -128,7 +128,7 @@ async def _mark_segments(
         starts.setdefault(epoch := epoch_of(segment.object), number)
         if epoch not in closed:
             continue
-        if number in written or segment.producer == records.ARCHIVE_PRODUCER:
+        if number in written or segment.producer in (records.ARCHIVE_PRODUCER, records.PART_PRODUCER):
             marked.add(segment.object)
         else:
             dead.append(number)  # Its object may live on: an append that was repeated makes two entries.

@@ -30,11 +30,13 @@ MERGED = "merged/"
 LOG_END = "log-end"
 LOG = "log/"
 CONDEMNED = "doubt/"
-"""An empty value for each pack that the collector believes unreachable, until it is sure."""
+"""For each pack or part that the collector believes unreachable, until it is sure. That of a pack is empty."""
+UPLOAD = "upload/"
+"""For each upload of parts, the epoch in which it began. It is rewritten for as long as the upload moves."""
 LEASE = "lease/"
 """For each slow operation, the oldest epoch that it wants kept open."""
 UNHELD = "unheld/"
-"""For a line that was deleted by force since the last full collection, when that was."""
+"""For a line that was deleted by force since the last full collection, or a day of uploads, when that was."""
 
 ROOTS = ("bundle/", "root/")
 """The way to keep an object that no commit refers to: list it in a `Root` under one of these prefixes.
@@ -54,13 +56,15 @@ OP = "op/"
 DROPPED = "dropped/"
 """For a deleted line, an `Ended`, or in format 1 a `MergeRecord`. `engine.writing.merged` says which need none."""
 GONE = "gone/"
-"""An empty value for each collected pack."""
+"""An empty value for each collected pack or part."""
 LEDGER = "ledger/"
 """For each swept epoch, the objects that were published in it."""
 SETTLED = (OP, DROPPED, GONE, LEDGER)
 
 ROW_PRODUCER = "/rows"
 """Marks the segments that hold the revisions of rows which were ever removed or replaced."""
+PART_PRODUCER = "/payloads"
+"""Marks the segments that hold large payloads."""
 ARCHIVE_PRODUCER = "/archive"
 """Marks the segments that hold archived keys, in the columns "key" and "value"."""
 
@@ -73,7 +77,7 @@ class Store(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def archive_secret(self) -> bytes:
-        """The key of the hash of archived keys. It differs, so that they never match an id."""
+        """The key of the hash of archived keys and payloads' keys. It differs, so that they never match an id."""
         return self.secret[::-1]
 
 

@@ -2,7 +2,7 @@
 
 import os
 import struct
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache, reduce
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
@@ -14,8 +14,9 @@ from blake3 import blake3
 from xxhash import xxh3_64_intdigest, xxh3_128_digest
 
 from hedgerow import values
-from hedgerow.format import VERSION, check_version
+from hedgerow.format import VERSION, check_version, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
+from hedgerow.format.payloads import APART
 from hedgerow.storage.naming import named
 from hedgerow.storage.objects import Bytes, Objects, Span
 
@@ -29,6 +30,7 @@ CELL = "\tcell"
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
 _MAGIC = b"hedgerow segment"
 _START = struct.Struct("<16sd8s")
+START_BYTES = _START.size
 _SLOTS = struct.Struct(f"<{2 * SLOTS}I")
 """For each slot, where its packed claims end, and the low half of their checksum."""
 
@@ -60,6 +62,10 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     words_checksum: int = 0
     has_cells: bool = False
     """Whether it has a column of puts, removals and pasts."""
+    parts: tuple[int, ...] = ()
+    """For rows, the segments in which their large payloads lie. Whatever keeps this one keeps those."""
+    origin: int = 0
+    """For a part that was written again with fewer chunks, the number of the first."""
 
     @property
     def may_remove(self) -> bool:
@@ -67,7 +73,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def data_bytes(self) -> int:
-        """About what its columns take in memory, which may be far more than their pages do."""
+        """About what its columns and large payloads take in memory, which may be far more than their pages do."""
         return self.plain_bytes or self.claims_offset
 
     @property
@@ -142,7 +148,7 @@ def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
 class Header(msgspec.Struct, frozen=True, gc=False):
     version: int
     op_id: str
-    """The operation that wrote the segment. Its record names the commit."""
+    """The operation that wrote the segment. Its record names the commit. A part has the name of a token here."""
     columns: dict[str, Column]
 
     @classmethod
@@ -169,10 +175,10 @@ def addresses_of(number: int, segment: Segment) -> I64:
 def cut(table: pa.Table) -> list[slice]:
     """Divide a table into parts that each make a segment."""
     bounds = [0, table.num_rows]
-    if table.nbytes > TARGET_BYTES:
-        bounds = part_bounds(
-            reduce(np.add, (values.row_bytes(column.chunk(0)) for column in table.columns)), TARGET_BYTES
-        )
+    apart = [payloads.sizes(table[APART].chunk(0))] if APART in table.column_names else []
+    if table.nbytes > TARGET_BYTES or apart:
+        inline = (values.row_bytes(column.chunk(0)) for column in table.columns)
+        bounds = part_bounds(reduce(np.add, inline, *apart), TARGET_BYTES)
     return [
         slice(start, min(start + MAX_ROWS, stop))
         for first, stop in pairwise(bounds)
@@ -196,16 +202,29 @@ def encode(
     is_removal: bool = False,
     objects: Objects | None = None,
     made_at: float = 0,
+    *,
+    chunks: Iterable[Bytes] = (),
+    origin: int = 0,
 ) -> Encoded:
-    """Exact claims must be those of the `claimed_column`, if there is one. Its name suits `objects`."""
+    """Exact claims must be those of the `claimed_column`, if there is one. Its name suits `objects`.
+
+    A part's `chunks` precede its pages.
+    """
+    holders: tuple[int, ...] = ()
+    if APART in columns:
+        keys, holders = tuple(key for key in keys if key != APART), payloads.parts_named(columns[APART])
+        columns = {name: array for name, array in columns.items() if holders or name != APART}
     # The random bytes give each attempt its own object, so no two writers ever share one.
-    parts: list[Bytes] = [_START.pack(_MAGIC, made_at, os.urandom(8))]
-    offset = len(parts[0])
+    parts: list[Bytes] = [_START.pack(_MAGIC, made_at, os.urandom(8)), *chunks]
+    first = offset = sum(map(len, parts))
     described = {}
     for name, array in columns.items():
         starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
         offsets, sums = [offset + end for end in ends], list(map(_sum, _split(pages, ends)))
-        described[name] = Column(encode_type(array.type), starts, offsets, sums, max(array.nbytes, ends[-1]))
+        plain_bytes = max(array.nbytes, ends[-1])
+        if holders and name == "payload":
+            plain_bytes += int(payloads.sizes(columns[APART]).sum())
+        described[name] = Column(encode_type(array.type), starts, offsets, sums, plain_bytes)
         parts.append(pages)
         offset = offsets[-1]
     packed, bounds = pack_claims(claims)
@@ -216,7 +235,7 @@ def encode(
     sums = [_sum(part) & 0xFFFFFFFF for part in _split(packed, bounds)]
     claims_hash = xxh3_128_digest(packed)
     layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
-    content = blake3(layout + xxh3_128_digest(memoryview(data)[len(parts[0]) : offset]))
+    content = blake3(layout + xxh3_128_digest(memoryview(data)[first:offset]))
     segment = Segment(
         object=object,
         size=len(next(iter(columns.values()))),
@@ -233,6 +252,8 @@ def encode(
         plain_bytes=sum(column.plain_bytes for column in described.values()),
         words_checksum=_sum(words) if words else 0,
         has_cells=producer is not None and any(name.endswith(CELL) for name in columns),
+        parts=holders,
+        origin=origin,
     )
     return Encoded(segment, data, packed)
 
@@ -244,7 +265,7 @@ def made_at(data: Bytes) -> float | None:
 
 
 def claimed_column(names: Container[str]) -> str | None:
-    """The column whose hashes are the exact claims of rows, or of archived keys. Revisions of rows have none."""
+    """The column whose hashes are the exact claims of rows, parts or archived keys. Revisions of rows have none."""
     return next((name for name in ("id", "key") if name in names), None)
 
 

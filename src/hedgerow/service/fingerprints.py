@@ -6,6 +6,7 @@ import msgspec
 from blake3 import blake3
 
 from hedgerow.service import messages
+from hedgerow.service.uploads import ImportKeyed
 
 STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.CreateRef: (
@@ -34,7 +35,8 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }
 """For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""
-UNHASHED = frozenset({"op_id", "author", "is_failover"})
+STORED_NAMES[ImportKeyed] = STORED_NAMES[messages.ImportRows]
+UNHASHED = frozenset({"op_id", "author", "is_failover", "upload", "promises", "former_digests"})
 
 
 def fingerprint(request: messages.Operation, data_digest: str) -> bytes:

@@ -13,8 +13,9 @@ import hedgerow
 from hedgerow import Unauthorized
 from hedgerow.backup import protocol as backups
 from hedgerow.cli import main
+from hedgerow.client.uploads import as_part
 from hedgerow.enrich import protocol
-from hedgerow.service import changes, handlers, messages, questions, registry, tokens  # noqa: F401
+from hedgerow.service import changes, handlers, messages, questions, registry, tokens, uploads  # noqa: F401
 from hedgerow.service.messages import Operation
 
 KINDS = {
@@ -115,6 +116,14 @@ CHANGES = {
     "unprotect": (lambda t: op(messages.Protect, t.name, False), None, ADMINS, ADMINS),
     "import": (lambda t: op(messages.ImportRows, t.name), NEW_ROW, WRITERS, NOBODY),
     "replace a row": (lambda t: op(messages.ImportRows, t.name, True), OTHER_ROW, WRITERS, NOBODY),
+    "import by hash": (
+        lambda t: uploads.ImportKeyed(t.name, op_id=uuid4().hex, upload="0" * 16, promises={}),
+        pa.table({"id": ["new"], "payload": [b"\0small"]}),
+        WRITERS,
+        NOBODY,
+    ),
+    "begin an upload": (lambda t: uploads.HoldUpload(t.name, "0" * 16), None, WRITERS, WRITERS),
+    "send a part": (lambda t: uploads.PutPart(t.name), as_part([b"chunk"]), WRITERS, WRITERS),
     "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, WRITERS, NOBODY),
     "replace a value": (lambda t: op(messages.Attach, t.name, "p", "replace"), OTHER_VALUE, WRITERS, NOBODY),
     "fill": (lambda t: op(messages.Attach, t.name, "p", "fill"), NEW_VALUE, WRITERS, WRITERS),

@@ -18,13 +18,14 @@ from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.messages import AcceptRefs, Collect, DeleteBranches, Operation
 from hedgerow.service.registry import serve
+from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage.mounts import may_write
 from hedgerow.util.threads import Pool
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
 
-_Write = Operation | DeleteBranches
+_Write = Operation | DeleteBranches | HoldUpload | PutPart
 
 
 class Embedded:

@@ -21,6 +21,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
+from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
@@ -84,7 +85,16 @@ async def names_at(segments: Segments, rows: I64) -> tuple[pa.Array, pa.Array]:
 
 def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
     """The names of each row's content and of its payload. A null and an absent column are alike."""
-    names = {name: values.value_names(column).cast(pa.binary()) for name, column in sorted(columns.items())}
+    known = {}
+    if large.APART in columns:
+        known["payload"], stand_ins = large.name(columns)
+        columns = {name: each for name, each in columns.items() if name != large.APART} | {
+            "payload": stand_ins
+        }
+    names = {
+        name: known[name] if name in known else values.value_names(column).cast(pa.binary())
+        for name, column in sorted(columns.items())
+    }
     labelled = [
         pc.if_else(columns[name].is_valid(), pc.binary_join_element_wise(name.encode(), named, b"\0"), b"")
         for name, named in names.items()

@@ -1,5 +1,5 @@
 /* Finds, reads and checks the pages of a read in one call, mostly without the interpreter lock, so that reads can
- * share a machine's cores. It takes only what the system's cache holds. engine/data/pages.py is the only caller.
+ * share a machine's cores. It takes only what the system's cache holds. pages.py and apart.py are the callers.
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -252,8 +252,58 @@ static PyObject *load(PyObject *module, PyObject *args) {
     return lists || PyErr_Occurred() ? lists : Py_NewRef(Py_None);
 }
 
-static PyMethodDef methods[] = {
-    {"holding", holding, METH_VARARGS, NULL}, {"load", load, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+/* Reads chunks into a buffer. Each has the place of its object or None, its start and stop there, its checksum, and
+ * where it goes. Returns the indexes of those that are not at hand, or not intact. */
+static PyObject *fill(PyObject *module, PyObject *args) {
+    Py_buffer room;
+    PyObject *wanted, *place, *unread = NULL;
+    if (!PyArg_ParseTuple(args, "w*O!", &room, &PyTuple_Type, &wanted)) return NULL;
+    Plan plan = {0};
+    for (i64 at = 0; !PyErr_Occurred() && at < PyTuple_GET_SIZE(wanted); at++) {
+        Page page = {0};
+        long long start, stop, to, origin = 0;
+        unsigned long long checksum;
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(wanted, at), "OLLKL", &place, &start, &stop, &checksum, &to) ||
+            (place != Py_None && !PyArg_ParseTuple(place, "yL", &page.path, &origin)))
+            break;
+        page.start = to, page.offset = origin + start, page.size = stop - start, page.checksum = checksum;
+        if (to < 0 || page.size > room.len - to) PyErr_SetString(PyExc_ValueError, "a chunk does not fit");
+        add(&plan, page);
+    }
+    if (!PyErr_Occurred()) {
+        PyThreadState *unlocked = plan.size > UNLOCKED_BYTES ? PyEval_SaveThread() : NULL;
+        const char *opened = NULL;
+        int file = -1;
+        for (Page *page = plan.pages; page < plan.pages + plan.count; page++) {
+            char *to = (char *)room.buf + page->start;
+            if (page->path && page->path != opened) {
+                if (file >= 0) close(file);
+                file = open(opened = page->path, O_RDONLY | O_CLOEXEC);
+            }
+            if (page->path && (file < 0 || page->size <= XXH3_LONGEST_SHORT ||
+                               !read_without_waiting(file, to, page->size, page->offset) ||
+                               xxh3_long(to, page->size) != page->checksum))
+                page->path = NULL;
+        }
+        if (file >= 0) close(file);
+        if (unlocked) PyEval_RestoreThread(unlocked);
+        unread = PyList_New(0);
+    }
+    for (i64 at = 0; unread && at < plan.count; at++) {
+        if (plan.pages[at].path) continue;
+        PyObject *index = PyLong_FromLongLong(at);
+        if (!index || PyList_Append(unread, index)) Py_CLEAR(unread);
+        Py_XDECREF(index);
+    }
+    PyMem_Free(plan.pages);
+    PyBuffer_Release(&room);
+    return unread;
+}
+
+static PyMethodDef methods[] = {{"holding", holding, METH_VARARGS, NULL},
+                                {"load", load, METH_VARARGS, NULL},
+                                {"fill", fill, METH_VARARGS, NULL},
+                                {NULL, NULL, 0, NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__pages(void) {

@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.format import records
 from hedgerow.format.claims import SLOTS, Claims, claim_ids, decode_words, pack_claims
 from hedgerow.format.records import Store
 from hedgerow.format.segment import Header, Segment, claimed_column, pages_span, unpack_claims
@@ -21,7 +20,7 @@ async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
     if not segment.claims_ids:
         assert segment.producer
         return decode_words(segment.producer, await objects.get(segment.object, segment.words_span()))
-    is_archive = segment.producer == records.ARCHIVE_PRODUCER
+    is_rows = segment.producer is None
     header = Header.decode(await objects.get(segment.object, segment.header_span()))
     column = header.columns[claimed_column(header.columns) or ""]
     span = pages_span(
@@ -36,7 +35,7 @@ async def read(objects: Objects, store: Store, segment: Segment) -> Claims:
     def hash_ids() -> Claims:
         first, length = np.array([[0], [segment.size]])
         ids = values.assemble(pa.string(), pages, (first, first, length), segment.size)
-        return claim_ids(store.archive_secret if is_archive else store.secret, ids)
+        return claim_ids(store.secret if is_rows else store.archive_secret, ids)
 
     return await offload(column.data_bytes, hash_ids)
 

@@ -1,7 +1,7 @@
 """Reading stored rows and values in the types that they were stored in, a bounded part at a time.
 
 The schema's types will not do. What was removed may have a type that its column has lost since, and a null of a
-fixed-size type takes as much memory as a value.
+fixed-size type takes as much memory as a value. Large payloads are not read: rows come with the column `APART`.
 """
 
 from collections.abc import AsyncIterator, Collection, Sequence
@@ -13,6 +13,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.data.segments import Segments, Types
 from hedgerow.format.claims import I64, POSITION_BITS, grouped
+from hedgerow.format.payloads import APART
 from hedgerow.format.segment import TARGET_BYTES, decode_type, part_bounds
 from hedgerow.util.tasks import map_eagerly
 
@@ -47,6 +48,7 @@ async def groups(
 
     Unless it `widens`, no value is given a type that it was not stored in.
     """
+    names = [*names, APART] if names and "payload" in names else names
     numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
     entries = await segments.entries(numbers[numbers > 0].tolist())
     headers = dict(zip(entries, await map_eagerly(segments.header, list(entries.values()), 16), strict=True))

@@ -11,12 +11,14 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.engine.data import apart
 from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.pages import Fetch, Pages, Visit
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
+from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.objects import Objects
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
@@ -83,9 +85,8 @@ class Segments:
 
     async def types(self, segment: Segment) -> Types:
         """Its columns' types as stored, which may be narrower than the schema's."""
-        return {
-            name: decode_type(column.type) for name, column in (await self.header(segment)).columns.items()
-        }
+        columns = (await self.header(segment)).columns
+        return {name: decode_type(column.type) for name, column in columns.items() if name != APART}
 
     async def row_columns(self, segment: Segment) -> Collection[str]:
         return segment.keys or (await self.header(segment)).columns.keys()
@@ -104,7 +105,21 @@ class Segments:
         return await self._assemble([visit], runs, segment.size, types)
 
     async def gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
-        """`count` canonical values of each column, from runs that are in order and do not overlap, or else null."""
+        """`count` canonical values of each column, from runs that are in order and do not overlap, or else null.
+
+        Payloads that lie apart are read too, unless the column `APART` is asked for.
+        """
+        found = await self._gather(runs, count, types)
+        if APART in found and APART not in types:
+            found["payload"] = await self.payloads(found)
+            del found[APART]
+        return found
+
+    async def payloads(self, stored: Mapping[str, pa.Array]) -> pa.Array:
+        """The whole column "payload" of rows that were read with `APART`."""
+        return await apart.load(self._objects, stored["payload"], stored[APART])
+
+    async def _gather(self, runs: Runs, count: int, types: Types) -> dict[str, pa.Array]:
         if not types or not len(runs.firsts):
             return {name: values.assemble(type, [], runs, count) for name, type in types.items()}
         packed = runs.packed()
@@ -113,6 +128,8 @@ class Segments:
             key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
         if (pages := self._condensed.get(key)) is None:
             visits = await self._visits(packed)
+            if "payload" in types and any(visit.segment.parts for visit in visits):
+                key, types = None, {**types, APART: pa.binary()}
             slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
             if len(slabs) == 1 and not are_small:
                 return await self._assemble(visits, runs, count, types)
@@ -271,12 +288,16 @@ def _slabs(visits: list[Visit], columns: int) -> list[list[Visit]]:
     return slabs
 
 
+def _own_bytes(segment: Segment) -> int:
+    return segment.claims_offset if segment.parts else segment.data_bytes
+
+
 def _used_bytes(visit: Visit) -> int:
-    return visit.segment.data_bytes * visit.taken // visit.segment.size
+    return _own_bytes(visit.segment) * visit.taken // visit.segment.size
 
 
 def _spare_bytes(visit: Visit, columns: int) -> int:
-    return min(len(visit.starts) * columns * PAGE_BYTES, visit.segment.data_bytes - _used_bytes(visit))
+    return min(len(visit.starts) * columns * PAGE_BYTES, _own_bytes(visit.segment) - _used_bytes(visit))
 
 
 def _are_small(visits: list[Visit]) -> bool:
@@ -284,7 +305,7 @@ def _are_small(visits: list[Visit]) -> bool:
     return (
         len(visits) >= _MANY_SEGMENTS
         and 2 * sum(visit.taken for visit in visits) > sum(visit.segment.size for visit in visits)
-        and sum(visit.segment.data_bytes for visit in visits) < len(visits) * PAGE_BYTES
+        and sum(_own_bytes(visit.segment) for visit in visits) < len(visits) * PAGE_BYTES
     )
 
 

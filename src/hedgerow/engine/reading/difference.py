@@ -18,6 +18,7 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.data.rowset import ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput
+from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
@@ -148,17 +149,11 @@ class _Side(NamedTuple):
         async for group, mine in layouts.read(segments, here, names):
             async for at, other in layouts.read(segments, there[group], names):
                 absent = pa.nulls(len(at))
-                for name in {*mine, *other}:
-                    ours = (
-                        absent
-                        if name not in mine
-                        else mine[name]
-                        if len(at) == len(group)
-                        else mine[name].take(at)
-                    )
-                    differ[group[at]] |= await offload(
-                        ours.nbytes, values.differ, ours, other.get(name, absent)
-                    )
+                paired = mine if len(at) == len(group) else {name: c.take(at) for name, c in mine.items()}
+                sides = payloads.comparable(paired, other)
+                for name in {*sides[0], *sides[1]}:
+                    ours, theirs = (side.get(name, absent) for side in sides)
+                    differ[group[at]] |= await offload(ours.nbytes, values.differ, ours, theirs)
         return differ
 
     async def _report(

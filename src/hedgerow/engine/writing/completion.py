@@ -4,10 +4,13 @@ A draft lands only while the branch has removed, replaced and restored no more r
 that the draft adds. So the starting rows are among its premises.
 """
 
+from bisect import bisect
 from collections.abc import AsyncIterator
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+from xxhash import xxh3_64_intdigest
 
 from hedgerow import values
 from hedgerow.api.outcomes import Commit
@@ -17,12 +20,14 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.writing.draft import Draft
-from hedgerow.format import segment
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped
+from hedgerow.format import payloads, segment
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct, grouped, run_starts
 from hedgerow.format.pack import Pointer
+from hedgerow.format.payloads import APART
 from hedgerow.util.tasks import map_limited, offload
 
 _COMMITS_AT_ONCE = 8
+_MOST_STRETCHES = 64
 
 
 async def completed(draft: Draft, given: pa.Table, claims: Claims) -> AsyncIterator[tuple[pa.Table, Claims]]:
@@ -31,18 +36,72 @@ async def completed(draft: Draft, given: pa.Table, claims: Claims) -> AsyncItera
     head = draft.attempt.branch(draft.branch)[0].head
     starts = await _starting_rows(engine, claims, await _find(engine, head, claims))
     entries = await segments.entries(distinct(starts[starts != 0] >> POSITION_BITS).tolist())
-    stored = await map_limited(segments.row_columns, entries.values())
-    if not (lacking := sorted(set[str]().union(*stored) - set(given.column_names))):
+    stored = dict(zip(entries, await map_limited(segments.row_columns, entries.values()), strict=True))
+    # A segment gives all its rows all its columns, so rows that carry different ones are stored apart.
+    numbers, inverse = np.unique(starts >> POSITION_BITS, return_inverse=True)
+    kinds: dict[frozenset[str], int] = {}
+    lacking = (
+        frozenset(stored.get(number, ())).difference(given.column_names) for number in numbers.tolist()
+    )
+    labels = np.array([kinds.setdefault(names, len(kinds)) for names in lacking], np.int64)
+    for label, at in _stretches(labels[inverse]):
+        rows = given if len(at) == len(given) else given.take(at)
+        async for part in _with_columns(draft, rows, claims.take(at), starts[at], sorted(list(kinds)[label])):
+            yield part
+
+
+def _stretches(labels: I64) -> list[tuple[int, I64]]:
+    """The indexes that have each label, in the order given unless that would take too many segments."""
+    if len(starts := run_starts(labels)) > _MOST_STRETCHES:
+        return grouped(labels)
+    return [(int(labels[at[0]]), at) for at in np.split(np.arange(len(labels)), starts[1:]) if len(at)]
+
+
+async def _with_columns(
+    draft: Draft, given: pa.Table, claims: Claims, starts: I64, lacking: list[str]
+) -> AsyncIterator[tuple[pa.Table, Claims]]:
+    engine, segments = draft.engine, draft.engine.segments
+    if not lacking:
         yield given, claims
         return
     async for at, carried in layouts.read(segments, starts, ["id", *lacking]):
-        if (known := starts[at] != 0).any():
-            await lookup.confirm(engine, starts[at[known]], claims.take(at[known]))
+        await lookup.confirm(engine, starts[at], claims.take(at))
         columns = {name: column for name, column in carried.items() if _is_carried(draft, name, column)}
+        if "payload" in columns:
+            columns |= await _left_in_place(engine, starts[at], columns)
         columns |= {name: values.canonical(given[name].take(at)) for name in given.column_names}
         whole = pa.table(dict(sorted(columns.items())))
         for part in await offload(whole.nbytes, segment.cut, whole):
             yield whole[part], claims.take(at[part])
+
+
+async def _left_in_place(engine: Engine, rows: I64, columns: dict[str, pa.Array]) -> dict[str, pa.Array]:
+    """Earlier formats kept large payloads in their rows' pages. The new rows point there, and copy none."""
+    inline = columns["payload"]
+    if not (large := payloads.large(inline)):
+        return {}
+    entries = await engine.segments.entries(distinct(rows[list(large)] >> POSITION_BITS).tolist())
+
+    async def find(at: int) -> bytes | None:
+        number, position = divmod(int(rows[at]), 1 << POSITION_BITS)
+        entry, payload = entries[number], large[at]
+        column = (await engine.segments.header(entry)).columns["payload"]
+        page = bisect(column.starts, position) - 1
+        span = segment.pages_span([(*column.offsets[page : page + 2], column.checksums[page])])
+        data = await engine.objects.get(entry.object, span)
+
+        def place() -> bytes | None:
+            if (start := bytes(data).find(payload)) < 0:
+                return None  # A light page need not have a value's bytes as they are.
+            where = bytes.fromhex(entry.object), span.offset + start, len(payload), xxh3_64_intdigest(payload)
+            return payloads.key_of(payload) + payloads.PLACE.pack(number, *where)
+
+        return await offload(len(data), place)
+
+    found = {at: it for at, it in zip(large, await map_limited(find, large, 8), strict=True) if it}
+    apart = payloads.spread(found, len(rows))
+    apart = pc.coalesce(apart, columns[APART]) if APART in columns else apart
+    return {"payload": values.canonical(payloads.without(inline, found)), APART: values.canonical(apart)}
 
 
 def _is_carried(draft: Draft, name: str, column: pa.Array) -> bool:

@@ -18,6 +18,7 @@ from hedgerow.engine.cells.rulings import Rulings
 from hedgerow.engine.data import layouts
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
@@ -88,9 +89,8 @@ async def _compare(draft: Draft, offer: Offer, ours: I64, at: I64, refuses: bool
         async for within, there in _offered(draft, offer, at[unknown[group]]):
             which, absent = unknown[group[within]], pa.nulls(len(within))
             mine = here if len(within) == len(group) else {name: c.take(within) for name, c in here.items()}
-            pairs = {
-                name: (mine.get(name, absent), there.get(name, absent)) for name in sorted({*here, *there})
-            }
+            a, b = large.comparable(mine, there)
+            pairs = {name: (a.get(name, absent), b.get(name, absent)) for name in sorted({*a, *b})}
             unequal = {name: mask for name, pair in pairs.items() if (mask := values.differ(*pair)).any()}
             equal[which] = ~np.logical_or.reduce(list(unequal.values())) if unequal else True
             if "id" in unequal:
@@ -98,8 +98,16 @@ async def _compare(draft: Draft, offer: Offer, ours: I64, at: I64, refuses: bool
             if unequal and refuses:
                 differing = np.flatnonzero(~equal[which])
                 sides = {name: pairs[name] for name in unequal}
+                if "payload" in sides and draft.conflicts.room:
+                    sides["payload"] = await _payloads(draft, mine), await _payloads(draft, there)
                 _refuse(draft, sides, differing, ours[at[which]], offer.stored.rows[at[which]])
     return equal
+
+
+async def _payloads(draft: Draft, stored: dict[str, pa.Array]) -> pa.Array:
+    if large.APART in stored:
+        return await draft.engine.segments.payloads(stored)
+    return stored.get("payload", pa.nulls(len(stored["id"])))
 
 
 async def _are_twins(draft: Draft, ours: I64, theirs: I64) -> Mask:
@@ -268,7 +276,8 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
 
 def gain_rows(draft: Draft, schema: pa.Schema, count: int) -> None:
     for field in schema:
-        draft.gain(field.name, field.type, count)
+        if field.name != large.APART:
+            draft.gain(field.name, field.type, count)
 
 
 def arrays(table: pa.Table) -> dict[str, pa.Array]:

@@ -21,6 +21,7 @@ from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
 from hedgerow.format.claims import Claims, claim_addresses
+from hedgerow.format.payloads import APART
 from hedgerow.util.tasks import map_limited, offload
 
 _COMPARE_FIRST_BYTES = 8 << 20
@@ -33,7 +34,7 @@ async def import_rows(
 ) -> Commit:
     """A replace changes only the columns that it gives, unless its rows `are_whole`."""
     table = intake.table
-    draft = await _begin(attempt, branch, table.schema, "")
+    draft = await begin_import(attempt, branch, intake)
     draft.counts.unchanged += intake.repeats
 
     async def add(given: pa.Table, claims: Claims) -> None:
@@ -59,6 +60,10 @@ async def import_rows(
         await moves.carry(draft)
         await moves.count(draft)
     return await draft.land(f"the import into {branch!r}")
+
+
+async def begin_import(attempt: Attempt, branch: str, intake: Intake) -> Draft:
+    return await _begin(attempt, branch, intake.table.schema, "")
 
 
 async def attach(
@@ -101,7 +106,7 @@ async def attach(
 
 async def _begin(attempt: Attempt, branch: str, schema: pa.Schema, prefix: str) -> Draft:
     draft = await Draft.begin(attempt, branch)
-    types = {prefix + field.name: field.type for field in schema}
+    types = {prefix + field.name: field.type for field in schema if field.name != APART}
     for column in draft.target.widened({name: segment.encode_type(type) for name, type in types.items()})[1]:
         ours, theirs = draft.target.type(column), types[column]
         raise InvalidInput(f"the column {column!r} is {ours} on {branch!r}, but {theirs} in this write")

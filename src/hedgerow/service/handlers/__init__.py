@@ -5,10 +5,21 @@ from hedgerow.service.handlers import (
     changes,
     collection,
     enrich,
+    imports,
     operations,
     questions,
     reading,
     tokens,
 )
 
-__all__ = ["backups", "changes", "collection", "enrich", "operations", "questions", "reading", "tokens"]
+__all__ = [
+    "backups",
+    "changes",
+    "collection",
+    "enrich",
+    "imports",
+    "operations",
+    "questions",
+    "reading",
+    "tokens",
+]

@@ -83,21 +83,6 @@ async def protect(engine: Engine, permit: Permit, request: messages.Protect) -> 
 
 
 @handler
-async def import_rows(
-    engine: Engine, permit: Permit, request: messages.ImportRows, data: pa.Table
-) -> Outcome:
-    intake = await offload(await weigh(data), take_in, engine.store.secret, data, None)
-    return await perform(
-        engine,
-        intent_of(permit, request, intake.digest, intake.former_digest),
-        [request.branch],
-        lambda attempt: writes.import_rows(
-            attempt, request.branch, intake, "replace" if request.replace else "attach", request.are_whole
-        ),
-    )
-
-
-@handler
 async def attach(engine: Engine, permit: Permit, request: messages.Attach, data: pa.Table) -> Outcome:
     intake = await offload(await weigh(data), take_in, engine.store.secret, data, request.producer)
     return await perform(

@@ -1,0 +1,72 @@
+"""Reading the payloads that lie apart from their rows, straight into the array that is returned."""
+
+from collections.abc import Sequence
+from functools import cache
+from typing import TypeAlias
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow.engine.data import _pages
+from hedgerow.errors import InvalidInput
+from hedgerow.format import payloads
+from hedgerow.format.segment import pages_span
+from hedgerow.storage.objects import Local, Objects
+from hedgerow.util.tasks import map_eagerly, offload
+from hedgerow.values.layout import TOO_LARGE
+
+_READS_AT_ONCE = 32
+_RUN_BYTES = payloads.PART_BYTES
+_MOST_BYTES = 2**31 - 1
+
+_Wanted: TypeAlias = tuple[int, int, int, int, bytes]
+"""Where a chunk starts and stops in its object, its checksum, where it goes, and the object."""
+
+
+async def load(objects: Objects, inline: pa.Array, apart: pa.Array) -> pa.Array:
+    """The whole column "payload", from its two stored columns."""
+    if apart.null_count == len(apart):
+        return inline
+    wanted: list[_Wanted] = []
+    ends = [size_bytes := 0]
+    for each in (apart.drop_null() if apart.null_count else apart).to_pylist():
+        for _, name, offset, size, checksum in payloads.places(each):
+            wanted.append((offset, offset + size, checksum, size_bytes, name))
+            size_bytes += size
+        ends.append(size_bytes)
+    if size_bytes + inline.buffers()[2].size > _MOST_BYTES:
+        raise InvalidInput(TOO_LARGE)
+    data = pa.allocate_buffer(size_bytes)
+    await _fill(objects, memoryview(data).cast("B"), wanted)
+    bounds, validity = np.array(ends, np.int32), None
+    if apart.null_count:
+        is_valid = apart.is_valid()
+        bounds, validity = bounds[np.append(0, np.cumsum(np.asarray(is_valid)))], is_valid.buffers()[1]
+    loaded = pa.Array.from_buffers(pa.binary(), len(apart), [validity, pa.py_buffer(bounds), data])
+    if inline.null_count == len(inline):
+        return loaded
+    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
+    return await offload(size_bytes, pc.coalesce, loaded, inline)
+
+
+async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> None:
+    if isinstance(objects, Local):
+        place = cache(lambda name: objects.place(name.hex()))
+        placed = tuple((place(each[4]), *each[:4]) for each in wanted)
+        wanted = [wanted[at] for at in await offload(len(room), _pages.fill, room, placed)]
+
+    async def read(run: Sequence[_Wanted]) -> None:
+        span = pages_span(run)
+        data = memoryview(await objects.get(run[0][4].hex(), span))
+        for start, stop, _, at, _ in run:
+            room[at : at + stop - start] = data[start - span.offset : stop - span.offset]
+
+    runs: list[list[_Wanted]] = []
+    for each in sorted(wanted, key=lambda each: (each[4], each[0])):
+        last = runs[-1] if runs else None
+        if last and (last[-1][4], last[-1][1]) == (each[4], each[0]) and each[1] - last[0][0] <= _RUN_BYTES:
+            last.append(each)
+        else:
+            runs.append([each])
+    await map_eagerly(read, runs, _READS_AT_ONCE)

@@ -1,0 +1,124 @@
+"""Parts: the segments that hold large payloads. Each claims the keys of its chunks, so the index finds them.
+
+A part is published by joining the log, and only a full collection deletes one, after condemning it as it would a pack.
+So a write may name any part that it finds neither condemned nor gone after its epoch began.
+"""
+
+from collections.abc import Collection, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from xxhash import xxh3_64_intdigest
+
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.operations.operation import Stale
+from hedgerow.format import payloads, records, segment
+from hedgerow.format.claims import POSITION_BITS, Claims, claim_ids, distinct
+from hedgerow.format.records import PART_PRODUCER, decode
+from hedgerow.format.segment import Segment
+from hedgerow.storage.objects import Bytes
+from hedgerow.storage.refs import BULK_KEYS
+from hedgerow.util.tasks import map_limited, offload
+
+_COLUMNS = {"key": pa.binary(), "offset": pa.uint32(), "checksum": pa.uint64()}
+_THREAD_FACTOR = 4
+"""A part is copied and hashed several times over, so it goes to a thread sooner than other data."""
+
+
+class Held(NamedTuple):
+    """A chunk that the store has."""
+
+    number: int
+    place: bytes
+    token: str
+    """The name of the token that sent it."""
+
+
+async def find(engine: Engine, keys: Collection[bytes]) -> dict[bytes, Held]:
+    """Where several parts have a chunk, all writers choose the same one, so that the others can be collected."""
+    (end,) = await engine.refs.get(records.LOG_END)
+    if not (end and keys):
+        return {}
+    matches = (await engine.index.probe(_claims(engine, keys), decode(end.value, type=int))).spread()
+    entries = await _usable(engine, await engine.log.get(distinct(matches.numbers()).tolist()))
+    addresses = distinct(matches.addresses[np.isin(matches.numbers(), list(entries))])
+    stored = await engine.segments.take(addresses, _COLUMNS)
+    headers = dict(zip(entries, await map_limited(engine.segments.header, entries.values()), strict=True))
+    rows = zip((addresses >> POSITION_BITS).tolist(), *(stored[n].to_pylist() for n in _COLUMNS), strict=True)
+
+    def rank(row: tuple[int, ...]) -> tuple[int, bool]:
+        origin = entries[row[0]].origin
+        return origin or row[0], not origin
+
+    return {
+        key: _held(number, entries[number], headers[number].op_id, key, offset, checksum)
+        for number, key, offset, checksum in sorted(rows, key=rank, reverse=True)
+        if key in keys
+    }
+
+
+async def store(engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes]) -> dict[bytes, Held]:
+    """Store one part's worth of chunks, which were not found.
+
+    Reruns side by side send the same chunks at once. A chunk belongs to the first part in the log that has it, and a
+    part with chunks that belong to others is written again without them.
+    """
+    number, entry, written = await _write(engine, fence, token, chunks)
+    met = await engine.index.overlapping(entry, _claims(engine, chunks), number - 1)
+    if all(other >= number for other in met):
+        return written
+    found = written | await find(engine, chunks)
+    own = {key: chunk for key, chunk in chunks.items() if found[key].number == number}
+    if 0 < len(own) < len(chunks):
+        found |= (await _write(engine, fence, token, own, origin=number))[2]
+    return found
+
+
+async def _write(
+    engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], origin: int = 0
+) -> tuple[int, Segment, dict[bytes, Held]]:
+    claims, bounds = _claims(engine, chunks), np.cumsum([segment.START_BYTES, *map(len, chunks.values())])
+
+    def encode() -> tuple[segment.Encoded, list[list[Any]]]:
+        lists: list[list[Any]] = [
+            list(chunks),
+            bounds[:-1].tolist(),
+            list(map(xxh3_64_intdigest, chunks.values())),
+        ]
+        columns = {name: pa.array(each, t) for (name, t), each in zip(_COLUMNS.items(), lists, strict=True)}
+        described = fence.epoch, token, PART_PRODUCER, tuple(columns), columns, claims
+        return segment.encode(
+            *described, objects=engine.objects, chunks=chunks.values(), origin=origin
+        ), lists
+
+    (entry, data, packed), lists = await offload(int(bounds[-1]) * _THREAD_FACTOR, encode)
+    engine.index.announce(entry, packed)
+    await engine.objects.put(entry.object, data)
+    if (number := await engine.homes.append(entry, fence)) is None:
+        raise Stale
+    return number, entry, {row[0]: _held(number, entry, token, *row) for row in zip(*lists, strict=True)}
+
+
+async def _usable(engine: Engine, entries: Mapping[int, Segment]) -> dict[int, Segment]:
+    parts = [(number, entry) for number, entry in entries.items() if entry.producer == PART_PRODUCER]
+    usable, step = dict[int, Segment](), max(1, BULK_KEYS // 2)
+    for batch in (parts[start : start + step] for start in range(0, len(parts), step)):
+        notes = (
+            [prefix + entry.object for _, entry in batch] for prefix in (records.CONDEMNED, records.GONE)
+        )
+        _, condemned, gone = await engine.read(*notes)
+        usable.update(
+            part for part, *said in zip(batch, condemned, gone, strict=True) if said == [None, None]
+        )
+    return usable
+
+
+def _held(number: int, entry: Segment, token: str, key: bytes, offset: int, checksum: int) -> Held:
+    place = payloads.PLACE.pack(number, bytes.fromhex(entry.object), offset, payloads.size_of(key), checksum)
+    return Held(number, place, token)
+
+
+def _claims(engine: Engine, keys: Collection[bytes]) -> Claims:
+    return claim_ids(engine.store.archive_secret, pa.array(list(keys), pa.binary()))

@@ -1,0 +1,83 @@
+"""A write's rows with keys in the place of their large payloads. That is the form in which a request is hashed.
+
+Each payload then starts with a tag: after `_WHOLE` come its bytes, and after `_KEYED` its key.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.errors import InvalidInput
+from hedgerow.format import payloads
+from hedgerow.format.payloads import KEY_BYTES, LARGE_BYTES, Hash
+
+_WHOLE, _KEYED = b"\0", b"\1"
+
+
+class Promise(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a writer says of a payload that it names."""
+
+    proof: bytes
+    chunks: list[bytes] = []
+    """Their keys, if it is cut."""
+
+
+class Divided(NamedTuple):
+    table: pa.Table
+    promises: dict[bytes, Promise]
+    """By the keys of the payloads."""
+    chunks: dict[bytes, memoryview]
+    """By their keys, in the order of the rows."""
+
+
+def divide(table: pa.Table, token: str) -> Divided:
+    """The column "payload" must be valid, and binary or large binary."""
+    import pyarrow.compute as pc  # Imported late, since it is slow and few clients need it.
+
+    promises: dict[bytes, Promise] = {}
+    chunks: dict[bytes, memoryview] = {}
+
+    def name(payload: memoryview) -> bytes:
+        hashed, step = Hash(len(payload), payload), payloads.PART_BYTES
+        key, keys = hashed.key(), []
+        if len(payload) <= step:
+            chunks[key] = payload
+        else:
+            for start in range(0, len(payload), step):
+                keys.append(payloads.key_of(chunk := payload[start : start + step]))
+                chunks[keys[-1]] = chunk
+        promises[key] = Promise(hashed.proof(token), keys)
+        return _KEYED + key
+
+    def tag(array: pa.Array) -> pa.Array:
+        keyed = {at: name(payload) for at, payload in payloads.large(array).items()}
+        whole = pc.binary_join_element_wise(_WHOLE, payloads.without(array, keyed), b"")
+        return pc.coalesce(payloads.spread(keyed, len(array)), whole)
+
+    tagged = pa.chunked_array(map(tag, table["payload"].chunks), pa.binary())
+    return Divided(table.set_column(table.column_names.index("payload"), "payload", tagged), promises, chunks)
+
+
+def untag(tagged: pa.Array) -> tuple[pa.Array, dict[int, bytes]]:
+    """The small payloads, with nulls for the large ones, and the keys of those by their indexes."""
+    import pyarrow.compute as pc
+
+    if tagged.type != pa.binary():
+        raise InvalidInput("no payload is named by its hash")
+    is_keyed, is_whole = (
+        np.asarray(pc.starts_with(tagged, tag).fill_null(False)) for tag in (_KEYED, _WHOLE)
+    )
+    at, sizes = np.flatnonzero(is_keyed), np.diff(payloads.offsets(tagged)) - 1
+    keys = dict(zip(at.tolist(), (each[1:] for each in tagged.take(at).to_pylist()), strict=True))
+    if (
+        np.count_nonzero(is_keyed | is_whole) + tagged.null_count < len(tagged)
+        or (sizes[is_whole] >= LARGE_BYTES).any()
+        or any(len(key) != KEY_BYTES or payloads.size_of(key) < LARGE_BYTES for key in keys.values())
+    ):
+        raise InvalidInput(
+            f"the payloads of {LARGE_BYTES:,} bytes or more, and no others, must be named by hash"
+        )
+    return values.canonical(pc.binary_slice(payloads.without(tagged, keys), 1, LARGE_BYTES)), keys

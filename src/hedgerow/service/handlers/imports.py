@@ -1,0 +1,120 @@
+"""Importing rows, with their large payloads in the same request or in parts before it."""
+
+from collections.abc import Mapping
+from itertools import pairwise
+
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.api.access import Permit
+from hedgerow.api.outcomes import Outcome
+from hedgerow.engine.core import Engine
+from hedgerow.engine.operations.intake import Intake, take_in
+from hedgerow.engine.operations.operation import Attempt, perform
+from hedgerow.engine.writing import uploads, writes
+from hedgerow.errors import InvalidInput, OpIdReused, Unauthorized
+from hedgerow.format import keyed_rows, payloads
+from hedgerow.format.keyed_rows import Promise
+from hedgerow.service import messages
+from hedgerow.service.handlers.operations import intent_of
+from hedgerow.service.registry import handler
+from hedgerow.service.sizes import weigh
+from hedgerow.service.uploads import HoldUpload, ImportKeyed, Lacking, PutPart
+from hedgerow.storage.objects import Bytes
+from hedgerow.util.tasks import offload
+
+_KEYED = "keyed "
+"""It starts the digest of keyed rows, which differs so from that of rows whose payloads look like those."""
+_MOST_CHUNKS = 4096
+
+
+@handler
+async def import_rows(
+    engine: Engine, permit: Permit, request: messages.ImportRows, data: pa.Table
+) -> Outcome:
+    size_bytes = await weigh(data)
+    intake = await offload(size_bytes, take_in, engine.store.secret, data, None)
+    digests = intake.digest, intake.former_digest
+    if "payload" not in data.column_names or not any(map(payloads.large, intake.table["payload"].chunks)):
+        intent = intent_of(permit, request, *digests)
+        return await perform(engine, intent, [request.branch], lambda it: _write(it, request, intake))
+
+    def divide() -> keyed_rows.Divided:
+        plain = values.canonical(data["payload"], pa.binary())
+        return keyed_rows.divide(data.set_column(data.column_names.index("payload"), "payload", plain), "")
+
+    return await _import_keyed(engine, permit, request, *await offload(size_bytes, divide), digests)
+
+
+@handler
+async def import_keyed(
+    engine: Engine, permit: Permit, request: ImportKeyed, data: pa.Table
+) -> Outcome | Lacking:
+    try:
+        outcome = await _import_keyed(
+            engine, permit, request, data, request.promises, {}, request.former_digests
+        )
+    except uploads.Lacking as lacking:
+        return Lacking(lacking.keys)
+    except (InvalidInput, OpIdReused, Unauthorized):
+        await uploads.release(engine, request.upload)
+        raise
+    await uploads.release(engine, request.upload)
+    return outcome
+
+
+@handler
+async def hold_upload(engine: Engine, permit: Permit, request: HoldUpload) -> str:
+    await uploads.hold(engine, request.upload)
+    return permit.token
+
+
+@handler
+async def put_part(engine: Engine, permit: Permit, request: PutPart, data: pa.Table) -> str:
+    refusal = f"a part is one array of 1 to {_MOST_CHUNKS:,} chunks, of {payloads.PART_BYTES:,} bytes at most"
+    if (
+        data.schema.types != [pa.large_binary()]
+        or data[0].num_chunks != 1
+        or not 0 < len(data) <= _MOST_CHUNKS
+    ):
+        raise InvalidInput(refusal)
+    await weigh(data)
+    bounds = payloads.offsets(array := data[0].chunk(0))
+    if array.null_count or (bounds[1:] <= bounds[:-1]).any() or bounds[-1] - bounds[0] > payloads.PART_BYTES:
+        raise InvalidInput(refusal)
+    joined = memoryview(array.buffers()[2]).cast("B")
+    await uploads.take_part(engine, permit.token, [joined[a:b] for a, b in pairwise(bounds.tolist())])
+    return permit.token
+
+
+async def _import_keyed(
+    engine: Engine,
+    permit: Permit,
+    request: messages.ImportRows,
+    data: pa.Table,
+    promises: Mapping[bytes, Promise],
+    at_hand: Mapping[bytes, Bytes],
+    former_digests: tuple[str, str] | None,
+) -> Outcome:
+    size_bytes = await weigh(data)
+    intake = await offload(size_bytes, take_in, engine.store.secret, data, None)
+    rows = await offload(size_bytes * 16, uploads.Rows, intake.table, promises, at_hand)
+
+    async def keyed(attempt: Attempt) -> Outcome:
+        await writes.begin_import(attempt, request.branch, intake)  # What is refused anyway needs no upload.
+        return await _write(attempt, request, intake._replace(table=await rows.placed(attempt)))
+
+    try:
+        return await perform(
+            engine, intent_of(permit, request, _KEYED + intake.digest), [request.branch], keyed
+        )
+    except OpIdReused:
+        if not former_digests:
+            raise
+    return await perform(engine, intent_of(permit, request, *former_digests), [request.branch], keyed)
+
+
+async def _write(attempt: Attempt, request: messages.ImportRows, intake: Intake) -> Outcome:
+    return await writes.import_rows(
+        attempt, request.branch, intake, "replace" if request.replace else "attach", request.are_whole
+    )

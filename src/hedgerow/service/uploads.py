@@ -1,0 +1,51 @@
+"""The requests of an import whose large payloads are sent apart from its rows."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hedgerow.api.outcomes import Outcome
+from hedgerow.api.request import Access, Request
+from hedgerow.format.keyed_rows import Promise
+from hedgerow.service.messages import ImportRows
+
+UploadId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{16}\Z")]
+
+
+class _ForBranch(Request[str], frozen=True):
+    """The answer is the name of the caller's token."""
+
+    answer = str
+    branch: str
+
+    @property
+    def access(self) -> Access:
+        return "write"
+
+    @property
+    def target(self) -> str:
+        return self.branch
+
+
+class HoldUpload(_ForBranch, frozen=True):
+    """Begins an upload, or says that it still moves."""
+
+    upload: UploadId
+
+
+class PutPart(_ForBranch, frozen=True):
+    """Its data is one column of chunks."""
+
+
+class Lacking(msgspec.Struct, frozen=True, array_like=True, tag="lacking"):
+    keys: list[bytes]
+
+
+class ImportKeyed(ImportRows, frozen=True, kw_only=True):
+    """An import in the form of `format.keyed_rows`. It is the same request as one with all the bytes."""
+
+    answer = Outcome | Lacking
+    upload: UploadId
+    promises: dict[bytes, Promise]
+    former_digests: tuple[str, str] | None = None
+    """Those that formats 2 and 1 gave its data. They can only find an outcome that is recorded already."""
