@@ -1,6 +1,6 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes, with TLS, run only their journals, funnels and object stores. Each worker repeats four reads, three
+Three local nodes, with TLS, run only their journals, queues and object stores. Each worker repeats four reads, three
 commits, an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
 
     python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
@@ -118,13 +118,12 @@ def main():
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--workers", type=int, default=128, help="in each process")
     parser.add_argument("--seconds", type=float, default=10)
-    parser.add_argument("--direct", action="store_true", help="use no funnels, however many processes")
     options = parser.parse_args()
     folder = options.folder.absolute()
     folder.mkdir()
     make_store(folder)
     file = folder / setup.CLUSTER_FILE
-    cores = 1 if options.direct else max(options.processes // 3, 1)
+    cores = max(options.processes // 3, 1)
     file.write_text("tls = true\n" + file.read_text().replace("cores = 1", f"cores = {cores}"))
     nodes = [
         subprocess.Popen([sys.executable, "-c", NODE, file, node.name], stderr=subprocess.DEVNULL)
@@ -158,7 +157,7 @@ def main():
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
         f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
-        f"all funnels {sum(costs[3:6]):.0f}, all of etcd {sum(costs[6:]):.0f};",
+        f"the queue {max(costs[3:6]):.0f}, all of etcd {sum(costs[6:]):.0f};",
         f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
     )
 

@@ -22,9 +22,9 @@ from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.funnels import Funnel
-from hedgerow.cluster.journal.homes import ClusterHomes, LeaderHomes, candidates, log_entries
+from hedgerow.cluster.journal.homes import ClusterHomes, QueueHome, candidates, log_entries
 from hedgerow.cluster.journal.runner import Runner
+from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.identity import IdentityWatch, stamp_forever, when_available
@@ -92,14 +92,12 @@ async def run_home(
 ) -> None:
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
-    await serve(
-        cluster,
-        me,
-        "home",
-        {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers()},
-        prompts=Funnel(cluster, refs.call_directly).prompts(),
-    )
+    queues, objects = QueueHome(), open_objects(cluster, me, peers)
+    handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
+    await serve(cluster, me, "home", handlers)
     await when_available(watcher.check_disk)
+    watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
+    queues.open(BoundRefs(refs, identity.record), objects)
     await runs.sweep()
 
 
@@ -108,10 +106,9 @@ async def run_journal(
 ) -> None:
     runner = Runner(cluster, me, peers, connect_arbiter(cluster, me), Folder(cluster, me).mark_joined)
     runner.is_fit = lambda: not watcher.is_foreign
-    homes = LeaderHomes(runner, open_objects(cluster, me, peers))
-    service = Service(runner, homes.queues)
-    handlers = {**service.handlers(), **watcher.guard(homes.handlers())}
-    await serve(cluster, me, "journal", handlers, service.hints(), service.prompts())
+    service = Service(runner)
+    prompts = {**service.prompts(), **SegmentService(runner).prompts()}
+    await serve(cluster, me, "journal", service.handlers(), service.hints(), prompts)
     await asyncio.gather(runner.run(), when_available(watcher.check_disk))
 
 
@@ -184,7 +181,7 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     peers = Peers(cluster, me)
     refs = JournalRefs(cluster, peers, me)
     watcher = IdentityWatch(me, refs)
-    # What the journal's process remembers lasts for one reign, and no history changes within one.
+    # The journal's process remembers nothing but the refs themselves.
     watching = [] if role == "journal" else [_end_with_history(watcher)]
     await asyncio.gather(_ROLES[role](cluster, me, peers, refs, watcher), *watching)
 

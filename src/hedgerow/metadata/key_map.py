@@ -78,6 +78,10 @@ class Uncommitted:
         self.unsealed.append(changes)
         return revision
 
+    def value(self, key: str) -> bytes | None:
+        row = self._rows.get(key) or self._table.rows.get(key)
+        return row[0] if row else None
+
     def seal(self) -> tuple[list[Changes], bytes]:
         """The transactions since the last call, and the body of their batch."""
         sealed, self.unsealed = self.unsealed, []

@@ -61,6 +61,7 @@ class Member:
         self.applied = saved.chain.base
         self._uncommitted: Uncommitted | None = None
         self._verdicts: list[tuple[Answer, int | None]] = []
+        self._deferred: list[Callable[[], None]] = []
         self._flights: deque[_Flight] = deque()
         self._new_reads = _Reads()
         self._reads: deque[_Reads] = deque()
@@ -77,6 +78,15 @@ class Member:
         """Decide now, and answer with the revision or None once the decision cannot be undone."""
         assert self._uncommitted
         self._verdicts.append((answer, self._uncommitted.decide(guards, changes)))
+
+    def decided(self, key: str) -> bytes | None:
+        """The value that the next transaction would find. It may never be committed, but then neither is that."""
+        assert self._uncommitted
+        return self._uncommitted.value(key)
+
+    def before_batch(self, decide: Callable[[], None]) -> None:
+        """Have `decide` make its commits just before the next batch leaves, with all that has gathered by then."""
+        self._deferred.append(decide)
 
     def read(self, look: Callable[[KeyMap], object], answer: Answer) -> None:
         """Answer with what `look` finds, once the table is known to be current."""
@@ -153,7 +163,12 @@ class Member:
             reads.round = round_ = replica.begin_round()
             reads.since = self._ticks
             self._reads.append(reads)
-        if self._verdicts and replica.leadership and len(self._flights) < MAX_BATCHES_IN_FLIGHT:
+        if (
+            (self._verdicts or self._deferred)
+            and replica.leadership
+            and len(self._flights) < MAX_BATCHES_IN_FLIGHT
+        ):
+            self._decide_deferred()
             verdicts, self._verdicts = self._verdicts, []
             if uncommitted.unsealed:
                 transactions, body = uncommitted.seal()
@@ -185,7 +200,12 @@ class Member:
             self._flights.clear()
             self._reads.clear()
 
+    def _decide_deferred(self) -> None:
+        while self._deferred:
+            self._deferred.pop(0)()
+
     def _fail_callers(self) -> None:
+        self._decide_deferred()
         for verdicts in (*(flight.verdicts for flight in self._flights), self._verdicts):
             for answer, _ in verdicts:
                 answer(FAILED)

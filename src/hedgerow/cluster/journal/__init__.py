@@ -2,8 +2,9 @@
 
 runner      the process of one member: its ticks, its messages and the arbiter; with `disk` and `transfers`
 service     what a member answers to callers
-homes       the leader's other work: it numbers segments, and lands the commits of shared branches
-client      the refs, as every other process sees them; under load it calls through `funnels`
+segments    what it answers about the log, whose segments the leader numbers
+client      the refs, as every other process sees them, by the calls of `protocol`
+homes       the queues of shared branches, which run beside the leader, and the way to them
 """
 
 from hedgerow.cluster.journal.client import JournalRefs, ask_status, recover

@@ -4,14 +4,26 @@ import asyncio
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 from time import monotonic
 
 from msgspec import msgpack
 
 from hedgerow.cluster.calls.connectivity import Reach
+from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.calls.peers import Peers, first_answer
-from hedgerow.cluster.journal.funnels import METHODS, Route
-from hedgerow.cluster.journal.protocol import NOT_LEADING, Status
+from hedgerow.cluster.journal.protocol import (
+    ALLOW,
+    COMMIT,
+    GET,
+    LEADER,
+    LEADS,
+    NOT_LEADING,
+    SCAN,
+    STATUS,
+    LeaderMethod,
+    Status,
+)
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.metadata.election import Order
@@ -24,19 +36,16 @@ _WATCH_SECONDS = 0.2
 _HEDGE_SECONDS = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
+_LARGE_CORES = 16
+"""Where zones have this many, the leader is spared what a follower can answer."""
 
 _encode = msgpack.encode
-_ENTRIES = msgpack.Decoder(list[Entry | None])
-_PAGE = msgpack.Decoder(list[tuple[str, Entry]])
-_NODE = msgpack.Decoder(Node | None)
-_REVISION = msgpack.Decoder(int | None)
 
 
 class JournalRefs:
     def __init__(self, cluster: Cluster, peers: Peers, me: Node | None = None) -> None:
-        """A process of the node `me` uses that zone's funnels. Any other always calls the leader itself."""
         self._peers = peers
-        self._route = me and Route(cluster, me, peers)
+        self._is_large = bool(me and sum(node.cores for node in cluster.zones()[me.zone]) >= _LARGE_CORES)
         self._members = cluster.members()
         ranked = peers.ranked(me.name if me else "", self._members)
         self._nearest = sorted(ranked, key=lambda node: not me or node.zone != me.zone)
@@ -47,17 +56,15 @@ class JournalRefs:
         self.reach = Reach(peers, self._members)
 
     async def get(self, *keys: str) -> list[Entry | None]:
-        return _ENTRIES.decode(await self.call("get", _encode(keys)))
+        return await self.call(GET, keys)
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
-        return _PAGE.decode(await self.call("scan", _encode((start, end, limit))))
+        pages = await self.call(SCAN, (start, end, limit))
+        return pages[0] if len(pages) == 1 else sorted(chain.from_iterable(pages))[:limit]
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It is sent once only: a second try would report a failed guard if the first had been applied."""
-        revision: int | None = _REVISION.decode(await self.call("commit", _encode((guards, changes)), 1))
-        if revision and self._route:
-            self._route.see(revision)
-        return revision
+        return await self.call(COMMIT, (guards, changes), 1)
 
     async def uptime(self) -> float:
         """That of a majority, which has had every write since in memory. A silent member may have just started."""
@@ -69,45 +76,21 @@ class JournalRefs:
 
         return sorted(await asyncio.gather(*map(ask, self._members)), reverse=True)[len(self._members) // 2]
 
-    async def call(self, method: str, body: bytes, attempts: int = _ATTEMPTS) -> bytes:
-        """Run a handler of the leader. An attempt that fails may have run."""
-        if self._route and method in METHODS and (funnel := self._route.funnel()):
-            try:
-                answer = await self._peers.call(funnel, "home", METHODS[method], body)
-            except Unavailable:
-                self._route.fail()
-                if not (attempts := attempts - 1):
-                    raise
-            else:
-                self.reach.prove()
-                return answer
-        return await self.call_directly(method, body, attempts)
-
-    async def call_a_follower(self, method: str, body: bytes) -> bytes:
-        """For facts that never change. The leader is asked if the cluster is small, or the follower slow or behind."""
-        followers = [node for node in self._nearest if node is not self._leader]
-        if not (self._route and self._route.is_large and followers):
-            return await self.call(method, body)
-
-        async def ask() -> bytes:
-            follower = self._peers.healthy_first(followers, "journal")[0]
-            if (answer := await self._peers.call(follower, "journal", method, body)) == NOT_LEADING:
-                raise Unavailable(f"{follower.name} is behind")
-            return answer
-
-        return await first_answer([ask, partial(self.call, method, body)], _HEDGE_SECONDS)
-
-    async def call_directly(self, method: str, body: bytes, attempts: int = 1) -> bytes:
-        self._calls += 1
-        if not self._is_watched:
-            self._watch_later()
+    async def call(
+        self, method: LeaderMethod[Request, Answer], request: Request, attempts: int = _ATTEMPTS
+    ) -> Answer:
+        """An attempt that fails may have run."""
+        body = _encode(request)
+        self._begin_call()
         try:
             while True:
                 leader = self._leader or await self._find()
                 try:
-                    if (answer := await self._peers.call(leader, "journal", method, body)) != NOT_LEADING:
+                    if (
+                        answer := await self._peers.call(leader, "journal", method.name, body)
+                    ) != NOT_LEADING:
                         self.reach.prove()
-                        return answer
+                        return method.answer_in(answer)
                 except Unavailable:
                     self._doubt(leader)
                     if not (attempts := attempts - 1):
@@ -116,6 +99,48 @@ class JournalRefs:
                     self._doubt(leader)
         finally:
             self._calls -= 1
+
+    async def call_a_follower(self, method: LeaderMethod[Request, Answer], request: Request) -> Answer:
+        """For facts that never change. The leader is asked if the cluster is small, or the follower slow or behind."""
+        followers = [node for node in self._nearest if node is not self._leader]
+        if not (self._is_large and followers):
+            return await self.call(method, request)
+
+        async def ask() -> Answer:
+            follower = self._peers.healthy_first(followers, "journal")[0]
+            if (
+                answer := await self._peers.call(follower, "journal", method.name, _encode(request))
+            ) == NOT_LEADING:
+                raise Unavailable(f"{follower.name} is behind")
+            return method.answer_in(answer)
+
+        return await first_answer([ask, partial(self.call, method, request)], _HEDGE_SECONDS)
+
+    async def call_beside_leader(self, method: Method[Request, Answer], request: Request) -> Answer:
+        """Call the home on the leader's node. If that fails, all callers turn to the same other member's."""
+        self._begin_call()
+        try:
+            first = await self._home(None)
+            try:
+                return await method.call(self._peers, first, request)
+            except Unavailable:
+                if len(self._members) == 1:
+                    raise
+                return await method.call(self._peers, await self._home(first), request)
+        finally:
+            self._calls -= 1
+
+    async def _home(self, failed: Node | None) -> Node:
+        leader = self._leader or await self._find()
+        if leader is not failed and not self._peers.is_suspect(leader, "home"):
+            return leader
+        homes = [node for node in (leader, *self._members) if node is not failed]
+        return self._peers.healthy_first(homes, "home")[0]
+
+    def _begin_call(self) -> None:
+        self._calls += 1
+        if not self._is_watched:
+            self._watch_later()
 
     def _doubt(self, leader: Node) -> None:
         if self._leader is leader:
@@ -141,7 +166,8 @@ class JournalRefs:
         self._is_watched = False
         if self._calls:
             self._watch_later()
-            if self._leader and len(self._members) > 1 and self._peers.is_behind(self._leader, "journal"):
+            leader = self._leader if len(self._members) > 1 else None
+            if leader and (self._peers.is_behind(leader, "journal") or self._peers.is_behind(leader, "home")):
                 self._searching()
 
     def _searching(self) -> asyncio.Task[None]:
@@ -160,6 +186,8 @@ class JournalRefs:
             self._leader = done.pop().result()
             if known:
                 self._peers.give_up(known, "journal", "no longer leads")
+                if self._peers.is_behind(known, "home"):
+                    self._peers.give_up(known, "home", "is no longer beside the leader")
 
     async def _await_lead(self, node: Node) -> Node:
         while True:
@@ -171,17 +199,17 @@ class JournalRefs:
             await asyncio.sleep(_RETRY_SECONDS)
 
     async def _leads(self, node: Node) -> bool:
-        return await self._peers.call(node, "journal", "leads", b"") != NOT_LEADING
+        return await self._peers.call(node, "journal", LEADS.name, _encode(None)) != NOT_LEADING
 
     async def _unknown_leader_of(self, node: Node) -> Node | None:
         """The leader may have been replaced or moved since this process read the cluster file."""
-        leader: Node | None = _NODE.decode(await self._peers.call(node, "journal", "leader", b""))
+        leader = await LEADER.call(self._peers, node, None)
         known = {each.address("journal") for each in (*self._members, self._leader) if each}
         return leader if leader and leader.address("journal") not in known else None
 
 
 async def ask_status(peers: Peers, node: Node) -> Status:
-    return msgpack.decode(await peers.call(node, "journal", "status", b""), type=Status)
+    return await STATUS.call(peers, node, None)
 
 
 async def recover(cluster: Cluster, peers: Peers, without: Collection[str], salvage: bool) -> None:
@@ -196,8 +224,7 @@ async def recover(cluster: Cluster, peers: Peers, without: Collection[str], salv
         raise InvalidInput(
             f"the journals are of different stores, {' and '.join(sorted(stores))}: move the wrong ones away"
         )
-    order = _encode(Order(absent, salvage))
-    await asyncio.gather(*(peers.call(node, "journal", "allow", order) for node in present))
+    await asyncio.gather(*(ALLOW.call(peers, node, Order(absent, salvage)) for node in present))
     deadline = monotonic() + _RECOVERY_SECONDS
     while not any(status.state == "leading" for status in statuses):
         reason = next((status.waiting_for for status in statuses if status.waiting_for), "a leader")

@@ -1,11 +1,17 @@
 """What the journal's members and their callers both need to know."""
 
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, TypeAlias
 
 import msgspec
 
+from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.settings.config import Node
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.format.segment import Segment
+from hedgerow.metadata.election import Order
+from hedgerow.storage.refs import Entry, Guard
 
 State: TypeAlias = Literal["leading", "following", "catching up", "waiting"]
 
@@ -26,10 +32,38 @@ class Status(msgspec.Struct, frozen=True):
     disk_bytes: int
     store: str
     waiting_for: str | None
-    queues: dict[str, int] = {}
-    """The merges that wait for each branch."""
     uptime: float = 0
     """The seconds since the member read its files."""
+
+
+class LeaderMethod(Method[Request, Answer]):
+    """A call that `JournalRefs` takes to the leader. Another member answers `NOT_LEADING`."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__("journal", name)
+        self.name = name
+
+    def request_in(self, body: bytes) -> Request:
+        return self._requests.decode(body)
+
+    def answer_in(self, body: bytes) -> Answer:
+        return self._answers.decode(body)
+
+
+GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
+SCAN = LeaderMethod[tuple[str, str, int], list[list[tuple[str, Entry]]]]("scan")
+"""The pages are of one instant. If there are several they are in no order, and may go beyond the limit."""
+COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
+APPEND = LeaderMethod[tuple[str, Fence, msgspec.Raw], int | None]("append")
+"""The caller's incarnation, and a `Segment`, which the leader has no need to decode."""
+ENTRIES = LeaderMethod[int, list[Segment | None]]("entries")
+"""Some of the log from this number, as far as it is in the map. A follower answers too, if it has any."""
+LEADS = LeaderMethod[None, bool]("leads")
+
+LEADER = Method[None, Node | None]("journal", "leader")
+GREETING = Method[Node, None]("journal", "greeting")
+STATUS = Method[None, Status]("journal", "status")
+ALLOW = Method[Order, None]("journal", "allow")
 
 
 def folder_of(node: Node) -> Path:

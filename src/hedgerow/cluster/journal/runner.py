@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.disk import Disk
-from hedgerow.cluster.journal.protocol import State, Status, folder_of
+from hedgerow.cluster.journal.protocol import GREETING, State, Status, folder_of
 from hedgerow.cluster.journal.transfers import Transfers
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
@@ -38,7 +38,7 @@ class Runner:
         self, cluster: Cluster, me: Node, peers: Peers, arbiter: Arbiter, joining: Callable[[], None]
     ) -> None:
         self._zone = me.zone
-        self._greeting = msgpack.encode(me)
+        self._me = me
         self._nodes = {node.zone: node for node in cluster.members()}
         self._peers = peers
         self._arbiter = arbiter
@@ -50,7 +50,7 @@ class Runner:
         self.serving = asyncio.Event()
         """Set while the member leads and takes calls."""
         self.is_fit: Callable[[], bool] = lambda: True
-        """Whether the node can do a leader's other work. If not, it leads only to end a cold start."""
+        """Whether the node can run the queues that go with a leader. If not, it leads only to end a cold start."""
         self._disk = Disk(self._files, self.member, self._on_synced, joining)
         self._loop = asyncio.get_running_loop()
         self._is_awake = self._is_nominating = False
@@ -75,9 +75,8 @@ class Runner:
         if sender in self._nodes and is_intact:
             self._receive(sender, message)
 
-    def on_greeting(self, body: bytes) -> None:
+    def on_greeting(self, sender: Node) -> None:
         """A zone's member may have been replaced or moved since this process read the cluster file."""
-        sender = msgpack.decode(body, type=Node)
         if sender.zone in self._nodes and sender.zone != self._zone:
             self._nodes[sender.zone] = sender
 
@@ -89,7 +88,7 @@ class Runner:
         self.member.replica.allow(order)
         self.wake()
 
-    def status(self, queues: dict[str, int]) -> Status:
+    def status(self) -> Status:
         member, replica = self.member, self.member.replica
         return Status(
             state=self._state(),
@@ -101,7 +100,6 @@ class Runner:
             disk_bytes=self._files.checkpoint_bytes + self._files.batch_bytes,
             store=replica.standing.store,
             waiting_for=self._waiting_for(),
-            queues=queues,
             uptime=self._loop.time() - self._started,
         )
 
@@ -199,7 +197,7 @@ class Runner:
     async def _greet(self, node: Node) -> None:
         """Letters get no answers, so they would neither keep a connection ready nor show that it is dead."""
         with suppress(Unavailable):
-            await self._peers.call(node, "journal", "greeting", self._greeting)
+            await GREETING.call(self._peers, node, self._me)
 
     def _log_changes(self) -> None:
         replica = self.member.replica

@@ -6,9 +6,9 @@ import os
 from collections import deque
 from collections.abc import Callable, Mapping
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Node
@@ -23,6 +23,11 @@ _PAGES_AT_ONCE = 4
 _REST_SECONDS = 0.5
 """After a transfer, the member's earlier requests for one are still arriving."""
 
+_PAGE = Method[tuple[bytes, bytes], None]("journal", "page")
+"""The transfer's name, and some of its rows."""
+_SNAPSHOT = Method[tuple[bytes, int, str, Snapshot], None]("journal", "snapshot")
+"""Its name, how many rows it had, and their sender."""
+
 logger = logging.getLogger(__name__)
 
 
@@ -36,7 +41,7 @@ class Transfers:
         self._rows: Rows = {}
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {"page": self._on_page, "snapshot": self._on_snapshot}
+        return {**_PAGE.served_by(self._on_page), **_SNAPSHOT.served_by(self._on_snapshot)}
 
     def send(self, node: Node, snapshot: Snapshot) -> None:
         self.receivers.add(node)
@@ -44,15 +49,14 @@ class Transfers:
 
     async def _send(self, node: Node, snapshot: Snapshot) -> None:
         name, count = os.urandom(_NAME_BYTES), len(snapshot.state)
-        calls: deque[asyncio.Task[bytes]] = deque()
+        calls: deque[asyncio.Task[None]] = deque()
         try:
             for page in pages(snapshot.state):
-                calls.append(spawn(self._peers.call(node, "journal", "page", name + page)))
+                calls.append(spawn(_PAGE.call(self._peers, node, (name, page))))
                 if len(calls) >= _PAGES_AT_ONCE:
                     await calls.popleft()
             await asyncio.gather(*calls)
-            end = msgpack.encode((name, count, self._zone, replace(snapshot, state=None)))
-            await self._peers.call(node, "journal", "snapshot", end)
+            await _SNAPSHOT.call(self._peers, node, (name, count, self._zone, replace(snapshot, state=None)))
             await asyncio.sleep(_REST_SECONDS)
         except Unavailable as error:
             logger.info("could not copy the journal to %s: %s", node.name, error)
@@ -60,17 +64,16 @@ class Transfers:
             abandon(calls)
             self.receivers.remove(node)
 
-    async def _on_page(self, body: bytes) -> bytes:
-        if body[:_NAME_BYTES] != self._name:
-            self._name, self._rows = body[:_NAME_BYTES], {}
-        self._rows.update(decode_page(memoryview(body)[_NAME_BYTES:]))
-        return b""
+    async def _on_page(self, request: tuple[bytes, bytes]) -> None:
+        name, page = request
+        if name != self._name:
+            self._name, self._rows = name, {}
+        self._rows.update(decode_page(page))
 
-    async def _on_snapshot(self, body: bytes) -> bytes:
-        name, count, sender, snapshot = msgpack.decode(body, type=tuple[bytes, int, str, Snapshot])
+    async def _on_snapshot(self, request: tuple[bytes, int, str, Snapshot]) -> None:
+        name, count, sender, snapshot = request
         rows = self._rows if name == self._name else {}
         self._name, self._rows = b"", {}
         if len(rows) != count:
             raise Unavailable("pages are missing")
         self._arrived(sender, replace(snapshot, state=rows))
-        return b""

@@ -10,6 +10,7 @@ import msgspec
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.replicas.messages import (
     STATUS,
@@ -73,12 +74,13 @@ class Survey:
         return {"nodes": reports, "spare_failures": spare_failures(self._cluster, reports)}
 
     async def report(self, node: Node) -> NodeReport:
-        status, usage, member, copies, position = await asyncio.gather(
+        status, usage, member, copies, position, queues = await asyncio.gather(
             self._supervisors.status(node),
             _answer(lambda: self._supervisors.usage(node)),
             self._member(node),
             self._copies(node),
             self._position(node),
+            self._queues(node),
         )
         if status and status.wrong_release():
             return NodeReport(node.name, node.zone, waiting_for=status.wrong_release())
@@ -97,7 +99,7 @@ class Survey:
             report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
         if member:
             report.refs_serving = member.is_voter and member.leader is not None
-            report.refs_leading, report.queues = member.state == "leading", member.queues
+            report.refs_leading, report.queues = member.state == "leading", queues
             report.refs_revision, report.refs_keys = member.revision, member.keys
         return report
 
@@ -112,6 +114,9 @@ class Survey:
 
     async def _member(self, node: Node) -> journal.Status | None:
         return await _answer(lambda: journal.ask_status(self._peers, node)) if node.refs else None
+
+    async def _queues(self, node: Node) -> dict[str, int] | None:
+        return await _answer(lambda: QUEUES.call(self._peers, node, None)) if node.refs else None
 
     async def _copies(self, node: Node) -> NodeStatus | None:
         return await _answer(lambda: STATUS.call(self._peers, node, None)) if node.storage else None

@@ -2,7 +2,7 @@
 
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable
-from itertools import accumulate, takewhile
+from itertools import accumulate
 from typing import TypeAlias
 
 import msgspec
@@ -19,9 +19,10 @@ from hedgerow.util.tasks import Batcher, Cache, Waiting, map_limited
 
 BLOCK = 512
 """Entries are read and cached in aligned blocks of this many."""
+PART_BYTES = 512 << 10
+"""A part of the log has about this much at most, and no more than a block."""
 _ENTRY_BYTES = 600
 _LEAST_CACHE_BYTES = 64 * BLOCK * _ENTRY_BYTES
-_BATCH_BYTES = 512 << 10
 _OWN_ENTRIES = 256
 _RECENT_ENTRIES = 4096
 
@@ -37,7 +38,7 @@ class Fence(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 
 Upstream: TypeAlias = Callable[[int, int], Awaitable[list[Segment | None]]]
-"""Gives some entries from a number, of a log that is known to reach a second number, out of another process."""
+"""Gives some entries from a number, of a log that is known to reach a second number, if another process has them."""
 
 
 class Log:
@@ -80,7 +81,7 @@ class Log:
             return await self.read(first)
         if first > upto and (end := (await self._refs.get(records.LOG_END, REIGN))[0]):
             upto = decode(end.value, type=int)
-        return await self._upstream(first, upto) if first <= upto else []
+        return (await self._upstream(first, upto) or await self.read(first)) if first <= upto else []
 
     async def get(self, numbers: Iterable[int]) -> dict[int, Segment]:
         """The entries of these segments. A collected one may be left out."""
@@ -153,10 +154,8 @@ class Log:
             block = self._blocks.get(index) or (await self._moved(index) if self._upstream else []) or start
             if len(block) <= number % BLOCK:
                 first = index * BLOCK + len(block)
-                more = await (
-                    self._upstream(first, number) if self._upstream else self.read(first, BLOCK - len(block))
-                )
-                if not more:
+                more = await self._upstream(first, number) if self._upstream else []
+                if not (more := more or await self.read(first, BLOCK - len(block))):
                     raise Unavailable(f"the log ends before segment {number}")
                 block = (block + more)[:BLOCK]
             self._blocks.put(index, block, len(block) * _ENTRY_BYTES)
@@ -177,11 +176,6 @@ class Sequencer:
         self._refs = refs
         self._appends: Batcher[tuple[Segment, Fence], int | None] = Batcher(self._append_all)
         self._end: tuple[int, int] | None = None
-        self._recent: Cache[Segment] = Cache(_RECENT_ENTRIES)
-
-    def recent(self, first: int) -> list[Segment | None]:
-        """The consecutive entries from `first` that were lately appended here, if any, up to a block of them."""
-        return list(takewhile(bool, map(self._recent.get, range(first, first + BLOCK))))
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
         """The segment's number, or None if its epoch has closed."""
@@ -190,7 +184,7 @@ class Sequencer:
     async def _append_all(self, waiting: list[_Append]) -> None:
         while waiting:
             sizes = accumulate(_ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in waiting[:BLOCK])
-            count = max(1, bisect(list(sizes), _BATCH_BYTES))
+            count = max(1, bisect(list(sizes), PART_BYTES))
             waiting = await self._swap(waiting[:count]) + waiting[count:]
 
     async def _swap(self, batch: list[_Append]) -> list[_Append]:
@@ -204,7 +198,6 @@ class Sequencer:
             if landed := await self._refs.commit({records.LOG_END: revision, **fence.guard()}, changes):
                 self._end = last, landed
                 for number, waiting in enumerate(batch, part.first):
-                    self._recent.put(number, waiting.item[0], 1)
                     waiting.answer.set_result(number)
                 return []
         end, is_open = await self._refs.get(records.LOG_END, *fence.guard())

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from hedgerow.format import records
 from hedgerow.format.records import Holders, MergeRecord, decode, encode
-from hedgerow.storage.refs import Entry, Refs
+from hedgerow.storage.refs import REIGN, Entry, Refs
 
 MAX_HOLDERS = 8
 UNKNOWN = ""
@@ -34,7 +34,8 @@ async def stage(
         for line, depth in taken.items():
             new.setdefault(records.MERGED + line, []).append({holder: (depth, at)})
     guards, changes = {}, {}
-    for key, entry in zip(new, await refs.get(*new) if new else [], strict=True):
+    # A stale read fails its guard, or shows a merge that was recorded.
+    for key, entry in zip(new, await refs.get(*new, REIGN) if new else [], strict=False):
         before = stored(entry)
         if (after := joined(before, *new[key])) != before:
             guards[key], changes[key] = entry.revision if entry else 0, encode(after)

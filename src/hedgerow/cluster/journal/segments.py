@@ -1,0 +1,89 @@
+"""What a member answers about the log. It passes the entries on as they are stored, and reads no object."""
+
+from collections.abc import Mapping
+from functools import lru_cache, partial
+
+import msgspec
+
+from hedgerow.cluster.calls.serving import Prompt, Reply
+from hedgerow.cluster.journal.protocol import APPEND, ENTRIES, NOT_LEADING
+from hedgerow.cluster.journal.runner import Runner
+from hedgerow.cluster.journal.service import answer
+from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence
+from hedgerow.engine.incarnation import Incarnation, Replaced
+from hedgerow.format import records
+from hedgerow.format.records import decode, encode, log_key
+
+_PART = msgspec.msgpack.Decoder(tuple[int, list[msgspec.Raw] | str])
+"""A `LogPart`."""
+
+
+class SegmentService:
+    """The appends that arrive before a batch of the journal leaves become one part of the log, in that batch.
+
+    The leader sees what it has decided and not yet committed. So unlike a `Sequencer`, it waits for no earlier part.
+    """
+
+    def __init__(self, runner: Runner) -> None:
+        self._runner = runner
+        self._member = runner.member
+        self._gathered: dict[tuple[bytes, Fence], list[tuple[msgspec.Raw, Reply]]] = {}
+        """By the store's record and the fence that guard them."""
+
+    def prompts(self) -> Mapping[str, Prompt]:
+        return {APPEND.name: self._append, ENTRIES.name: self._entries}
+
+    def _append(self, body: bytes, reply: Reply) -> None:
+        if not self._member.is_serving:
+            return reply(NOT_LEADING)
+        incarnation, fence, segment = APPEND.request_in(body)
+        record = self._member.decided(records.STORE)
+        if not record or _name_in(record) != incarnation:
+            return reply(Replaced())
+        if not self._gathered:
+            self._member.before_batch(self._number_all)
+            self._runner.wake()
+        self._gathered.setdefault((record, fence), []).append((segment, reply))
+
+    def _number_all(self) -> None:
+        gathered, self._gathered = self._gathered, {}
+        for (record, fence), waiting in gathered.items():
+            start = size_bytes = 0
+            for stop, (segment, _) in enumerate(waiting, 1):
+                size_bytes += len(segment)
+                if stop in (len(waiting), start + BLOCK) or size_bytes >= PART_BYTES:
+                    self._number(record, fence, waiting[start:stop])
+                    start, size_bytes = stop, 0
+
+    def _number(self, record: bytes, fence: Fence, part: list[tuple[msgspec.Raw, Reply]]) -> None:
+        end = self._member.decided(records.LOG_END)
+        first = decode(end, type=int) + 1 if end else 1
+        last = first + len(part) - 1
+        segments, replies = zip(*part, strict=True)
+        changes = {records.LOG_END: encode(last), log_key(last): encode((first, segments))}
+        self._member.commit({records.STORE: record, **fence.guard()}, changes, partial(_tell, first, replies))
+
+    def _entries(self, body: bytes, reply: Reply) -> None:
+        """What a voter has seen committed is true of some moment, and entries never change but to be collected."""
+        first = ENTRIES.request_in(body)
+        entries: list[msgspec.Raw] = []
+        size_bytes = 0
+        stored = self._member.table.scan(log_key(first), log_key(first + 2 * BLOCK), BLOCK)
+        for _, (value, _) in stored if self._member.replica.is_voter else ():
+            start, part = _PART.decode(value)
+            if isinstance(part, str) or start > first + len(entries):
+                break
+            entries += part[first + len(entries) - start :]
+            if len(entries) >= BLOCK or (size_bytes := size_bytes + len(value)) >= PART_BYTES:
+                break
+        reply(encode(entries) if entries or self._member.is_serving else NOT_LEADING)
+
+
+@lru_cache(1)
+def _name_in(record: bytes) -> str:
+    return decode(record, type=Incarnation).name
+
+
+def _tell(first: int, replies: tuple[Reply, ...], verdict: object) -> None:
+    for number, reply in enumerate(replies, first):
+        answer(reply, number if isinstance(verdict, int) else verdict)
