@@ -163,7 +163,10 @@ class World:
         self._note_commits(node)
         letters, write = member.turn()
         for receiver, message in letters:
-            self._send(node, receiver, member.fill(message) if isinstance(message, Snapshot) else message)
+            if isinstance(message, Snapshot):
+                assert message.position == member.applied
+                message = msgspec.structs.replace(message, state=member.table.rows.copy())
+            self._send(node, receiver, message)
         if write:
             self._parents.update((batch.end, batch) for batch in write.batches)
             node.writes.append(write)

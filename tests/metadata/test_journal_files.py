@@ -10,7 +10,7 @@ import pytest
 from hedgerow.format import records
 from hedgerow.metadata import files as files_module
 from hedgerow.metadata.chain import BLANK, Batch, Position
-from hedgerow.metadata.files import Files, exists, found
+from hedgerow.metadata.files import Files, Image, exists, found
 from hedgerow.metadata.member import Member, store_id
 from hedgerow.metadata.messages import Snapshot, Standing, Write
 from hedgerow.storage.refs import Entry
@@ -152,7 +152,7 @@ def test_a_crash_in_a_checkpoint_loses_nothing(monkeypatch, folder):
     def checkpoint(files, saved):
         first, *rest = saved.chain.between(saved.chain.base, saved.chain.tail)
         generation = files.begin_checkpoint(STANDING, first.end, rest)
-        files.finish_checkpoint(generation, first.end, saved.rows | {"a": (b"a", 10)})
+        files.finish_checkpoint(generation, first.end, Image.of(saved.rows | {"a": (b"a", 10)}))
 
     expected = rows_of(load(folder)[1])
     for is_done, copy, files, saved in crashes(monkeypatch, folder, checkpoint):

@@ -15,6 +15,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -54,7 +55,7 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
 
 _encode = msgspec.msgpack.encode
 _decode_record = msgspec.msgpack.Decoder(_Record).decode
-decode_page = msgspec.msgpack.Decoder(Rows).decode
+_decode_page = msgspec.msgpack.Decoder(Rows).decode
 
 
 def pages(rows: Rows) -> Iterator[bytes]:
@@ -62,6 +63,18 @@ def pages(rows: Rows) -> Iterator[bytes]:
     items = iter(rows.items())
     while page := dict(islice(items, _PAGE_ROWS)):
         yield _encode(page)
+
+
+class Image(NamedTuple):
+    """The map at one position."""
+
+    store: str
+    rows: int
+    pages: Iterable[bytes]
+
+    @classmethod
+    def of(cls, rows: Rows) -> "Image":
+        return cls(store_id(rows), len(rows), pages(rows))
 
 
 def exists(folder: Path) -> bool:
@@ -156,7 +169,7 @@ class Files:
         self._generation = self._newest_generation()
         keep = bool(self.damage) or are_foreign(standing.store, self._standing.store)
         generation = self.begin_checkpoint(standing if self.damage else self._standing, position, batches)
-        self.finish_checkpoint(generation, position, rows, keep)
+        self.finish_checkpoint(generation, position, Image.of(rows), keep)
         self._append(_Record(standing, position, []))
         self.damage = None
 
@@ -175,13 +188,15 @@ class Files:
         self._generation, self._standing, self._offset, self.batch_bytes = generation, standing, len(first), 0
         return generation
 
-    def finish_checkpoint(self, generation: int, position: Position, rows: Rows, keep: bool = False) -> None:
+    def finish_checkpoint(
+        self, generation: int, position: Position, image: Image, keep: bool = False
+    ) -> None:
         """Write a generation's checkpoint, and remove or `keep` the older files. Writes may go on meanwhile."""
 
         def frames() -> Iterator[bytes]:
-            yield (framed := frame(_encode(_Head(store_id(rows), position, len(rows))), 0))
+            yield (framed := frame(_encode(_Head(image.store, position, image.rows)), 0))
             offset = len(framed)
-            for page in pages(rows):
+            for page in image.pages:
                 yield (framed := frame(page, offset))
                 offset += len(framed)
 
@@ -228,7 +243,7 @@ class Files:
         payloads, self.checkpoint_bytes, _ = unframe(path.read_bytes())
         rows: Rows = {}
         for page in payloads[1:]:
-            rows.update(decode_page(page))
+            rows.update(_decode_page(page))
         if not payloads or (head := msgspec.msgpack.decode(payloads[0], type=_Head)).count != len(rows):
             raise _Damage(f"{path} is damaged at byte {self.checkpoint_bytes}")
         return head.position, rows

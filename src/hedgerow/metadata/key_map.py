@@ -1,8 +1,9 @@
 """The map of the refs in memory, and the transactions that a leader has decided on top of it."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 from typing import TypeAlias
+from weakref import WeakSet
 
 import msgspec
 from sortedcontainers import SortedList
@@ -15,6 +16,9 @@ Row: TypeAlias = tuple[bytes, int]
 Rows: TypeAlias = dict[str, Row]
 Changes: TypeAlias = Mapping[str, bytes | None]
 
+PAGE_ROWS = 2000
+"""About a millisecond's work."""
+
 _encode = msgspec.msgpack.encode
 _decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
 
@@ -25,6 +29,7 @@ class KeyMap:
     def __init__(self, rows: Rows) -> None:
         self.rows = rows
         self._keys = SortedList(rows)
+        self._views: WeakSet[View] = WeakSet()
 
     def apply(self, batch: Batch) -> None:
         if batch.body:
@@ -33,8 +38,11 @@ class KeyMap:
     def apply_all(self, transactions: Iterable[Changes], revision: int) -> None:
         """Apply transactions whose revisions follow `revision`."""
         rows, keys = self.rows, self._keys
+        views = list(self._views) if self._views else ()
         for changes in transactions:
             revision += 1
+            for view in views:
+                view.save(changes)
             for key, value in changes.items():
                 if value is None:
                     if rows.pop(key, None):
@@ -47,9 +55,46 @@ class KeyMap:
     def get(self, keys: Iterable[str]) -> list[Row | None]:
         return list(map(self.rows.get, keys))
 
-    def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Row]]:
+    def scan(self, start: str, end: str | None, limit: int) -> list[tuple[str, Row]]:
         keys = self._keys.irange(start, end, inclusive=(True, False))
         return [(key, self.rows[key]) for key in islice(keys, max(limit, 0))]
+
+    def view(self, start: str = "", end: str | None = None, limit: int | None = None) -> "View":
+        self._views.add(view := View(self, start, end, len(self.rows) if limit is None else limit))
+        return view
+
+
+class View:
+    """A range of the map as it is now, to be read once, a page at a time, while the map goes on changing.
+
+    Making it costs nothing. A row that is about to change before it has been read is put aside, and comes last.
+    """
+
+    def __init__(self, table: KeyMap, start: str, end: str | None, limit: int) -> None:
+        self._table = table
+        self._unread: str | None = start
+        self._end = end
+        self._limit = limit
+        self._aside: dict[str, Row | None] = {}
+
+    def save(self, changes: Changes) -> None:
+        if (unread := self._unread) is not None:
+            for key in changes:
+                if unread <= key and (self._end is None or key < self._end):
+                    self._aside.setdefault(key, self._table.rows.get(key))
+
+    def __iter__(self) -> Iterator[list[tuple[str, Row]]]:
+        """At least the first `limit` rows."""
+        aside = self._aside
+        while self._unread is not None:
+            found = self._table.scan(self._unread, self._end, PAGE_ROWS)
+            page = [item for item in found if item[0] not in aside] if aside else found
+            self._limit -= len(page)
+            self._unread = found[-1][0] + "\0" if len(found) == PAGE_ROWS and self._limit > 0 else None
+            yield page
+        items = iter(aside.items())
+        while rest := list(islice(items, PAGE_ROWS)):
+            yield [(key, row) for key, row in rest if row]
 
 
 class Uncommitted:

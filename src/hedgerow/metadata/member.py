@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from hedgerow.metadata.chain import Chain, Position
 from hedgerow.metadata.key_map import Changes, KeyMap, Row, Rows, Uncommitted
@@ -122,7 +121,7 @@ class Member:
     def turn(self) -> tuple[list[Letter], Write | None]:
         """Answer whoever can be answered. Returns the messages to send now, and what to write.
 
-        A `Snapshot` among the messages has no state. Give it one with `fill`, before anything else is passed in.
+        A `Snapshot` among the messages has no state. That is the table, until anything else is passed in.
         """
         self._check_reign()
         self._apply()
@@ -134,10 +133,6 @@ class Member:
             self._launch(self._uncommitted)
             self._answer()
         return self.replica.flush()
-
-    def fill(self, snapshot: Snapshot) -> Snapshot:
-        assert snapshot.position == self.applied
-        return replace(snapshot, state=self.table.rows.copy())
 
     def _apply(self) -> None:
         chain = self.replica.chain

@@ -36,6 +36,7 @@ _GAUGES = {
     "refs_leading": "1 while it is that leader.",
     "refs_revision": "The last revision that it knows to be committed.",
     "refs_keys": "The keys that it holds in memory.",
+    "refs_held_seconds": "The longest that one piece of work has kept the member from its calls.",
     "etcd_serving": "1 while the node's etcd member answers, so that a new leader can be named.",
     "index_position": "The last segment of the log that the node's index has read.",
 }

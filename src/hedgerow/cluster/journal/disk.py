@@ -9,12 +9,15 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeAlias
 
+from msgspec import msgpack
+
 from hedgerow.metadata.chain import Batch, Position
-from hedgerow.metadata.files import Files
-from hedgerow.metadata.key_map import Rows
-from hedgerow.metadata.member import Member
+from hedgerow.metadata.files import Files, Image
+from hedgerow.metadata.key_map import View
+from hedgerow.metadata.member import Member, store_id
 from hedgerow.metadata.messages import Letter, Standing, Synced, Write
 from hedgerow.metadata.replica import TICK_SECONDS
+from hedgerow.util.tasks import spawn
 
 LEAST_BATCH_BYTES = 16 << 20
 """A checkpoint is written once the batches since the last one take this much, and as much as it did."""
@@ -55,7 +58,9 @@ class Disk:
         """Call it straight after the turn that gave the write."""
         if self._needs_repair:
             self._needs_repair = False
-            self._jobs.put(partial(self._files.replace_all, *self._state()))
+            standing, position, batches = self._state()
+            rows = self._member.table.rows.copy()
+            self._jobs.put(partial(self._files.replace_all, standing, position, rows, batches))
             write = Write(None, write.standing, [], write.committed, write.letters)
         self._jobs.put(write)
         self._written_at = self._ticks
@@ -81,17 +86,31 @@ class Disk:
             _REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND
         ):
             self._is_checkpointing, self._checkpointed_at = True, self._ticks
-            self._jobs.put(partial(self._checkpoint, *self._state()))
+            self._jobs.put(partial(self._checkpoint, *self._state(), self._image()))
         elif self._ticks % _INSPECT_TICKS == 0:
             self._jobs.put(self._inspect)
 
     def _empty_write(self) -> Write:
         return Write(None, self._member.replica.standing, [], self._member.applied, [])
 
-    def _state(self) -> tuple[Standing, Position, Rows, list[Batch]]:
+    def _state(self) -> tuple[Standing, Position, list[Batch]]:
         replica, applied = self._member.replica, self._member.applied
         unapplied = replica.chain.between(applied, replica.chain.tail)
-        return replica.standing, applied, self._member.table.rows.copy(), unapplied
+        return replica.standing, applied, unapplied
+
+    def _image(self) -> Image:
+        """The loop encodes its pages between other work, and the thread that writes them waits for each."""
+        table = self._member.table
+        encoded: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+        async def encode(view: View) -> None:
+            for page in view:
+                encoded.put(msgpack.encode(dict(page)))
+                await asyncio.sleep(0)
+            encoded.put(b"")
+
+        spawn(encode(table.view()))
+        return Image(store_id(table.rows), len(table.rows), iter(encoded.get, b""))
 
     # In threads
 
@@ -125,7 +144,7 @@ class Disk:
                 self._joining = None
             self._loop.call_soon_threadsafe(self._synced, letters)
 
-    def _checkpoint(self, standing: Standing, position: Position, rows: Rows, batches: list[Batch]) -> None:
+    def _checkpoint(self, standing: Standing, position: Position, batches: list[Batch], image: Image) -> None:
         """It is given up if its files are deleted under it. Ending the process could cost the quorum."""
         try:
             generation = self._files.begin_checkpoint(standing, position, batches)
@@ -134,7 +153,7 @@ class Disk:
 
         def finish() -> None:
             with suppress(FileNotFoundError):
-                self._files.finish_checkpoint(generation, position, rows)
+                self._files.finish_checkpoint(generation, position, image)
             self._end_checkpoint()
 
         threading.Thread(target=self._guarded, args=[finish], name="checkpoint", daemon=True).start()

@@ -34,6 +34,8 @@ class Status(msgspec.Struct, frozen=True):
     waiting_for: str | None
     uptime: float = 0
     """The seconds since the member read its files."""
+    held_seconds: float = 0
+    """The longest that its loop has been held since."""
 
 
 class LeaderMethod(Method[Request, Answer]):

@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.disk import Disk
+from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.protocol import GREETING, State, Status, folder_of
 from hedgerow.cluster.journal.transfers import Transfers
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -57,6 +58,7 @@ class Runner:
         self._arbiter_failure: str | None = None
         self._said: tuple[object, ...] = ()
         self._seconds_waited = 0
+        self._holds = Holds()
         self._started = self._loop.time()
 
     async def run(self) -> None:
@@ -101,6 +103,7 @@ class Runner:
             store=replica.standing.store,
             waiting_for=self._waiting_for(),
             uptime=self._loop.time() - self._started,
+            held_seconds=self._holds.longest_seconds,
         )
 
     def _state(self) -> State:
@@ -151,7 +154,8 @@ class Runner:
         if not isinstance(message, Snapshot):
             self._peers.tell(node, "journal", "letter", msgpack.encode((self._zone, message)))
         elif node not in self.transfers.receivers:
-            self.transfers.send(node, self.member.fill(message))
+            assert message.position == self.member.applied
+            self.transfers.send(node, message, self.member.table)
 
     async def _ask_arbiter(self, after: int) -> None:
         nomination = None

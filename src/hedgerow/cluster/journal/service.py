@@ -15,12 +15,16 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.metadata.election import Order
-from hedgerow.metadata.key_map import KeyMap
+from hedgerow.metadata.key_map import PAGE_ROWS, KeyMap, View
 from hedgerow.metadata.member import FAILED
-from hedgerow.storage.objects import NAME_LENGTH
+from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.storage.refs import REIGN
+from hedgerow.util.tasks import spawn
 
 _LOST = "the leader of the refs has lost its majority"
+
+_ARRAY_32 = b"\xdd"
+"""How an array starts in MessagePack, before its length."""
 
 _encode = msgpack.encode
 _REF = msgpack.Decoder(records.Ref)
@@ -68,8 +72,13 @@ class Service:
         return records.PACK + _REF.decode(ref).head[:NAME_LENGTH] if ref else key
 
     def _scan(self, body: bytes, reply: Reply) -> None:
-        bounds = SCAN.request_in(body)
-        self._read(lambda table: [table.scan(*bounds)], reply)
+        start, end, limit = SCAN.request_in(body)
+        if limit <= PAGE_ROWS or not self._member.is_serving:
+            return self._read(lambda table: [table.scan(start, end, limit)], reply)
+        self._member.read(
+            lambda table: table.view(start, end, limit), lambda it: spawn(_answer_in_pages(reply, it))
+        )
+        self._runner.wake()
 
     def _read(self, look: Callable[[KeyMap], object], reply: Reply) -> None:
         if not self._member.is_serving:
@@ -100,6 +109,17 @@ class Service:
 
 def _alive(_: bytes, reply: Reply) -> None:
     reply(b"")
+
+
+async def _answer_in_pages(reply: Reply, view: object) -> None:
+    """Other calls are served between two pages, and the pages are never joined."""
+    if not isinstance(view, View):
+        return answer(reply, view)
+    pages: list[Bytes] = []
+    for page in view:
+        pages.append(_encode(page))
+        await asyncio.sleep(0)
+    reply([_ARRAY_32 + len(pages).to_bytes(4), *pages])
 
 
 def answer(reply: Reply, result: object) -> None:

@@ -13,8 +13,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.metadata.files import decode_page, pages
-from hedgerow.metadata.key_map import Rows
+from hedgerow.metadata.key_map import KeyMap, Rows, View
 from hedgerow.metadata.messages import Message, Snapshot
 from hedgerow.util.tasks import abandon, spawn
 
@@ -23,7 +22,7 @@ _PAGES_AT_ONCE = 4
 _REST_SECONDS = 0.5
 """After a transfer, the member's earlier requests for one are still arriving."""
 
-_PAGE = Method[tuple[bytes, bytes], None]("journal", "page")
+_PAGE = Method[tuple[bytes, Rows], None]("journal", "page")
 """The transfer's name, and some of its rows."""
 _SNAPSHOT = Method[tuple[bytes, int, str, Snapshot], None]("journal", "snapshot")
 """Its name, how many rows it had, and their sender."""
@@ -43,20 +42,20 @@ class Transfers:
     def handlers(self) -> Mapping[str, Handler]:
         return {**_PAGE.served_by(self._on_page), **_SNAPSHOT.served_by(self._on_snapshot)}
 
-    def send(self, node: Node, snapshot: Snapshot) -> None:
+    def send(self, node: Node, snapshot: Snapshot, table: KeyMap) -> None:
         self.receivers.add(node)
-        spawn(self._send(node, snapshot))
+        spawn(self._send(node, snapshot, table.view(), len(table.rows)))
 
-    async def _send(self, node: Node, snapshot: Snapshot) -> None:
-        name, count = os.urandom(_NAME_BYTES), len(snapshot.state)
+    async def _send(self, node: Node, snapshot: Snapshot, view: View, count: int) -> None:
+        name = os.urandom(_NAME_BYTES)
         calls: deque[asyncio.Task[None]] = deque()
         try:
-            for page in pages(snapshot.state):
-                calls.append(spawn(_PAGE.call(self._peers, node, (name, page))))
+            for page in view:
+                calls.append(spawn(_PAGE.call(self._peers, node, (name, dict(page)))))
                 if len(calls) >= _PAGES_AT_ONCE:
                     await calls.popleft()
             await asyncio.gather(*calls)
-            await _SNAPSHOT.call(self._peers, node, (name, count, self._zone, replace(snapshot, state=None)))
+            await _SNAPSHOT.call(self._peers, node, (name, count, self._zone, snapshot))
             await asyncio.sleep(_REST_SECONDS)
         except Unavailable as error:
             logger.info("could not copy the journal to %s: %s", node.name, error)
@@ -64,11 +63,11 @@ class Transfers:
             abandon(calls)
             self.receivers.remove(node)
 
-    async def _on_page(self, request: tuple[bytes, bytes]) -> None:
+    async def _on_page(self, request: tuple[bytes, Rows]) -> None:
         name, page = request
         if name != self._name:
             self._name, self._rows = name, {}
-        self._rows.update(decode_page(page))
+        self._rows.update(page)
 
     async def _on_snapshot(self, request: tuple[bytes, int, str, Snapshot]) -> None:
         name, count, sender, snapshot = request

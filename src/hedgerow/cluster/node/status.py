@@ -39,6 +39,7 @@ class NodeReport(msgspec.Struct):
     refs_leading: bool | None = None
     refs_revision: int | None = None
     refs_keys: int | None = None
+    refs_held_seconds: float | None = None
     etcd_serving: bool | None = None
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
@@ -101,6 +102,7 @@ class Survey:
             report.refs_serving = member.is_voter and member.leader is not None
             report.refs_leading, report.queues = member.state == "leading", queues
             report.refs_revision, report.refs_keys = member.revision, member.keys
+            report.refs_held_seconds = member.held_seconds
         return report
 
     async def _judge_index(self, node: Node, report: NodeReport, newest: int) -> None:

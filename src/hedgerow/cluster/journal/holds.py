@@ -1,0 +1,31 @@
+"""Measures how long the journal's loop is held. While it is, no call is answered and no heartbeat leaves."""
+
+import asyncio
+import logging
+from time import monotonic, process_time
+
+from hedgerow.metadata.replica import ELECTION_TIMEOUT_TICKS, TICK_SECONDS
+
+MOST_SECONDS = ELECTION_TIMEOUT_TICKS * TICK_SECONDS / 3
+"""A longer hold is a fault in hedgerow, and is logged."""
+_LOOK_SECONDS = 0.025
+
+logger = logging.getLogger(__name__)
+
+
+class Holds:
+    """It counts the process's CPU time between two looks, so a pause or a busy machine is no hold."""
+
+    def __init__(self) -> None:
+        self.longest_seconds = 0.0
+        """A loop that is merely busy shows `_LOOK_SECONDS`."""
+        self._at, self._used = monotonic(), process_time()
+        self._look()
+
+    def _look(self) -> None:
+        at, used = monotonic(), process_time()
+        held = min(at - self._at, used - self._used)
+        self._at, self._used, self.longest_seconds = at, used, max(self.longest_seconds, held)
+        if held >= MOST_SECONDS:
+            logger.warning("the journal's loop was held for %.2f s", held)
+        asyncio.get_running_loop().call_later(_LOOK_SECONDS, self._look)
