@@ -23,7 +23,7 @@ class Folder:
             self.refs = dict(database.execute("SELECT key, value FROM refs"))
         self.version, _, self.secret, *_ = decode(self.refs["store"])
         self.log = {}
-        for first, entries in self.under("log/").values():
+        for first, entries, *_ in self.under("log/").values():
             self.log.update(enumerate(self.inline(entries), first))
 
     def under(self, prefix):

@@ -19,6 +19,7 @@ from hedgerow.api.access import OWNER
 from hedgerow.collect import archive, keys, ledger, logparts, parking, survivors
 from hedgerow.engine import sorted_tables
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import log_pages
 from hedgerow.engine.data import segment_log as log
 from hedgerow.engine.graph import packs
 from hedgerow.engine.landing import batch
@@ -36,6 +37,8 @@ START = datetime(2020, 1, 1, tzinfo=UTC).timestamp()
 SMALL_SIZES = [
     (log, "BLOCK", 8),
     (logparts, "BLOCK", 8),
+    (log, "PAGE_ENTRIES", 3),
+    (log_pages, "PAGE_ENTRIES", 3),
     (logparts, "BULK_KEYS", 3),
     (keys, "BULK_KEYS", 3),
     (keys, "_FIRST_PAGE_KEYS", 1),

@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from hedgerow.collect import epochs, keys
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.log_pages import encode_block
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
@@ -87,8 +88,16 @@ async def _erased(
         listed[number - part.first] = None
     if not isinstance(held, str):
         return {}, {key: encode(LogPart(part.first, listed))}
-    name, guards, changes = await epochs.store_object(engine, encode(listed))
-    return guards, changes | {key: encode(LogPart(part.first, name)), records.RETIRED + held: b""}
+    guards, changes = await _store_block(engine, part.first, listed)
+    return guards, changes | {records.RETIRED + held: b""}
+
+
+async def _store_block(
+    engine: Engine, first: int, listed: list[Segment | None]
+) -> tuple[dict[str, int], dict[str, bytes | None]]:
+    data, pages = encode_block(listed)
+    name, guards, changes = await epochs.store_object(engine, data)
+    return guards, changes | {log_key(first + len(listed) - 1): encode(LogPart(first, name, pages))}
 
 
 async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
@@ -105,9 +114,9 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
             listed: list[Segment | None] = []
             while first + len(listed) <= last:
                 listed += await engine.log.read(first + len(listed), len(parts) + 1)
-            name, fence, published = await epochs.store_object(engine, encode(listed[: last + 1 - first]))
+            fence, published = await _store_block(engine, first, listed[: last + 1 - first])
             guards.update(fence)
-            changes.update(published | {log_key(last): encode(LogPart(first, name))})
+            changes.update(published)
 
     await map_limited(store, blocks)
     if changes:

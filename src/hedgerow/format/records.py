@@ -143,12 +143,14 @@ class Root(msgspec.Struct, frozen=True, array_like=True):
     objects: list[str]
 
 
-class LogPart(msgspec.Struct, frozen=True, array_like=True):
+class LogPart(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Consecutive entries of the log, under `log_key` of the last. A collected segment's entry is None."""
 
     first: int
     entries: list[Segment | None] | str
     """The entries, or the name of an object that holds their list."""
+    pages: bytes = b""
+    """Those of that object. See `engine.data.log_pages`."""
 
 
 def ref_in(entry: Entry | None) -> Ref | None:

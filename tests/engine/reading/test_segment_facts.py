@@ -48,19 +48,47 @@ def test_readers_share_a_look_up_but_not_its_failure(first):
     asyncio.run(work())
 
 
+async def moved_log(folder, last):
+    """Each entry has its number as its width."""
+    engine = await open_folder(folder)
+    fence, ids = await epochs.current(engine.refs), pa.array(["a"])
+    entry, *_ = segment.encode(fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids))
+    entries = [replace(entry, plain_bytes=number) for number in range(1, last + 1)]
+    await asyncio.gather(*(engine.homes.append(each, fence) for each in entries))
+    await logparts.move_out(engine, last)
+    return engine
+
+
+def test_scattered_entries_take_a_page_each_and_outlive_their_block(tmp_path):
+    async def work():
+        engine, spans = await moved_log(tmp_path, 3 * BLOCK + 9), []
+
+        class Watched:
+            async def get(self, name, span=None):
+                spans.append(span)
+                return await engine.objects.get(name, span)
+
+        async def widths(*numbers):
+            return {n: entry.plain_bytes for n, entry in (await log.get(numbers)).items()}
+
+        log = Log(engine.refs, Watched(), 1 << 20)
+        edges = 1, 16, 17, BLOCK - 1, BLOCK, 2 * BLOCK - 1, 2 * BLOCK + 40, 3 * BLOCK + 2
+        assert await widths(*edges) == await widths(*edges) == {n: n for n in edges}
+        assert len(spans) == len(edges) - 1 and all(span.length < 8000 for span in spans)
+        before = await logparts.objects(engine)
+        await logparts.erase(engine, [5])
+        await engine.objects.delete(list({*before} - {*await logparts.objects(engine)}))
+        assert await widths(5, 6, BLOCK + 7) == {6: 6, BLOCK + 7: BLOCK + 7}
+
+    asyncio.run(work())
+
+
 def test_moved_blocks_come_from_their_objects_and_the_rest_from_the_upstream(tmp_path):
     last, dead = 2 * BLOCK + 100, [1, BLOCK - 1, BLOCK, 2 * BLOCK + 5]
     live = np.setdiff1d(np.arange(1, last + 1), dead)
 
     async def work():
-        engine, asked = await open_folder(tmp_path), []
-        fence, ids = await epochs.current(engine.refs), pa.array(["a"])
-        entry, *_ = segment.encode(
-            fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids)
-        )
-        entries = [replace(entry, plain_bytes=number) for number in range(1, last + 1)]
-        await asyncio.gather(*(engine.homes.append(each, fence) for each in entries))
-        await logparts.move_out(engine, last)
+        engine, asked = await moved_log(tmp_path, last), []
         await logparts.erase(engine, dead)
 
         async def upstream(first, upto):

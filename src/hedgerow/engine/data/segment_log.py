@@ -8,6 +8,7 @@ from typing import TypeAlias
 import msgspec
 
 from hedgerow.engine.data import claims
+from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims
@@ -21,8 +22,7 @@ BLOCK = 512
 """Entries are read and cached in aligned blocks of this many."""
 PART_BYTES = 512 << 10
 """A part of the log has about this much at most, and no more than a block."""
-_ENTRY_BYTES = 600
-_LEAST_CACHE_BYTES = 64 * BLOCK * _ENTRY_BYTES
+_LEAST_CACHE_BYTES = 64 * BLOCK * ENTRY_BYTES
 _OWN_ENTRIES = 256
 _RECENT_ENTRIES = 4096
 
@@ -48,6 +48,7 @@ class Log:
         self._refs = refs
         self._objects = objects
         self._blocks: Cache[list[Segment | None]] = Cache(max(cache_bytes, _LEAST_CACHE_BYTES))
+        self._pages = LogPages(refs, objects, cache_bytes // 2)
         self._upstream = upstream
         self._extensions: Cache[bool] = Cache(0)
         """It keeps nothing, and only makes one read serve all who wait for a block."""
@@ -85,13 +86,7 @@ class Log:
 
     async def get(self, numbers: Iterable[int]) -> dict[int, Segment]:
         """The entries of these segments. A collected one may be left out."""
-        wanted: dict[int, list[int]] = {}
-        found: dict[int, Segment] = {}
-        for number in numbers:
-            if own := self._own.get(number):
-                found[number] = own
-            else:
-                wanted.setdefault(number // BLOCK, []).append(number)
+        found, wanted = await self._without_blocks(numbers)
 
         async def fill(index: int) -> None:
             block = await self._block(index, max(wanted[index]))
@@ -101,15 +96,37 @@ class Log:
         return found
 
     async def facts(self, numbers: Iterable[int], fact: Callable[[Segment], int]) -> dict[int, int]:
-        """A fact about each of these segments and its neighbours, which cost nothing more, unless it was collected."""
-        found: dict[int, int] = {}
+        """A fact about each of these segments and any neighbours that cost nothing more, unless it was collected."""
+        entries, wanted = await self._without_blocks(numbers)
+        found = {number: fact(entry) for number, entry in entries.items()}
 
-        async def fill(last: int) -> None:
-            entries = enumerate(await self._block(last // BLOCK, last), last - last % BLOCK)
-            found.update((number, fact(entry)) for number, entry in entries if entry)
+        async def fill(index: int) -> None:
+            block = enumerate(await self._block(index, max(wanted[index])), index * BLOCK)
+            found.update((number, fact(entry)) for number, entry in block if entry)
 
-        await map_limited(fill, {number // BLOCK: number for number in sorted(numbers)}.values(), 8)
+        await map_limited(fill, wanted, 8)
         return found
+
+    async def _without_blocks(
+        self, numbers: Iterable[int]
+    ) -> tuple[dict[int, Segment], dict[int, list[int]]]:
+        """The entries that are not worth reading a block for, and the other numbers by their blocks."""
+        wanted: dict[int, list[int]] = {}
+        found: dict[int, Segment] = {}
+        for number in numbers:
+            if own := self._own.get(number):
+                found[number] = own
+            else:
+                wanted.setdefault(number // BLOCK, []).append(number)
+        few = {
+            (index + 1) * BLOCK - 1: some
+            for index, some in wanted.items()
+            if len(some) <= BLOCK // PAGE_ENTRIES and not self._blocks.get(index)
+        }
+        if few:
+            found |= await self._pages.read(few)
+            wanted = {index: some for index, some in wanted.items() if not all(map(found.get, some))}
+        return found, wanted
 
     async def packed_claims(self, segment: Segment, slots: range) -> Bytes:
         return await claims.read_packed(self._objects, await self._secrets(), segment, slots)
@@ -158,7 +175,7 @@ class Log:
                 if not (more := more or await self.read(first, BLOCK - len(block))):
                     raise Unavailable(f"the log ends before segment {number}")
                 block = (block + more)[:BLOCK]
-            self._blocks.put(index, block, len(block) * _ENTRY_BYTES)
+            self._blocks.put(index, block, len(block) * ENTRY_BYTES)
             return True, 1
 
         while len(block := self._blocks.get(index) or start) <= number % BLOCK:
@@ -183,7 +200,7 @@ class Sequencer:
 
     async def _append_all(self, waiting: list[_Append]) -> None:
         while waiting:
-            sizes = accumulate(_ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in waiting[:BLOCK])
+            sizes = accumulate(ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in waiting[:BLOCK])
             count = max(1, bisect(list(sizes), PART_BYTES))
             waiting = await self._swap(waiting[:count]) + waiting[count:]
 
