@@ -9,7 +9,7 @@ import secrets
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pyarrow as pa
 
@@ -19,6 +19,7 @@ from .client import LOST, PATIENCE, Client, command, events, family_of, plain
 from .samples import KEYS, NULL, TYPED
 
 FIRST = {"payload": 0, "text": 0, "v": 0}
+GC_LIMIT = 120  # seconds after the load's end
 
 
 class GaveUp(Exception):
@@ -55,6 +56,7 @@ class Load(Client):
     def __init__(self, url, tokens, folder, run, seconds, pace):
         super().__init__(url, tokens, folder)
         self.folder, self.run, self.seconds, self.pace = folder, run, seconds, pace
+        self.until = 0
         self.trunks, self.sent, self.landed, self.pins = [], [], [], []
 
     def start(self):
@@ -339,7 +341,20 @@ class Load(Client):
         self.record("derived", call, expected={"found": [2, 1] * 5 + [2, None], "count": 11})
 
     def collector(self):
-        self.record("gc", lambda: self.store().gc() and None)
+        self.record("gc", self.collect)
+
+    def collect(self):
+        """`gc` has no timeout. One that hangs is left running, so that the run still ends with a verdict."""
+        ended = Future()
+
+        def call():
+            try:
+                ended.set_result(self.store().gc())
+            except Exception as error:
+                ended.set_exception(error)
+
+        threading.Thread(target=call, daemon=True).start()
+        ended.result(max(0, self.until - time.monotonic()) + GC_LIMIT)
 
     def archivist(self):
         folder = self.folder / "backup"
@@ -468,7 +483,7 @@ def conclude(load):
 
     def inspect():
         for _ in range(3):  # the first look has damaged copies repaired
-            store.gc()
+            load.collect()
             report = json.loads(command("check", "--json", "--store", load.url).stdout)
             if not any(report.get(name) for name in ("missing", "damaged", "orphaned", "error")):
                 break
