@@ -26,7 +26,7 @@ class Wanderer:
     """Even seeds keep to one row, payload and key, where steps meet most. Odd ones use everything."""
 
     def __init__(self, store, is_wide, plain_writer=None):
-        self.witness, self.is_wide = Witness(store, plain_writer), is_wide
+        self.witness, self.is_wide = Witness(store, plain_writer, ["q/n"]), is_wide
         self.ids = [letter + uuid.uuid4().hex[:6] for letter in "abc"[: 3 if is_wide else 1]]
         first = pa.table({"id": self.ids[:2], "payload": [b"A"] * len(self.ids[:2])})
         self.points = [self.witness.import_rows(self.witness.root, first)]

@@ -36,6 +36,11 @@ def may_refuse(revert, source):
     merge = revert.undone
     while merge.undone is not None:
         merge = merge.undone
-    return (
-        len(merge.parents) == 2 and merge.parents[1] in lineage(source) and merge not in first_parents(source)
-    )
+    if len(merge.parents) != 2:
+        return False
+    if merge.parents[1] in lineage(source) and merge not in first_parents(source):
+        return True
+    brought = (
+        merge.parents[1].history - merge.parents[0].history
+    )  # Making a merge again makes its reverts again.
+    return merge is not revert.undone and any(may_refuse(each, source) for each in brought if each.undone)

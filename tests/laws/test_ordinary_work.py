@@ -16,7 +16,7 @@ class Lab(Witness):
     """Its trunk has two rows, and the first has the value "old"."""
 
     def __init__(self, store):
-        super().__init__(store)
+        super().__init__(store, mixed=["p/k"])
         self.a, self.b, self.c = (letter + uuid.uuid4().hex[:8] for letter in "abc")
         self.trunk = self.put(self.add(self.root, self.a, self.b), "old")
 

@@ -100,13 +100,13 @@ class Witness:
     """Each call takes the point that it starts from, and gives a new one.
 
     With `plain_writer`, a store opened without the right to replace, each merge and revert is also tried on a
-    protected fork.
+    protected fork. `mixed` names the keys that will be given nulls of several types.
     """
 
-    def __init__(self, store, plain_writer=None):
+    def __init__(self, store, plain_writer=None, mixed=()):
         self.store, self.plain_writer = store, plain_writer
         self.turns, self.payloads, self.columns = count(1), {NULL: None}, set()
-        self.key_types, self.merges = set(), {}
+        self.mixed, self.merges = mixed, {}
         branch = store.create_branch(uuid.uuid4().hex[:20] + "/root")
         self.root = Point(0, "empty", id=store.snapshot(branch.name).id, state=State({}, {}, set()))
         self.branches = {self.root: branch}
@@ -130,7 +130,6 @@ class Witness:
 
     def attach(self, head, producer, data, replace=False):
         types = {(f"{producer}/{name}", type) for name, type in typed(data) if name != "id"}
-        self.key_types |= types
         call = f"attach({producer!r}, {spelled(data)}, {replace=})"
         point = self._run(call, lambda on: on.attach(producer, data, replace), head)
         given = {
@@ -297,8 +296,8 @@ class Witness:
         return observe(self.store, commit, clips, self.columns)
 
     def _act(self, point, place, old, new, by, is_sure=True):
-        """A scan does not tell a null's own type, so acts on nulls of a key that has had two are not sure."""
-        is_sure &= not (NULL in (old, new) and place.column in clashing(self.key_types))
+        """A scan does not tell a null's own type, so acts on the nulls of a mixed key are not sure."""
+        is_sure &= not (NULL in (old, new) and place.column in self.mixed)
         return Act(old, new, by, point.turn, point.at(place), is_sure)
 
     def _check_changes(self, point, wanted, by, law):
@@ -383,9 +382,6 @@ class Witness:
                     unexplained.discard(place.name)
             elif (len(standing) > 1 and values[0] != values[1]) or is_stray or late:
                 unexplained.discard(place.name)
-        # Until two rows are settled, their differing keys may be listed whatever their payloads.
-        rows = {id for id, producer, _ in point.named - unexplained if not producer}
-        unexplained = {name for name in unexplained if not (name[0] in rows and name[1])}
         require(not unexplained, "law 8: refused without cause", unexplained, point)
 
     def _would_lose_payload(self, point, place, prefer):
@@ -436,8 +432,14 @@ class Witness:
         seen = f"(added, unchanged, removed, suppressed) = {point.counts}"
         shown = {place for place, value in new.shown.items() if old.shown.get(place) != value}
         hidden = {place for place, value in new.cells.items() if old.cells.get(place) != value} - shown
+        retyped = {
+            p
+            for p, value in new.cells.items()
+            if value == NULL and p.column in clashing(old.types, new.types)
+        }
         lost = (old.shown.keys() - new.shown.keys()) | (old.cells.keys() - new.cells.keys())
-        require(len(shown) <= added <= len(shown | hidden) <= added + suppressed, "law 5: added", seen, point)
+        require(len(shown) <= added <= len(shown | hidden | retyped), "law 5: added", seen, point)
+        require(len(shown | hidden) <= added + suppressed, "law 5: added or suppressed", seen, point)
         require(removed == len(lost), "law 5: removed", seen, point)
         if source:
             brought = source[0].state.cells

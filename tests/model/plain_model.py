@@ -79,12 +79,13 @@ class Cell:
 
     def would_lose_later_work(self, other):
         """Whether a removal would take a value that this side wrote after it, and that the other never left out."""
-        cuts = [cut.turn for cut in (self | other).removals if cut.value == self.value]
+        cuts = [cut for cut in (self | other).removals if cut.value == self.value]
         return any(
-            turn > cut and not any(theirs == revision and at > cut for theirs, at in other.written)
+            turn > cut.turn and not any(theirs == revision and at > cut.turn for theirs, at in other.written)
             for revision, turn in self.written
             if revision in self.revisions and revision.value == self.value
             for cut in cuts
+            if cut not in revision.supersedes
         )
 
     def conflicts_with(self, other):
@@ -273,8 +274,3 @@ def answer_of(call):
         return call()
     except Conflict as conflict:
         return conflict.total, {(c["id"], c["producer"], c["key"]) for c in conflict.cells.to_pylist()}
-
-
-def are_named(clashes, named):
-    """Just these, but until two rows are settled, their differing keys may be listed whatever their payloads."""
-    return clashes <= named and {(id, None, None) for id, _, _ in named - clashes} <= clashes

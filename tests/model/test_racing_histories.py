@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 import pytest
-from plain_model import Content, answer_of, are_named, without_nulls
+from plain_model import Content, answer_of, without_nulls
 from turns import Turn, in_any_order
 
 import hedgerow
@@ -248,7 +248,7 @@ def verify(store, n, steps, contents):
             total, places = step.answer
             assert total == len(places)
             assert any(
-                are_named(clashes, places)
+                clashes == places
                 for ids in product(*step.heads)
                 for _, clashes in in_any_order(step.expect, step.turn, *map(contents.get, ids))
             )

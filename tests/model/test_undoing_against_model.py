@@ -12,7 +12,7 @@ from itertools import chain, permutations
 
 import pyarrow as pa
 import pytest
-from plain_model import GONE, Content, answer_of, are_named, row_value, without_nulls
+from plain_model import GONE, Content, answer_of, row_value, without_nulls
 from reverted_merges import may_refuse, refusing_reverts
 
 import hedgerow
@@ -317,7 +317,7 @@ class History:
             if any(id is None for id, _, _ in answer[1]):
                 assert of_types or {key for _, _, key in answer[1]} <= {"typed", "note"}
             elif not of_types:
-                assert answer[0] == len(answer[1]) and are_named(clashes, answer[1])
+                assert answer == (len(clashes), clashes)
             assert self.store.snapshot(name).id == head.id
             return None
         assert isinstance(answer, Commit)
