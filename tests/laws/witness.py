@@ -174,7 +174,8 @@ class Witness:
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
-            require(named <= since, "law 6: a revert is refused", named, point)
+            nulls = {p.name for p in changes if p.column in self.mixed and head.state.cells.get(p) == NULL}
+            require(named <= since | nulls, "law 6: a revert is refused", named, point)
             return point
         require(not since, "law 6: a revert passes over a later change", since, point)
         wanted = {place: old for place, (old, _) in changes.items()}

@@ -136,26 +136,17 @@ class History:
             how(name, *args)
 
     def write_rows(self, name, rows, replace):
-        """A row has every column of its write, even as a null. So rows that end with different ones go apart."""
         content = self.heads[name].content
-        if Content().imported(rows, False, 0)[0].clashes_with(content):
-            self.told.append(f"{name}: import {rows} {replace=} (invalid)")
-            with pytest.raises(InvalidInput, match="note"):
-                self.store.branch(name).import_rows(table_of(rows), replace=replace)
-            return
         whole = {id: self.corrected(name, id, row) if replace else row for id, row in rows.items()}
-        for has_note in False, True:
-            if part := {id: row for id, row in rows.items() if ("note" in whole[id]) == has_note}:
-                self.write_alike_rows(name, part, {id: whole[id] for id in part}, replace)
-
-    def write_alike_rows(self, name, rows, whole, replace):
-        content = self.heads[name].content
         self.told.append(f"{name}: import {rows} {replace=}")
 
         def call(op_id):
             return self.store.branch(name).import_rows(table_of(rows), op_id, replace=replace)
 
-        if commit := self.apply(name, call, *content.imported(whole, replace, self.turn)):
+        if Content().imported(rows, False, 0)[0].clashes_with(content):
+            with pytest.raises(InvalidInput, match="note"):
+                call(None)
+        elif commit := self.apply(name, call, *content.imported(whole, replace, self.turn)):
             assert commit.unchanged == sum(content.rows.get(id) == row for id, row in whole.items())
 
     def corrected(self, name, id, columns):
