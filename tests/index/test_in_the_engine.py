@@ -68,7 +68,7 @@ def test_twins_from_shards_with_different_holders_give_each_match_once():
 @pytest.fixture
 def colliding(tmp_path, monkeypatch):
     """A store whose index takes the ids "a" and "b" for each other."""
-    hash_strings, probe, hashes = _native.hash_strings, Shard._probe, {}
+    hash_strings, probe, hashes = _native.hash_strings, Shard.matches, {}
 
     def noted(secret, bounds, text):
         for id in b"a", b"b":
@@ -77,7 +77,7 @@ def colliding(tmp_path, monkeypatch):
             )
         return hash_strings(secret, bounds, text)
 
-    async def mistaken(self, claims, upto, own_object=""):
+    async def mistaken(self, claims, upto):
         others = Claims(
             *(half ^ hashes[b"a"][at] ^ hashes[b"b"][at] for at, half in enumerate(claims[:2])), True
         )
@@ -85,7 +85,12 @@ def colliding(tmp_path, monkeypatch):
         return Matches(*map(np.concatenate, zip(*answers, strict=True)))
 
     monkeypatch.setattr(_native, "hash_strings", noted)
-    monkeypatch.setattr(Shard, "_probe", mistaken)
+
+    async def met(self, number, segment, claims, upto):
+        return (await mistaken(self, claims, upto)).segments().tolist()
+
+    monkeypatch.setattr(Shard, "matches", mistaken)
+    monkeypatch.setattr(Shard, "met", met)
     return hedgerow.connect(tmp_path)
 
 

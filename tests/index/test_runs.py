@@ -14,7 +14,7 @@ from hedgerow.index import chain as chains
 from hedgerow.index.chain import Link, Sources
 from hedgerow.index.run import Damaged, Run
 from hedgerow.index.slots import ALL
-from hedgerow.index.table import Memtable
+from hedgerow.index.table import Arrival, Memtable
 
 
 def words(rng, count):
@@ -68,9 +68,7 @@ def check(rng, pieces, segments, slots):
     for number, claims in segments.items():
         for key, detail, position in claims.tolist():
             if slots >> key % SLOTS & 1:
-                is_saved = any(isinstance(it, Run) and it.first <= number <= it.last for it in pieces)
-                kept = KEPT_DETAIL if is_saved else 2**64 - 1
-                model[number % 2 == 1, key].append((detail, kept, number << POSITION_BITS | position))
+                model[number % 2 == 1, key].append((detail, number << POSITION_BITS | position))
     known = rng.choice(np.concatenate([*segments.values(), some_claims(rng, 10)]), 1500)
     near = known["detail"] ^ np.uint64(1) << rng.integers(0, 22, len(known), np.uint64)
     keys = np.tile(known["key"], 3)
@@ -79,8 +77,8 @@ def check(rng, pieces, segments, slots):
         assert answer(pieces, Claims(keys, details, exact), slots) == sorted(
             (query, wanted if exact else detail, address)
             for query, (key, wanted) in enumerate(zip(keys.tolist(), details.tolist(), strict=True))
-            for detail, kept, address in model[exact, key]
-            if ((detail ^ wanted) & kept == 0 if exact else detail & wanted)
+            for detail, address in model[exact, key]
+            if ((detail ^ wanted) & KEPT_DETAIL == 0 if exact else detail & wanted)
         )
 
 
@@ -171,7 +169,8 @@ def test_damage_is_noticed_or_changes_nothing(tmp_path, seed):
 def test_every_flipped_bit_of_a_header_or_roster_is_noticed(tmp_path):
     table = Memtable(1)
     table.add(signature=b"s" * 16)
-    table.add_twin(1)
+    twin = [Arrival(holder=1)]
+    table.count_in(twin, table.insert(twin))
     path = write(tmp_path, [table]).path
     whole = path.read_bytes()
     for at in (*range(312), *range(len(whole) - 56, len(whole))):

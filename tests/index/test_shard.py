@@ -124,7 +124,9 @@ class ModelLog(Feed):
     async def check_rivals(self, index, segment, upto):
         claims, exact = self.segments[segment.number - 1]
         claims = claims[[index._slots >> key % SLOTS & 1 == 1 for key in claims["key"].tolist()] or slice(0)]
-        found = await index.overlapping(segment, Claims(claims["key"], claims["detail"], exact), upto)
+        found = await index.overlapping(
+            segment.number, segment, Claims(claims["key"], claims["detail"], exact), upto
+        )
         for number, (others, are_exact) in enumerate(self.segments[:upto], 1):
             ours, theirs = claims["detail"][:, None], others["detail"]
             meet = (claims["key"][:, None] == others["key"]) & (

@@ -81,7 +81,7 @@ async def run_index(
     identity = await when_available(partial(open_store, refs, objects))
     watcher.opened(identity)
     log = Log(BoundRefs(refs, identity.record), objects, 0, partial(log_entries, refs))
-    server = ShardServer(cluster, me, peers, identity, log)
+    server = ShardServer(cluster, me, peers, identity.history.mark.history, identity.store.name, log)
     await serve(cluster, me, "index", server.handlers(), server.hints())
     if not identity.role:  # The process starts again when the restore ends.
         await server.follow()
@@ -153,7 +153,7 @@ async def open_engine(
 
     def index(identity: Identity, _: Log) -> ClusterIndex:
         watcher.opened(identity)
-        return ClusterIndex(cluster, me, peers, identity.store.name)
+        return ClusterIndex(cluster, peers, identity.store.name)
 
     return await when_available(
         partial(Engine.open, refs, objects, cache_bytes, index, homes, partial(log_entries, refs)),

@@ -96,7 +96,8 @@ class Archiver:
         claims = claim_ids(engine.store.archive_secret, names)
         fence = await epochs.current(engine.refs)
         args = fence.epoch, "", records.ARCHIVE_PRODUCER, tuple(columns), columns, claims
-        stored, data, _ = await offload(self._waiting_bytes, segment.encode, *args)
+        stored, data, packed = await offload(self._waiting_bytes, segment.encode, *args)
+        engine.index.announce(stored, packed)
         await engine.objects.put(stored.object, data)
         if (number := await engine.homes.append(stored, fence)) is None:
             raise keys.Overtaken

@@ -160,20 +160,46 @@ static inline u64 scramble(u64 value, u64 multiplier) {
     return value ^ value >> 32;
 }
 
+/* A number takes seven bits a byte, and a word's bits take one byte if only one of them is set. */
+#define MOST_WORD_BYTES 19
+
+static inline u8 *put_number(u8 *to, u64 number) {
+    for (; number >= 128; number >>= 7) *to++ = number | 128;
+    *to++ = number;
+    return to;
+}
+
+static inline u8 *put_bits(u8 *to, u64 bits) {
+    if (bits && !(bits & (bits - 1))) return *to = __builtin_ctzll(bits), to + 1;
+    return *to = MANY_BITS, memcpy(to + 1, &bits, 8), to + 9;
+}
+
+/* These two say whether the bytes were well formed. This one adds to the number. */
+static inline int take_number(const u8 **at, const u8 *end, u64 *number) {
+    for (int shift = 0; *at < end && shift < 64; shift += 7) {
+        *number += (u64)(**at & 127) << shift;
+        if (*(*at)++ < 128) return 1;
+    }
+    return 0;
+}
+
+static inline int take_bits(const u8 **at, const u8 *end, u64 *bits) {
+    if (*at < end && **at < MANY_BITS) return *bits = (u64)1 << *(*at)++, 1;
+    if (end - *at <= 8 || **at != MANY_BITS) return 0;
+    return *bits = u64_at(*at + 1), *at += 9, 1;
+}
+
 static PyObject *encode_words(PyObject *self, PyObject *args) {
     Py_buffer keys, details;
     unsigned long long seed;
     if (!PyArg_ParseTuple(args, "Ky*y*", &seed, &keys, &details)) return NULL;
     Py_ssize_t count = Py_MIN(keys.len, details.len) / 8;
-    u8 *first = PyMem_Malloc(19 * count + 1), *to = first;
+    u8 *first = PyMem_Malloc(MOST_WORD_BYTES * count + 1), *to = first;
     u64 last = 0;
     for (Py_ssize_t i = 0; first && i < count; i++) {
         u64 word = scramble(u64_at((u8 *)keys.buf + 8 * i), UNMIX) - seed;
-        u64 bits = u64_at((u8 *)details.buf + 8 * i), step = word - last;
-        for (last = word; step >= 128; step >>= 7) *to++ = step | 128;
-        *to++ = step;
-        if (bits && !(bits & (bits - 1))) *to++ = __builtin_ctzll(bits);
-        else *to++ = MANY_BITS, memcpy(to, &bits, 8), to += 8;
+        to = put_bits(put_number(to, word - last), u64_at((u8 *)details.buf + 8 * i));
+        last = word;
     }
     PyObject *result = first ? PyBytes_FromStringAndSize((char *)first, to - first) : PyErr_NoMemory();
     PyMem_Free(first);
@@ -191,12 +217,8 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
     u64 *words = PyMem_New(u64, 2 * most + 1), word = 0;
     int valid = 1;
     while (words && valid && at < end) {
-        for (int shift = 0, more = 1; more && (valid = end - at >= 2 && shift < 64); shift += 7)
-            word += (u64)(*at & 127) << shift, more = *at++ & 128;
-        if (!(valid = valid && (*at < MANY_BITS || (*at == MANY_BITS && end - at > 8)))) break;
-        words[count] = scramble(word + seed, MIX);
-        words[most + count++] = *at < MANY_BITS ? (u64)1 << *at : u64_at(at + 1);
-        at += *at < MANY_BITS ? 1 : 9;
+        if ((valid = take_number(&at, end, &word) && take_bits(&at, end, words + most + count)))
+            words[count++] = scramble(word + seed, MIX);
     }
     PyObject *result = !words ? PyErr_NoMemory()
                      : valid ? Py_BuildValue("y#y#", words, 8 * count, words + most, 8 * count)
@@ -206,11 +228,67 @@ static PyObject *decode_words(PyObject *self, PyObject *args) {
     return result;
 }
 
+#define SQUEEZED_ID_BYTES 13 /* The key, the low three bytes of the detail, and the position. */
+
+/* A value's claim becomes the steps to its word and its position, and then its bits. */
+static PyObject *squeeze(PyObject *self, PyObject *args) {
+    Py_buffer packed;
+    unsigned long long seed;
+    unsigned slots;
+    int exact;
+    if (!PyArg_ParseTuple(args, "pKy*I", &exact, &seed, &packed, &slots)) return NULL;
+    Py_ssize_t count = packed.len / CLAIM_BYTES;
+    u8 *first = PyMem_Malloc((MOST_WORD_BYTES + 3) * count + 1), *to = first;
+    u64 last_word = 0;
+    uint16_t position, last_position = 0;
+    for (const u8 *at = packed.buf; first && count--; at += CLAIM_BYTES) {
+        if (!(slots >> *at % SLOTS & 1)) continue;
+        if (exact) {
+            memcpy(to, at, 11), memcpy(to + 11, at + 16, 2), to += SQUEEZED_ID_BYTES;
+            continue;
+        }
+        u64 word = scramble(u64_at(at), UNMIX) - seed;
+        memcpy(&position, at + 16, 2);
+        to = put_bits(put_number(put_number(to, word - last_word), (uint16_t)(position - last_position)), u64_at(at + 8));
+        last_word = word, last_position = position;
+    }
+    PyObject *result = first ? PyBytes_FromStringAndSize((char *)first, to - first) : PyErr_NoMemory();
+    PyMem_Free(first);
+    PyBuffer_Release(&packed);
+    return result;
+}
+
+static PyObject *unsqueeze(PyObject *self, PyObject *args) {
+    Py_buffer squeezed;
+    unsigned long long seed;
+    Py_ssize_t count;
+    int exact;
+    if (!PyArg_ParseTuple(args, "pKy*n", &exact, &seed, &squeezed, &count)) return NULL;
+    const u8 *at = squeezed.buf, *end = at + squeezed.len;
+    int valid = count >= 0 && count <= 1 << 16 && (!exact || squeezed.len == count * SQUEEZED_ID_BYTES);
+    PyObject *packed = PyBytes_FromStringAndSize(NULL, valid * count * CLAIM_BYTES);
+    u64 word = 0, position = 0, bits = 0;
+    for (char *to = packed ? PyBytes_AS_STRING(packed) : NULL; packed && valid && count--; to += CLAIM_BYTES) {
+        if (exact) {
+            memcpy(to, at, 11), memset(to + 11, 0, 5), memcpy(to + 16, at + 11, 2), at += SQUEEZED_ID_BYTES;
+            continue;
+        }
+        valid = take_number(&at, end, &word) && take_number(&at, end, &position) && take_bits(&at, end, &bits);
+        u64 key = scramble(word + seed, MIX);
+        memcpy(to, &key, 8), memcpy(to + 8, &bits, 8), memcpy(to + 16, &position, 2);
+    }
+    if (packed && !(valid && at == end)) Py_SETREF(packed, PyErr_Format(PyExc_ValueError, "squeezed claims are malformed"));
+    PyBuffer_Release(&squeezed);
+    return packed;
+}
+
 static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS},
                                 {"has_repeats", has_repeats, METH_VARARGS},
                                 {"pack_claims", pack_claims, METH_VARARGS},
                                 {"encode_words", encode_words, METH_VARARGS},
                                 {"decode_words", decode_words, METH_VARARGS},
+                                {"squeeze", squeeze, METH_VARARGS},
+                                {"unsqueeze", unsqueeze, METH_VARARGS},
                                 {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

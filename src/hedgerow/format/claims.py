@@ -5,6 +5,7 @@ of a 128-bit keyed hash. A producer's values claim a *word* of 64 neighbouring a
 producer and the word, the detail has a bit for each address, and the position is that of the first value.
 """
 
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -25,6 +26,7 @@ POSITION_MASK = (1 << POSITION_BITS) - 1
 SLOTS = 32
 """The low bits of a claim's key are its slot. The index is divided among machines by slot."""
 
+NO_SEGMENTS = np.zeros(0, np.int64)
 NO_TWINS = np.zeros((2, 0), np.int64)
 
 _SIDES: tuple[Literal["left", "right"], ...] = "left", "right"
@@ -64,6 +66,8 @@ class Matches(NamedTuple):
     addresses: I64
     twins: I64 = NO_TWINS
     """Two rows of segments' numbers. A match in one of the first row is also one in that below it, at its position."""
+    unlisted: I64 = NO_SEGMENTS
+    """Segments whose matches were left out, because the caller had no use for them. Any query may have met them."""
 
     @classmethod
     def unpack(cls, data: bytes | memoryview, twins: I64 = NO_TWINS) -> "Matches":
@@ -71,8 +75,19 @@ class Matches(NamedTuple):
         table = np.frombuffer(data, np.int64).reshape(-1, 3)
         return cls(table[:, 0], table[:, 1].view(np.uint64), table[:, 2], twins)
 
+    @classmethod
+    def join(cls, parts: Sequence["Matches"]) -> "Matches":
+        """Those of several probes, whose queries are numbered together."""
+        if len(parts) <= 1:
+            return parts[0] if parts else cls.unpack(b"")
+        joined = cls._make(np.concatenate(columns, axis=-1) for columns in zip(*parts, strict=True))
+        if not joined.twins.size:
+            return joined
+        are_alike = all(np.array_equal(each.twins, parts[0].twins) for each in parts[1:])
+        return joined._replace(twins=parts[0].twins if are_alike else np.unique(joined.twins, axis=1))
+
     def take(self, which: I64 | Mask | slice) -> "Matches":
-        return Matches(self.queries[which], self.details[which], self.addresses[which], self.twins)
+        return Matches(self.queries[which], self.details[which], self.addresses[which], *self[3:])
 
     def numbers(self) -> I64:
         return self.addresses >> POSITION_BITS
@@ -84,7 +99,7 @@ class Matches(NamedTuple):
 
     def segments(self) -> I64:
         """All the segments that have a match, in order."""
-        holders = self.holders()
+        holders = np.union1d(self.holders(), self.unlisted) if len(self.unlisted) else self.holders()
         if not self.twins.size:
             return holders
         return distinct(np.append(holders, self.twins[1, np.isin(self.twins[0], holders)]))
@@ -149,13 +164,26 @@ def pack_claims(claims: Claims) -> tuple[memoryview, list[int]]:
     return memoryview(packed), [0, *memoryview(ends).cast("I")]
 
 
+def squeeze(producer: str | None, packed: bytes | bytearray | memoryview, slots: int) -> bytes:
+    """What the index needs of the packed claims in these slots: 13 bytes of an id, and about 5 of a scattered value.
+
+    `producer` is None for ids.
+    """
+    return _native.squeeze(producer is None, _seed_of(producer or ""), packed, slots)
+
+
+def unsqueeze(producer: str | None, squeezed: bytes | memoryview, count: int) -> bytes:
+    """The packed claims again, but for the top of each id's detail."""
+    return _native.unsqueeze(producer is None, _seed_of(producer or ""), squeezed, count)
+
+
 def encode_words(producer: str, claims: Claims) -> bytes:
     halves = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
-    return _native.encode_words(int(_seed(producer)), *halves)
+    return _native.encode_words(_seed_of(producer), *halves)
 
 
 def decode_words(producer: str, stored: bytes | bytearray | memoryview) -> Claims:
-    keys, details = _native.decode_words(int(_seed(producer)), stored)
+    keys, details = _native.decode_words(_seed_of(producer), stored)
     return Claims(np.frombuffer(keys, np.uint64), np.frombuffer(details, np.uint64), exact=False)
 
 
@@ -195,7 +223,11 @@ def _words(producer: str, claims: Claims) -> I64:
 
 
 def _seed(producer: str) -> np.uint64:
-    return np.uint64(xxh3_64_intdigest(producer.encode()))
+    return np.uint64(_seed_of(producer))
+
+
+def _seed_of(producer: str) -> int:
+    return xxh3_64_intdigest(producer.encode())
 
 
 def _scramble(values: U64, multiplier: int) -> U64:

@@ -9,8 +9,10 @@ class Damaged(Exception):
 
 def new_table(capacity_bits: int, /) -> object: ...
 def clear(table: object, slots: int, /) -> None: ...
-def add(table: object, segments_before: int, stored_claims: _Buffer, exact: bool, /) -> tuple[int, bool]:
-    """How many claims were in its slots, and whether they are ids that it did not have."""
+def add(
+    table: object, segments_before: int, segments: list[tuple[_Buffer, bool]], /
+) -> list[tuple[int, bool]]:
+    """Takes each one's packed claims, and `exact`. Gives how many were in its slots, and whether none had a match."""
 
 def open_run(
     file: int, first: int, last: int, slots: int, /
@@ -18,4 +20,5 @@ def open_run(
     """The run, how many claims it holds, where it ends in the file, and the spans that every probe reads."""
 
 def write(chain: tuple[Source, ...], dropped: bytes, seed: int, file: int, paced: bool, /) -> None: ...
-def probe(sources: tuple[Source, ...], keys: _Buffer, details: _Buffer, exact: bool, /) -> bytes: ...
+def search(sources: tuple[Source, ...], searches: list[Any], /) -> list[bytes | None]:
+    """See `chain.Search`."""

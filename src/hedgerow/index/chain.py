@@ -2,13 +2,12 @@
 
 import os
 from collections.abc import Callable, Iterable, Sequence
-from copy import copy
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
-from hedgerow.format.claims import I64, Claims
+from hedgerow.format.claims import I64, NO_SEGMENTS, U64, Claims
 from hedgerow.index import _native
 from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import Slots
@@ -18,7 +17,7 @@ from hedgerow.index.twins import Roster
 Piece: TypeAlias = Run | Memtable
 T = TypeVar("T")
 
-NO_SEGMENTS = np.zeros(0, np.int64)
+_NO_END = 1 << 62
 
 
 class Link(NamedTuple):
@@ -65,31 +64,46 @@ def has_holders(chain: Chain) -> bool:
     )
 
 
+class Search(NamedTuple):
+    """Its answer is the query, detail and address of each match."""
+
+    keys: U64
+    details: U64
+    exact: bool
+    skipped: int = -1
+    """The position of a source that is known to have nothing."""
+    wants_numbers: bool = False
+    """Then the answer is only the matches' segments, some of them repeated."""
+    crowd: int = 0
+    """Unless this is 0, it gives up, and answers None, at about this many matches for each cell."""
+
+
 class Sources:
     """The links of several chains, ready for probing."""
 
-    def __init__(self, links: Iterable[tuple[Link, Slots]]) -> None:
+    def __init__(self, links: Iterable[tuple[Link, Slots]], growing: Memtable | None = None) -> None:
         used: dict[Link, Slots] = {}
         for link, slots in links:
             used[link] = used.get(link, 0) | slots
         self._pieces = [link.piece for link in used]
         self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Memtable)]
-        self._native = tuple((p.native, p.first, p.last, slots, floor) for (p, floor), slots in used.items())
+        self._native = tuple(
+            (piece.native, piece.first, _NO_END if piece is growing else piece.last, slots, floor)
+            for (piece, floor), slots in used.items()
+        )
 
-    def for_rivals_of(self, name: str, upto: int) -> "Sources":
-        """Those that may have a rival, up to this number, of the segment with this object."""
+    def without_rivals_of(self, name: str, upto: int) -> int:
+        """The position of a table that has no rival, up to this number, of the segment with this object, or -1."""
         for at, table in self._tables:
             if table.strangers.get(name, 0) > upto:
-                others = copy(self)
-                others._pieces = self._pieces[:at] + self._pieces[at + 1 :]
-                others._native = self._native[:at] + self._native[at + 1 :]
-                return others
-        return self
+                return at
+        return -1
+
+    def search(self, searches: list[Search]) -> list[bytes | None]:
+        return self.call(_native.search, searches)
 
     def probe(self, claims: Claims) -> bytes:
-        """The query, detail and address of each match."""
-        keys, details = np.ascontiguousarray(claims.keys), np.ascontiguousarray(claims.details)
-        return self.call(_native.probe, keys, details, claims.exact)
+        return self.search([Search(*claims)])[0] or b""
 
     def call(self, function: Callable[..., T], *args: Any) -> T:
         try:

@@ -10,9 +10,9 @@ from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 
-from hedgerow.format.claims import I64
+from hedgerow.format.claims import I64, NO_SEGMENTS
 from hedgerow.index import chain, slots
-from hedgerow.index.chain import NO_SEGMENTS, Chain, Piece, Sources
+from hedgerow.index.chain import Chain, Piece, Sources
 from hedgerow.index.run import Extent, Run
 from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
@@ -39,7 +39,6 @@ class Cover:
             group: chain.shortest(piece for piece in pieces if piece.slots & group)
             for group in slots.divide(held, (piece.slots for piece in pieces))
         }
-        self.sources = Sources((link, group) for group, links in self.chains.items() for link in links)
         self.pieces = {link.piece: None for links in self.chains.values() for link in links}.keys()
         reaches = {group: chain.reach(links) for group, links in self.chains.items()}
         self._reach = min(reaches.values())
@@ -55,6 +54,8 @@ class Cover:
         )
         self.open_table = last if is_open and isinstance(last, Memtable) else None
         """The table that takes the next segment, if there is one."""
+        used = ((link, group) for group, links in self.chains.items() for link in links)
+        self.sources = Sources(used, self.open_table)
 
     @property
     def position(self) -> int:

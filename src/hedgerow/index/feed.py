@@ -4,9 +4,9 @@ from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from hedgerow.errors import Unavailable
-from hedgerow.format.segment import Segment
+from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.slots import ALL, Slots, stretches
-from hedgerow.storage.objects import Bytes, matches
+from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_eagerly
 
 _FETCHES_AT_ONCE = 256
@@ -41,7 +41,7 @@ class Feed:
         return packed if slots == ALL else b"".join(slicer.parts(packed, slots, held[0].start))
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
-        """The claims of these segments, or None for one that has been collected since its entry was read."""
+        """The claims of these segments, or of the first few. None is for one that has been collected meanwhile."""
 
         async def fetch(number: int) -> Bytes | None:
             try:
@@ -66,16 +66,10 @@ class Slicer:
         spans = ((self._bounds[each.start], self._bounds[each.stop]) for each in stretches(slots))
         return [(start, stop) for start, stop in spans if start < stop]
 
+    def count(self, slots: Slots) -> int:
+        return sum(stop - start for start, stop in self.spans(slots)) // CLAIM.itemsize
+
     def parts(self, packed: Bytes, slots: Slots, first_slot: int = 0) -> list[memoryview]:
         """Those in these slots, out of the claims from `first_slot` on."""
         view, offset = memoryview(packed), self._bounds[first_slot]
         return [view[start - offset : stop - offset] for start, stop in self.spans(slots)]
-
-    def is_part(self, data: Bytes, slots: Slots) -> bool:
-        """Whether this is the `parts` for these slots, joined."""
-        rest = memoryview(data)
-        for span in map(self._segment.claims_span, stretches(slots)):
-            if not matches(self._segment.object, span, rest[: span.length]):
-                return False
-            rest = rest[span.length :]
-        return not rest

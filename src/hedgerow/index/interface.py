@@ -1,17 +1,51 @@
 """What the engine asks of the index."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from typing import TypeAlias
 
-from hedgerow.format.claims import Claims, Matches
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Mask, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes
 
+Matter: TypeAlias = Callable[[I64], Awaitable[Mask]]
+"""Says in which of some segments the caller needs to know the matches."""
+
 
 class Index(ABC):
+    """A question first gets an effort in proportion to its size. One that meets a crowd is asked again, as such."""
+
+    async def probe(self, claims: Claims, upto: int, matter: Matter | None = None) -> Matches:
+        """Every matching claim of the segments up to number `upto`, and maybe some of later ones.
+
+        Segments that do not `matter` may be left unlisted.
+        """
+        if (found := await self.matches(claims, upto)) is not None:
+            return found
+        if matter is None:
+            return await self.crowd(claims, upto, None)
+        found = await self.crowd(claims, upto, NO_SEGMENTS)
+        among = (numbers := found.segments())[await matter(numbers)]
+        return await self.crowd(claims, upto, among) if len(among) else found
+
+    async def overlapping(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int]:
+        """The numbers of the segments up to `upto` that a probe for all of this one's claims meets, and maybe more."""
+        numbers = await self.met(number, segment, claims, upto)
+        if numbers is None:
+            numbers = (await self.crowd(claims, upto, NO_SEGMENTS)).segments().tolist()
+        return numbers
+
     @abstractmethod
-    async def probe(self, claims: Claims, upto: int) -> Matches:
-        """Every matching claim of the segments up to number `upto`, and maybe some of later ones."""
+    async def matches(self, claims: Claims, upto: int) -> Matches | None:
+        """`probe`, or None if it meets a crowd."""
+
+    @abstractmethod
+    async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
+        """`overlapping`, or None if it meets a crowd."""
+
+    @abstractmethod
+    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
+        """`probe`, at any cost. Unless `among` is None, the matches in other segments may be left unlisted."""
 
     @abstractmethod
     async def rebuild(self) -> None:
@@ -21,9 +55,5 @@ class Index(ABC):
         """Each copy that may answer a probe, by a name for people."""
         return {"the index": self}
 
-    @abstractmethod
-    async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
-        """The numbers of the segments up to `upto` that a probe for all of this one's claims meets, and maybe more."""
-
     def announce(self, segment: Segment, data: Bytes) -> None:  # noqa: B027
-        """Say that a segment with these packed claims is about to be logged. Nothing depends on it."""
+        """Say that a segment with these packed claims is about to be logged. Only speed depends on it."""

@@ -3,38 +3,38 @@
 import asyncio
 import fcntl
 import logging
-import resource
-from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic
+from typing import TypeVar
 
 import numpy as np
 
 from hedgerow.errors import Unavailable
-from hedgerow.format.claims import I64, Claims, Matches
-from hedgerow.format.segment import Segment
-from hedgerow.index import chain, cover, run, table
-from hedgerow.index.chain import NO_SEGMENTS, Piece, Sources
+from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches
+from hedgerow.format.segment import CLAIM, Segment
+from hedgerow.index import chain, cover, crowds, run, table
+from hedgerow.index.chain import Piece, Search, Sources
 from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.cover import Cover, Merge
 from hedgerow.index.feed import Feed
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
-from hedgerow.index.table import Memtable
+from hedgerow.index.table import Arrival, Memtable
 from hedgerow.index.twins import Families, signature
+from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
+from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, spawn
+
+T = TypeVar("T")
 
 _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
-_INLINE_CLAIMS = 1 << 15
-"""A larger probe goes to a thread. For a smaller one, that would cost more than it frees."""
-_SLOW_SECONDS = 0.02
-_THREADED_SECONDS = 10
-"""After a slow probe that may have waited for the disk, all probes run in threads for this long."""
+_SLOW_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -63,8 +63,10 @@ class Shard(Index):
         self._checkpoints = Checkpoints(folder, feed.log.read) if checkpointed else None
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
-        self._wanted = self._blocks_read = 0
-        self._threaded_until = 0.0
+        self._wanted = 0
+        self._workshop = Workshop(is_lasting)
+        self._filling: Memtable | None = None
+        """The table that a thread may be adding to."""
         self._runs: dict[Path, Run] = {}
         self._cover = Cover(slots, [])
         self._families = Families()
@@ -81,13 +83,37 @@ class Shard(Index):
     def position(self) -> int:
         return self._cover.position
 
-    async def probe(self, claims: Claims, upto: int) -> Matches:
+    async def matches(self, claims: Claims, upto: int) -> Matches | None:
         """The claims must be in the shard's slots."""
-        return await self._probe(claims, upto)
 
-    async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
-        numbers: list[int] = (await self._probe(claims, upto, segment.object)).segments().tolist()
-        return numbers
+        async def look(sources: Sources, families: Families) -> Matches | None:
+            data = await self._workshop.search(sources, Search(*claims, crowd=crowds.CROWD))
+            return None if data is None else families.added_to(Matches.unpack(data))
+
+        return await self._ask(upto, look)
+
+    async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
+        async def look(sources: Sources, families: Families) -> list[int] | None:
+            search = Search(*claims, sources.without_rivals_of(segment.object, upto), True, crowds.CROWD)
+            data = await self._workshop.search(sources, search)
+            return None if data is None else families.with_twins(set(memoryview(data).cast("q")))
+
+        return await self._ask(upto, look)
+
+    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
+        async def look(sources: Sources, families: Families) -> Matches:
+            listed = among
+            while True:
+                found = await self._workshop.run_unbounded(crowds.search, sources, claims, listed)
+                found = families.added_to(found)
+                if among is None or listed is None:
+                    return found
+                holders = np.intersect1d(found.twins[0, np.isin(found.twins[1], among)], found.unlisted)
+                if not len(holders):
+                    return found
+                listed = np.append(listed, holders)
+
+        return await self._ask(upto, look)
 
     async def rebuild(self) -> None:
         while writing := [job for name, job in self._jobs.items() if name != "_ingest" and not job.done()]:
@@ -132,28 +158,18 @@ class Shard(Index):
         """Take in the next part of the log."""
         await asyncio.shield(self._start(self._ingest))
 
-    async def _probe(self, claims: Claims, upto: int, own_object: str = "") -> Matches:
+    async def reach(self, upto: int) -> None:
         self._wanted = max(self._wanted, upto)
+        while self.position < upto:
+            await self.advance()
+
+    async def _ask(self, upto: int, look: Callable[[Sources, Families], Awaitable[T]]) -> T:
         while True:
-            while self.position < upto:
-                await self.advance()
+            await self.reach(upto)
             try:
-                families, sources = self._families, self._cover.sources.for_rivals_of(own_object, upto)
-                found = Matches.unpack(await self._search(sources, claims))
-                return found._replace(twins=families.of(found.numbers())) if families else found
+                return await look(self._cover.sources, self._families)
             except Damaged as damage:
                 self._drop(damage)
-
-    async def _search(self, sources: Sources, claims: Claims) -> bytes:
-        began = monotonic()
-        if len(claims.keys) > _INLINE_CLAIMS or began < self._threaded_until:
-            return await asyncio.to_thread(sources.probe, claims)
-        found = sources.probe(claims)
-        if monotonic() - began > _SLOW_SECONDS:
-            before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
-            if self._blocks_read > before:
-                self._threaded_until = began + _THREADED_SECONDS
-        return found
 
     def _start(self, job: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         """Run each kind of job once at a time."""
@@ -178,31 +194,72 @@ class Shard(Index):
             self._discard(files, await self._checkpoints.trusted())
             self._is_tied = True
             return
+        began = monotonic()
         if len(self._cover.closed_tables()) >= _WAITING_TABLES:
             await self._start(self._save)
-        first, slots = self.position + 1, self._cover.lagging
+        first, slots, saved = self.position + 1, self._cover.lagging, monotonic()
         wanted = self._cover.limit and self._cover.limit + 1 - first
-        entries = (await self._feed.entries(first, self._wanted))[: wanted or None]
-        claims = await self._feed.all_claims(self._lacking(first, entries), slots)
-        for number, entry in enumerate(entries, first):
-            if (number, slots) != (self.position + 1, self._cover.lagging):
-                break  # The cover has changed during the reads.
-            holder = self._cover.holder(signature(entry)) if entry else 0
-            if entry and not holder and number not in claims:
-                break
-            filling = self._cover.open_table or self._new_table()
-            if holder:
-                filling.add_twin(holder)
-                self._families.note(np.array([[holder], [number]]))
-            elif entry and (stored := claims[number]) is not None:
-                if filling.add(stored, entry.claims_ids, signature(entry)):
-                    filling.strangers[entry.object] = number
-            else:
-                filling.add()
-            if filling is not self._cover.open_table or filling.is_full or number == self._cover.limit:
-                self._arrange(filling)
+        entries, listed = (await self._feed.entries(first, self._wanted))[: wanted or None], monotonic()
+        claims, read = await self._feed.all_claims(self._lacking(first, entries), slots), monotonic()
+        number = first
+        while count := await self._fill(number, slots, entries[number - first :], claims):
+            number += count
         if self._due_to_save():
             self._start(self._save)
+        if self._is_lasting and self._wanted >= first and (now := monotonic()) - began > _SLOW_SECONDS:
+            logger.warning(
+                "the index was slow from segment %d to %d: %.2f s for its disk, %.2f for the log,"
+                " %.2f for claims and %.2f to hash them",
+                *(first, number - 1, saved - began, listed - saved, read - listed, now - read),
+            )
+
+    async def _fill(
+        self, first: int, slots: Slots, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
+    ) -> int:
+        """Put as many of these segments as it can into one table, and say how many."""
+        if not entries:
+            return 0
+        families, filling = self._families, self._cover.open_table or await self._new_table(first, slots)
+        before = self._cover
+        if (first, slots, families) != (self.position + 1, before.lagging, self._families):
+            return 0  # The cover has changed during the reads.
+        if not (arrivals := self._arrivals(filling, entries, claims)):
+            return 0
+        self._filling = filling
+        try:
+            size = sum(len(each.claims) for each in arrivals) // CLAIM.itemsize
+            filling.count_in(arrivals, await self._workshop.run(size, filling.insert, arrivals))
+        finally:
+            self._filling = None
+        if families is not self._families:
+            return 0  # It is being rebuilt.
+        if twins := [(each.holder, number) for number, each in enumerate(arrivals, first) if each.holder]:
+            families.note(np.array(twins).T)
+        is_closed = filling.is_full or filling.last == before.limit
+        if is_closed or self._cover is not before or filling is not before.open_table:
+            self._arrange(filling)
+        return len(arrivals)
+
+    def _arrivals(
+        self, filling: Memtable, entries: Sequence[Segment | None], claims: Mapping[int, Bytes | None]
+    ) -> list[Arrival]:
+        arrivals, coming = [], dict[bytes, int]()
+        room, segments = filling.room_left()
+        for number, entry in enumerate(entries[:segments], filling.last + 1):
+            signed = signature(entry) if entry else b""
+            if entry and (stored := claims.get(number)) is not None:
+                arrivals.append(Arrival(stored, entry.claims_ids, signed, entry.object))
+                coming.setdefault(signed, number if signed else 0)
+                room -= len(stored) // CLAIM.itemsize
+            elif not entry or number in claims:
+                arrivals.append(Arrival())
+            elif holder := coming.get(signed) or self._cover.holder(signed):
+                arrivals.append(Arrival(holder=holder))
+            else:
+                break
+            if room <= 0 or number == self._cover.limit:
+                break
+        return arrivals
 
     def _lacking(self, first: int, entries: Sequence[Segment | None]) -> dict[int, Segment]:
         """The segments whose claims must be read, as far as one round goes."""
@@ -216,12 +273,14 @@ class Shard(Index):
                     break
         return lacking
 
-    def _new_table(self) -> Memtable:
-        room = table.room_in(self._cover.size(), self.position) if self._is_lasting else None
-        return Memtable(self.position + 1, self._cover.lagging, room)
+    async def _new_table(self, first: int, slots: Slots) -> Memtable:
+        if not self._is_lasting:
+            return Memtable(first, slots)
+        return await asyncio.to_thread(Memtable, first, slots, table.room_in(self._cover.size(), first - 1))
 
     def _due_to_save(self) -> Memtable | None:
-        return min(self._cover.closed_tables(), key=lambda each: each.first, default=None)
+        still = (each for each in self._cover.closed_tables() if each is not self._filling)
+        return min(still, key=lambda each: each.first, default=None)
 
     async def _save(self) -> None:
         """Small runs are not synced. Most are merged away before they reach the disk, and any can be made again."""

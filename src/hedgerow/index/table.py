@@ -2,6 +2,7 @@
 
 import weakref
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from hedgerow.index import _native
@@ -22,6 +23,16 @@ _spare: deque[tuple[int, object]] = deque(maxlen=1)
 class Room(NamedTuple):
     claims: int
     segments: int
+
+
+class Arrival(NamedTuple):
+    """A segment, as a table takes it. A twin has only a holder, and one that was collected has nothing."""
+
+    claims: Bytes = b""
+    exact: bool = True
+    signature: bytes = b""
+    object: str = ""
+    holder: int = 0
 
 
 def room_in(claims: int, segments: int) -> Room:
@@ -45,7 +56,7 @@ class Memtable:
         """Whether it is being saved."""
         self._room = room or Room(FULL_CLAIMS, FULL_SEGMENTS)
         self.strangers: dict[str, int] = {}
-        """By object, the segments whose ids were all new to it."""
+        """By object, the segments whose claims were all new to it."""
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
         self._roster: Roster | None = None
@@ -71,14 +82,25 @@ class Memtable:
     def holder(self, signature: bytes) -> int:
         return self._holders.get(signature, 0)
 
-    def add(self, stored_claims: Bytes = b"", exact: bool = True, signature: bytes = b"") -> bool:
-        """Take in the next segment, and say whether it has ids, all new to the table. Other threads may be probing."""
-        added, are_new = _native.add(self.native, self.last + 1 - self.first, stored_claims, exact)
-        self.size, self.last, self._roster = self.size + added, self.last + 1, None
-        if signature and signature not in self._holders:
-            self._holders[signature] = self.last
-        return are_new
+    def room_left(self) -> Room:
+        return Room(self._room.claims - self.size, self._room.segments - (self.last + 1 - self.first))
 
-    def add_twin(self, holder: int) -> None:
-        self.add()
-        self._twins.append((holder, self.last))
+    def add(self, stored_claims: Bytes = b"", exact: bool = True, signature: bytes = b"") -> None:
+        arrivals = [Arrival(stored_claims, exact, signature)]
+        self.count_in(arrivals, self.insert(arrivals))
+
+    def insert(self, arrivals: Sequence[Arrival]) -> list[tuple[int, bool]]:
+        """Hash the claims of the next segments, in any thread, while others probe. `count_in` must follow."""
+        return _native.add(self.native, self.last + 1 - self.first, [each[:2] for each in arrivals])
+
+    def count_in(self, arrivals: Sequence[Arrival], inserted: Sequence[tuple[int, bool]]) -> None:
+        for (_, _, signature, name, holder), (added, are_new) in zip(arrivals, inserted, strict=True):
+            self.size += added
+            self.last += 1
+            if holder:
+                self._twins.append((holder, self.last))
+            elif signature:
+                self._holders.setdefault(signature, self.last)
+            if name and are_new:
+                self.strangers[name] = self.last
+        self._roster = None

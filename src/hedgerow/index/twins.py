@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 from xxhash import xxh3_64_digest
 
-from hedgerow.format.claims import I64, NO_TWINS, distinct
+from hedgerow.format.claims import I64, NO_TWINS, Matches, distinct
 from hedgerow.format.segment import Segment
 
 LEAST_SIZE = 16
@@ -108,6 +108,12 @@ class Families:
             self._twins[holder] = [twin for twin in self._twins[holder] if twin not in gone]
             if not self._twins[holder]:
                 del self._twins[holder]
+
+    def added_to(self, found: Matches) -> Matches:
+        return found._replace(twins=self.of(np.append(found.numbers(), found.unlisted))) if self else found
+
+    def with_twins(self, numbers: set[int]) -> list[int]:
+        return sorted(numbers.union(*(self._twins.get(number, ()) for number in numbers)))
 
     def of(self, numbers: I64) -> I64:
         """The twins of these segments, as `Matches` has them."""

@@ -5,6 +5,7 @@ from itertools import chain, count, repeat
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import asdict
 
 from hedgerow.cli.status import _state
@@ -21,7 +22,7 @@ def surveyed(monkeypatch, positions):
     async def call(node, role, *_):
         if role != "index" or (position := next(answers[node.name])) is None:
             raise Unavailable("it does not answer")
-        return b"%d" % position
+        return msgpack.encode(position)
 
     async def no_status(_):
         return None

@@ -1,141 +1,119 @@
-"""Asking the shards of this node's zone, or else those of another."""
+"""The index as the engine sees it: each question is divided among the parts, and their answers are joined."""
 
 import asyncio
 import copy
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from functools import cache, partial
-from typing import TypeAlias, TypeVar
+from collections.abc import Iterator, Mapping
+from functools import partial
 
-import msgspec
 import numpy as np
-import numpy.typing as npt
 
-from hedgerow.cluster.calls.peers import Hedging, Peers
-from hedgerow.cluster.indexing.protocol import REQUEST, Share, decode_matches, shares
-from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.format.claims import I64, SLOTS, Claims, Matches
-from hedgerow.format.records import encode
+from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.indexing import protocol
+from hedgerow.cluster.indexing.holders import Ask, Holders
+from hedgerow.cluster.indexing.protocol import Announcement, Found, Part, Probe, Rivals, words_producer
+from hedgerow.cluster.settings.config import Cluster
+from hedgerow.format.claims import I64, SLOTS, Claims, Matches, pack_claims, squeeze
 from hedgerow.format.segment import Segment
-from hedgerow.index.feed import Slicer
 from hedgerow.index.interface import Index
 from hedgerow.index.slots import Slots, members
 from hedgerow.storage.objects import Bytes
+from hedgerow.util.tasks import map_limited, spawn
 
-T = TypeVar("T")
-Zone: TypeAlias = Sequence[Share]
-
-_NUMBERS = msgspec.msgpack.Decoder(list[int])
-_HEDGE_SECONDS = 0.6
-_PROBE_CLAIMS = 1 << 17
+_CROWD_HEDGE_SECONDS = 1.5
 
 
 class ClusterIndex(Index):
-    def __init__(self, cluster: Cluster, me: Node, peers: Peers, incarnation: str) -> None:
-        self._incarnation = incarnation.encode()
+    def __init__(self, cluster: Cluster, peers: Peers, incarnation: str) -> None:
+        self._incarnation = incarnation
         self._peers = peers
-        self._hedging: defaultdict[str, Hedging] = defaultdict(Hedging)
-        zones = {zone: held for zone in cluster.zones() if (held := shares(cluster, zone))}
-        others = peers.ranked(me.name, (held[0].node for zone, held in zones.items() if zone != me.zone))
-        self._zones: list[Zone] = [zones[node.zone] for node in (me, *others) if node.zone in zones]
-        # A machine that holds all of its zone's objects reads the claims from its own disk.
-        alone = [] if cluster.s3 else [nodes[0] for nodes in cluster.zones().values() if len(nodes) == 1]
-        self._listeners = [share for zone in self._zones for share in zone if share.node not in alone]
+        self._holders = Holders(peers)
+        self._parts = protocol.parts(cluster)
+        self._owners = np.zeros(SLOTS, np.uint8)
+        """For each slot, the position of its part."""
+        for position, part in enumerate(self._parts):
+            self._owners[members(part.slots)] = position
+        # An announcement is dropped unless its connection is open.
+        spawn(protocol.POSITION.each(peers, [part.holders[0] for part in self._parts], None))
 
     def copies(self) -> Mapping[str, Index]:
-        def alone(zone: Zone) -> Index:
+        def alone(zone: str) -> Index:
             index = copy.copy(self)
-            index._zones = [zone]
+            index._parts = [
+                Part(slots, tuple(node for node in holders if node.zone == zone))
+                for slots, holders in self._parts
+            ]
             return index
 
-        return {f"the index in {zone[0].node.zone}": alone(zone) for zone in self._zones}
+        return {f"the index in {node.zone}": alone(node.zone) for node in self._parts[0].holders}
 
     async def rebuild(self) -> None:
-        nodes = [share.node for zone in self._zones for share in zone]
-        await asyncio.gather(*(self._peers.call(node, "index", "rebuild", b"") for node in nodes))
+        nodes = {node.name: node for part in self._parts for node in part.holders}.values()
+        await asyncio.gather(*(protocol.REBUILD.call(self._peers, node, None) for node in nodes))
 
     def announce(self, segment: Segment, data: Bytes) -> None:
-        """Send each shard its slice while the segment is being stored, so that no write waits for it to be fetched."""
-        slicer, name = Slicer(segment), segment.object.encode()
-        for node, slots in self._listeners:
-            if parts := slicer.parts(data, slots):
-                self._peers.tell(node, "index", "claims", b"".join([name, *parts]))
+        """Send the claims while the segment is being stored, so that no later write waits for them."""
+        for part in self._parts_of(segment):
+            squeezed = squeeze(words_producer(segment), data, part.slots)
+            node = self._holders.in_order(part)[0]
+            protocol.ANNOUNCE.tell(self._peers, node, Announcement(segment.object, part.slots, squeezed))
 
-    async def overlapping(self, segment: Segment, claims: Claims, upto: int) -> list[int]:
-        """The shards have the claims already, so the segment's entry is sent in their place."""
-        slicer, entry = Slicer(segment), encode(segment)
+    async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
+        def in_full(slots: Slots) -> Rivals:
+            squeezed = squeeze(words_producer(segment), pack_claims(claims)[0], slots)
+            return Rivals(self._incarnation, slots, upto, number, segment, squeezed)
 
-        async def ask(share: Share) -> list[int]:
-            async def by_entry() -> list[int]:
-                body = REQUEST.pack(upto, share.slots, claims.exact, self._incarnation) + entry
-                return _NUMBERS.decode(await self._peers.call(share.node, "index", "overlapping", body))
-
-            async def by_claims() -> list[int]:
-                own = claims.take(np.isin(claims.slots(), members(share.slots)))
-                found = await self._ask_zone(own, upto, [*self._zones[1:], self._zones[0]])
-                numbers: list[int] = found.segments().tolist()
-                return numbers
-
-            return await self._hedged(share.node, by_entry, by_claims)
-
-        asks = [ask(share) for share in self._zones[0] if slicer.spans(share.slots)]
-        return await asks[0] if len(asks) == 1 else sorted(set().union(*await asyncio.gather(*asks)))
-
-    async def probe(self, claims: Claims, upto: int) -> Matches:
-        if (count := len(claims.keys)) <= _PROBE_CLAIMS:
-            return await self._ask_zone(claims, upto, self._zones)
-        parts = np.array_split(np.arange(count), -(-count // _PROBE_CLAIMS))
-        return _join(parts, [await self._ask_zone(claims.take(part), upto, self._zones) for part in parts])
-
-    async def _ask_zone(self, claims: Claims, upto: int, zones: Sequence[Zone]) -> Matches:
-        """Ask the first zone. A part that it fails to answer goes on to the next."""
-        if len(zones[0]) == 1 or not len(claims.keys):
-            return await self._ask_share(zones[0][0], claims, upto, zones[1:])
-        owners = _owners(tuple(share.slots for share in zones[0]))[claims.slots()]
-        parts = np.split(np.argsort(owners, kind="stable"), np.cumsum(np.bincount(owners))[:-1])
         asks = [
-            self._ask_share(share, claims.take(part), upto, zones[1:])
-            for share, part in zip(zones[0], parts, strict=False)
-            if len(part)
+            Ask(
+                part,
+                Rivals(self._incarnation, part.slots, upto, number, segment),
+                partial(in_full, part.slots),
+            )
+            for part in self._parts_of(segment)
         ]
-        return _join([part for part in parts if len(part)], await asyncio.gather(*asks))
+        answers = await self._holders.ask(protocol.RIVALS, asks)
+        return None if None in answers else sorted({met for each in answers for met in each or ()})
 
-    async def _ask_share(self, share: Share, claims: Claims, upto: int, others: Sequence[Zone]) -> Matches:
-        async def ask() -> Matches:
-            halves = (np.ascontiguousarray(half).data for half in (claims.keys, claims.details))
-            body = b"".join([REQUEST.pack(upto, share.slots, claims.exact, self._incarnation), *halves])
-            return decode_matches(await self._peers.call(share.node, "index", "probe", body), claims)
+    async def matches(self, claims: Claims, upto: int) -> Matches | None:
+        found = []
+        for step in self._divide(claims, upto):
+            answers = await self._holders.ask(protocol.PROBE, [ask for ask, _ in step])
+            for answer, (_, places) in zip(answers, step, strict=True):
+                if answer is None:
+                    return None
+                found.append(answer.matches(claims, places))
+        return Matches.join(found)
 
-        if not others:
-            return await ask()
-        return await self._hedged(share.node, ask, partial(self._ask_zone, claims, upto, others))
+    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
+        """The standbys have the time."""
 
-    async def _hedged(
-        self, node: Node, ask: Callable[[], Awaitable[T]], ask_elsewhere: Callable[[], Awaitable[T]]
-    ) -> T:
-        order = -1 if self._peers.is_suspect(node, "index") else 1
-        return await self._hedging[node.name].first_answer([ask, ask_elsewhere][::order], _HEDGE_SECONDS)
+        async def ask(asked: tuple[Ask[Probe], I64 | None]) -> Matches:
+            (part, request, _), places = asked
+            request.among = None if among is None else among.tolist()
+            first, *standbys = self._holders.in_order(part)
+            nodes = self._peers.healthy_first([*standbys, first], "index")
+            attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
+            answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)
+            return answer.matches(claims, places)
 
+        return Matches.join(
+            [each for step in self._divide(claims, upto) for each in await map_limited(ask, step)]
+        )
 
-@cache
-def _owners(dealt: tuple[Slots, ...]) -> npt.NDArray[np.uint8]:
-    """For each slot, the position of the set that has it."""
-    owners = np.zeros(SLOTS, np.uint8)
-    for position, slots in enumerate(dealt):
-        owners[members(slots)] = position
-    return owners
+    def _parts_of(self, segment: Segment) -> list[Part]:
+        bounds = segment.slot_bounds()
+        slots = sum(1 << slot for slot in range(SLOTS) if bounds[slot] < bounds[slot + 1])
+        return [part for part in self._parts if part.slots & slots]
 
+    def _divide(self, claims: Claims, upto: int) -> Iterator[list[tuple[Ask[Probe], I64 | None]]]:
+        """Steps of bounded size. Each has a probe for some of the parts, with the places of its claims."""
 
-def _join(parts: Sequence[I64], answers: Sequence[Matches]) -> Matches:
-    """One answer from those for the claims at each of these lists of indexes."""
-    twins = np.hstack([each.twins for each in answers])
-    if all(np.array_equal(each.twins, answers[0].twins) for each in answers[1:]):
-        twins = answers[0].twins
-    elif twins.size:
-        twins = np.unique(twins, axis=1)
-    return Matches(
-        np.concatenate([part[each.queries] for part, each in zip(parts, answers, strict=True)]),
-        np.concatenate([each.details for each in answers]),
-        np.concatenate([each.addresses for each in answers]),
-        twins,
-    )
+        def ask(part: Part, own: Claims) -> Ask[Probe]:
+            return Ask(part, Probe(self._incarnation, part.slots, upto, own.exact, *protocol.halves(own)))
+
+        if len(self._parts) == 1 and len(claims.keys) <= protocol.PROBE_CLAIMS:
+            yield [(ask(self._parts[0], claims), None)]
+            return
+        for start in range(0, len(claims.keys), protocol.PROBE_CLAIMS):
+            owners = self._owners.take(claims.take(slice(start, start + protocol.PROBE_CLAIMS)).slots())
+            divided = ((part, start + np.flatnonzero(owners == at)) for at, part in enumerate(self._parts))
+            yield [(ask(part, claims.take(places)), places) for part, places in divided if len(places)]

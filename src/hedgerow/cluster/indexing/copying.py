@@ -7,16 +7,13 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.indexing.protocol import OFFER, READ
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
-from hedgerow.format.records import encode
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
-from hedgerow.storage.objects import Bytes
 
 _LEAST_SEGMENTS = 2048
 """A shard that lacks fewer reads them from the log."""
@@ -25,8 +22,6 @@ _ROUNDS = 3
 """A run may be merged away while it is copied, and the other nodes may be starting too."""
 _PAUSE_SECONDS = 0.5
 _PART_BYTES = 4 << 20
-_OFFER = msgspec.msgpack.Decoder(list[Extent] | None)
-_READ = msgspec.msgpack.Decoder(tuple[str, Extent, int])
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +36,7 @@ class Copier:
         self._folder = folder
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {"offer": self._offer, "read": self._read}
+        return OFFER.served_by(self._offer) | READ.served_by(self._read)
 
     async def copy(self) -> None:
         """Whatever fails is left to be read from the log."""
@@ -69,10 +64,7 @@ class Copier:
     async def _ask(self, node: Node) -> list[Extent] | None:
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_OFFER_SECONDS):
-                offer: list[Extent] | None = _OFFER.decode(
-                    await self._peers.call(node, "index", "offer", self._folder.name.encode())
-                )
-                return offer
+                return await OFFER.call(self._peers, node, self._folder.name)
         return None
 
     async def _fetch(self, node: Node, extent: Extent, scratch: Path) -> None:
@@ -84,15 +76,14 @@ class Copier:
             os.fdatasync(file.fileno())
 
         with scratch.open("wb") as file:
-            request = self._folder.name, extent
-            while part := await self._peers.call(node, "index", "read", encode((*request, file.tell()))):
+            while part := await READ.call(self._peers, node, (self._folder.name, extent, file.tell())):
                 await asyncio.to_thread(write, part)
 
-    async def _offer(self, history: bytes) -> bytes:
-        return encode(self._shard.offer() if history.decode() == self._folder.name else [])
+    async def _offer(self, history: str) -> list[Extent] | None:
+        return self._shard.offer() if history == self._folder.name else []
 
-    async def _read(self, body: bytes) -> Bytes:
-        history, extent, offset = _READ.decode(body)
+    async def _read(self, request: tuple[str, Extent, int]) -> bytes:
+        history, extent, offset = request
 
         def read() -> bytes:
             with (self._folder / extent.name()).open("rb") as file:

@@ -1,17 +1,33 @@
-"""Which machine holds which slots, and what is sent to it."""
+"""Which machines hold which slots, and what is sent to them."""
 
-import struct
-from typing import NamedTuple
+import asyncio
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
 
 import numpy as np
+from msgspec import Struct, msgpack
 
+from hedgerow.cluster.calls.methods import Method
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.serving import Hint
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.format.claims import Claims, Matches
-from hedgerow.index.slots import Slots, deal
+from hedgerow.format.claims import I64, Claims, Matches
+from hedgerow.format.segment import Segment
+from hedgerow.index.run import Extent
+from hedgerow.index.slots import ALL, Slots, deal, divide
 
-REQUEST = struct.Struct("<QI?3x32s")
-"""How far the shard must have read, the slots that it is thought to hold, `Claims.exact`, and the incarnation."""
-_COUNTS = struct.Struct("<II")
+Request = TypeVar("Request")
+Answer = TypeVar("Answer")
+
+PROBE_CLAIMS = 1 << 16
+"""The most in one request."""
+
+
+class Part(NamedTuple):
+    """Slots that lie on the same machines, one in each zone that has a copy. The first answers while it is well."""
+
+    slots: Slots
+    holders: tuple[Node, ...]
 
 
 class Share(NamedTuple):
@@ -19,25 +35,117 @@ class Share(NamedTuple):
     slots: Slots
 
 
-def shares(cluster: Cluster, zone: str) -> list[Share]:
-    holders = [node for node in cluster.nodes if node.index and node.zone == zone]
-    return list(map(Share, holders, deal(len(holders))))
+def shares(cluster: Cluster) -> list[Share]:
+    zones = [[node for node in cluster.nodes if node.index and node.zone == zone] for zone in cluster.zones()]
+    return [share for nodes in zones for share in map(Share, nodes, deal(len(nodes)))]
 
 
-def encode_matches(found: Matches, exact: bool) -> bytes:
-    """The details of exact matches are those of their queries."""
-    parts = (
-        found.twins,
-        found.addresses,
-        found.details[: 0 if exact else None],
-        found.queries.astype(np.int32),
-    )
-    return b"".join([_COUNTS.pack(found.twins.shape[1], len(found.queries)), *(it.tobytes() for it in parts)])
+def parts(cluster: Cluster) -> list[Part]:
+    """The zones take turns to come first, so that their links are loaded alike."""
+    dealt, found = shares(cluster), []
+    for turn, slots in enumerate(divide(ALL, (share.slots for share in dealt))):
+        holders = tuple(node for node, held in dealt if held & slots)
+        found.append(Part(slots, holders[turn % len(holders) :] + holders[: turn % len(holders)]))
+    return found
 
 
-def decode_matches(data: bytes, asked: Claims) -> Matches:
-    twins, count = _COUNTS.unpack_from(data)
-    words = np.frombuffer(data, np.int64, (len(data) - _COUNTS.size - 4 * count) // 8, _COUNTS.size)
-    queries = np.frombuffer(data, np.int32, count, len(data) - 4 * count).astype(np.int64)
-    details = asked.details[queries] if asked.exact else words[2 * twins + count :].view(np.uint64)
-    return Matches(queries, details, words[2 * twins :][:count], words[: 2 * twins].reshape(2, twins))
+def words_producer(segment: Segment) -> str | None:
+    """As `squeeze` takes it."""
+    return None if segment.claims_ids else segment.producer
+
+
+class Announcement(Struct, array_like=True, gc=False):
+    """The squeezed claims of a segment in one part."""
+
+    object: str
+    slots: Slots
+    claims: bytes
+
+
+class Question(Struct, array_like=True, gc=False):
+    incarnation: str
+    slots: Slots
+    upto: int
+    """How far the shard must have read."""
+
+
+class Rivals(Question, array_like=True, gc=False):
+    number: int
+    segment: Segment
+    claims: bytes | None = None
+    """Squeezed. Without them, a shard that has not heard them raises `Absent`."""
+
+
+class Probe(Question, array_like=True, gc=False):
+    exact: bool = True
+    keys: bytes = b""
+    details: bytes = b""
+    """For ids, only their low halves."""
+    among: list[int] | None = None
+    """As for `Index.crowd`."""
+
+    def claims(self) -> Claims:
+        details = np.frombuffer(self.details, np.uint32 if self.exact else np.uint64)
+        return Claims(np.frombuffer(self.keys, np.uint64), details.astype(np.uint64, copy=False), self.exact)
+
+
+def halves(claims: Claims) -> tuple[bytes, bytes]:
+    """The keys and details of a `Probe`."""
+    return claims.keys.tobytes(), (
+        claims.details.astype(np.uint32) if claims.exact else claims.details
+    ).tobytes()
+
+
+class Found(Struct, array_like=True, gc=False):
+    """`Matches`. The details of exact ones are those of their queries."""
+
+    queries: bytes
+    details: bytes
+    addresses: bytes
+    twins: bytes
+    unlisted: bytes
+
+    @classmethod
+    def of(cls, found: Matches, exact: bool) -> "Found":
+        queries, details = found.queries.astype(np.uint16), found.details[: 0 if exact else None]
+        return cls(*(each.tobytes() for each in (queries, details, *found[2:])))
+
+    def matches(self, asked: Claims, places: I64 | None) -> Matches:
+        """`places` says where the probe's claims lie among those `asked`."""
+        queries = np.frombuffer(self.queries, np.uint16).astype(np.int64)
+        queries = queries if places is None else places[queries]
+        return Matches(
+            queries,
+            asked.details[queries] if asked.exact else np.frombuffer(self.details, np.uint64),
+            np.frombuffer(self.addresses, np.int64),
+            np.frombuffer(self.twins, np.int64).reshape(2, -1),
+            np.frombuffer(self.unlisted, np.int64),
+        )
+
+
+class Frequent(Method[Request, Answer]):
+    """A method that can be called without a task."""
+
+    def start(self, peers: Peers, node: Node, request: Request) -> asyncio.Future[bytes]:
+        return peers.start(node, self._role, self._name, msgpack.encode(request))
+
+    def answer(self, body: bytes) -> Answer:
+        return self._answers.decode(body)
+
+    def tell(self, peers: Peers, node: Node, request: Request) -> None:
+        peers.tell(node, self._role, self._name, msgpack.encode(request))
+
+    def heard_by(self, function: Callable[[Request], None]) -> dict[str, Hint]:
+        return {self._name: lambda body: function(self._requests.decode(body))}
+
+
+ANNOUNCE = Frequent[Announcement, None]("index", "announce")
+RIVALS = Frequent[Rivals, list[int] | None]("index", "rivals")
+PROBE = Frequent[Probe, Found | None]("index", "probe")
+CROWD = Method[Probe, Found]("index", "crowd")
+RELAY = Method[tuple[int, list[Announcement]], None]("index", "relay")
+"""It comes with the sender's position."""
+POSITION = Method[None, int]("index", "position")
+REBUILD = Method[None, None]("index", "rebuild")
+OFFER = Method[str, list[Extent] | None]("index", "offer")
+READ = Method[tuple[str, Extent, int], bytes]("index", "read")

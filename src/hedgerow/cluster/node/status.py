@@ -10,6 +10,7 @@ import msgspec
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.link import Disconnected
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.indexing.protocol import POSITION
 from hedgerow.cluster.journal.homes import QUEUES
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.replicas.messages import (
@@ -124,10 +125,7 @@ class Survey:
         return await _answer(lambda: STATUS.call(self._peers, node, None)) if node.storage else None
 
     async def _position(self, node: Node) -> int | None:
-        answer = (
-            await _answer(lambda: self._peers.call(node, "index", "position", b"")) if node.index else None
-        )
-        return int(answer) if answer else None
+        return await _answer(lambda: POSITION.call(self._peers, node, None)) if node.index else None
 
 
 def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:

@@ -182,7 +182,8 @@ class Draft:
         if (number := await self.engine.homes.append(segment, self.fence)) is None:
             raise Stale
         self.engine.log.remember(number, segment)
-        met = await self.engine.index.overlapping(segment, claims, max(number - 1, self.target.manifest.last))
+        upto = max(number - 1, self.target.manifest.last)
+        met = await self.engine.index.overlapping(number, segment, claims, upto)
         return Staged(number, segment, await self.rivals(number, segment, np.array(met, np.int64)))
 
     async def rivals(self, number: int, segment: Segment, met: I64) -> I64:

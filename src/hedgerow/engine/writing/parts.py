@@ -66,7 +66,7 @@ async def store(engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes,
     part with chunks that belong to others is written again without them.
     """
     number, entry, written = await _write(engine, fence, token, chunks)
-    met = await engine.index.overlapping(entry, _claims(engine, chunks), number - 1)
+    met = await engine.index.overlapping(number, entry, _claims(engine, chunks), number - 1)
     if all(other >= number for other in met):
         return written
     found = written | await find(engine, chunks)

@@ -11,7 +11,7 @@
 #define SPILLING_TAGS 25 /* The room of the other two gives the next line. */
 #define SPILLS 0xFFFF
 #define TAG_BITS 16
-#define EXTRA_BITS 6
+#define EXTRA_BITS (DETAIL_BITS - TAG_BITS)
 #define ENTRIES_BYTES 60
 #define SPILL_WINDOW 256
 

@@ -14,6 +14,7 @@ typedef uint64_t u64;
 #define POSITION_BITS 16 /* These two are as in format/claims.py. */
 #define SLOT_BITS 5
 #define SLOTS (1 << SLOT_BITS)
+#define DETAIL_BITS 22 /* Of an id's detail, only these count. */
 #define ODD 0x9e3779b97f4a7c15
 #define LOOKAHEAD 24 /* The time goes on cache misses, so each loop asks for its memory this many steps early. */
 
@@ -49,10 +50,11 @@ static inline u64 load(const void *at) { u64 word; memcpy(&word, at, 8); return 
 static inline void store(void *at, u64 word) { memcpy(at, &word, 8); }
 
 /* Memory that grows, and needs no interpreter lock. */
-typedef struct { u8 *bytes; size_t used, room; } Buffer;
+typedef struct { u8 *bytes; size_t used, room, most; } Buffer; /* Unless `most` is 0, it stops growing soon after that. */
 
 /* Returns the buffer's end, with room for `more` bytes after it, or NULL. */
 static inline void *reserve(Buffer *buffer, size_t more) {
+    if (buffer->most && buffer->used > buffer->most) return errno = EOVERFLOW, NULL;
     if (buffer->used + more >= buffer->room) {
         size_t room = 2 * (buffer->used + more) + 4096;
         u8 *grown = realloc(buffer->bytes, room);
@@ -75,11 +77,14 @@ static inline u64 key_ahead(const Queries *queries, const Query *query, ptrdiff_
     return query[Py_MIN(steps, queries->end - query - 1)].key;
 }
 
+static inline int agree(int kind, u64 detail, u64 other) {
+    return kind == IDS ? !low_bits(detail ^ other, DETAIL_BITS) : (detail & other) != 0;
+}
+
 /* Puts a match at `out`, with its query's position in place of its key, and moves on if it is one. */
 static inline Claim *keep_match(Claim *out, Claim claim, const Query *query, int kind, u64 floor) {
-    *out = (Claim){query->position, claim.detail, claim.address};
-    int agrees = kind == IDS ? claim.detail == query->detail : (claim.detail & query->detail) != 0;
-    return out + ((claim.key == query->key) & agrees & (claim.address >= floor));
+    *out = (Claim){query->position, kind == IDS ? query->detail : claim.detail, claim.address};
+    return out + ((claim.key == query->key) & agree(kind, claim.detail, query->detail) & (claim.address >= floor));
 }
 
 typedef struct Table Table;
@@ -93,6 +98,14 @@ typedef struct {
     u32 slots;
     u64 floor; /* Claims with a lower address are ignored, because the link before has them. */
 } Source;
+
+/* The claims of one probe. */
+typedef struct {
+    const u8 *keys, *details;
+    ptrdiff_t key_step, detail_step;
+    size_t count;
+    int kind, skipped; /* The position of a source that need not be searched, or -1. */
+} Asked;
 
 /* table.c */
 Table *table_new(u32 capacity_bits);
@@ -108,8 +121,7 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found);
 int run_open(int file, u64 first, u64 last, u32 slots, Run **run);
 void run_close(Run *run);
 const Contents *contents_of(const Source *source);
-int chain_probe(const Source *sources, int count, const u64 *keys, const u64 *details, size_t asked, int kind,
-                Buffer *found, int *culprit);
+int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit);
 
 /* write.c. `dropped` has a byte for each segment, which is set if its claims are to be left out. */
 int run_write(const Source *sources, int count, const Py_buffer *dropped, u64 seed, int file, int paced, int *culprit);

@@ -1,4 +1,4 @@
-/* The Python face of tables and runs: see ../_native.pyi. Probing and writing release the interpreter lock. */
+/* The Python face of tables and runs: see ../_native.pyi. Whatever takes long releases the interpreter lock. */
 #include "run.h"
 #include <fcntl.h>
 #include <unistd.h>
@@ -45,19 +45,38 @@ static PyObject *clear(PyObject *self, PyObject *args) {
     Table *table;
     u32 slots;
     if (!PyArg_ParseTuple(args, "O&I", as_table, &table, &slots)) return NULL;
+    Py_BEGIN_ALLOW_THREADS
     table_clear(table, slots);
+    Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
+typedef struct { Py_buffer stored; int exact, are_new; Py_ssize_t added; } Arrival;
+
 static PyObject *add(PyObject *self, PyObject *args) {
     Table *table;
-    Py_buffer stored;
+    PyObject *list, *result = NULL;
     u32 segment;
-    int exact, are_new;
-    if (!PyArg_ParseTuple(args, "O&Iy*p", as_table, &table, &segment, &stored, &exact)) return NULL;
-    Py_ssize_t added = table_add(table, segment, exact ? IDS : VALUES, stored.buf, stored.len, &are_new);
-    PyBuffer_Release(&stored);
-    return added < 0 ? PyErr_Format(PyExc_ValueError, "the table is full") : Py_BuildValue("nN", added, PyBool_FromLong(are_new));
+    if (!PyArg_ParseTuple(args, "O&IO!", as_table, &table, &segment, &PyList_Type, &list)) return NULL;
+    Py_ssize_t count = PyList_GET_SIZE(list), parsed = 0, done = 0;
+    Arrival *all = PyMem_Calloc(count + 1, sizeof(Arrival));
+    if (!all) return PyErr_NoMemory();
+    while (parsed < count && PyArg_ParseTuple(PyList_GET_ITEM(list, parsed), "y*p", &all[parsed].stored, &all[parsed].exact)) parsed++;
+    if (parsed == count) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Arrival *it = all; done < count; it++, done++)
+            if ((it->added = table_add(table, segment + done, it->exact ? IDS : VALUES, it->stored.buf, it->stored.len, &it->are_new)) < 0) break;
+        Py_END_ALLOW_THREADS
+        result = done == count ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "the table is full");
+    }
+    for (Py_ssize_t i = 0; result && i < count; i++) {
+        PyObject *outcome = Py_BuildValue("nN", all[i].added, PyBool_FromLong(all[i].are_new));
+        if (outcome) PyList_SET_ITEM(result, i, outcome);
+        else Py_CLEAR(result);
+    }
+    while (parsed) PyBuffer_Release(&all[--parsed].stored);
+    PyMem_Free(all);
+    return result;
 }
 
 static PyObject *open_run(PyObject *self, PyObject *args) {
@@ -92,29 +111,82 @@ static PyObject *write_run(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyObject *probe(PyObject *self, PyObject *args) {
-    PyObject *chain, *result = NULL;
-    Py_buffer keys, details;
-    int exact, outcome, culprit = 0;
-    if (!PyArg_ParseTuple(args, "O!y*y*p", &PyTuple_Type, &chain, &keys, &details, &exact)) return NULL;
-    Source *sources = parse_chain(chain);
-    if (sources) {
-        Buffer found = {0};
-        size_t count = PyTuple_GET_SIZE(chain), asked = Py_MIN(keys.len, details.len) / 8;
-        Py_BEGIN_ALLOW_THREADS
-        outcome = chain_probe(sources, count, keys.buf, details.buf, asked, exact ? IDS : VALUES, &found, &culprit);
-        Py_END_ALLOW_THREADS
-        if (succeeded(outcome, culprit)) result = PyBytes_FromStringAndSize((char *)found.bytes, found.used);
-        free(found.bytes);
-        PyMem_Free(sources);
+#define SEEN_NUMBERS 256
+#define LEAST_CELLS 1024 /* A smaller search may have as many matches as one of this size. */
+
+typedef struct { Py_buffer keys, details; Asked asked; int wants_numbers, is_crowded; u64 crowd; Buffer found; } Search;
+
+static int as_words(PyObject *array, Py_buffer *view) {
+    if (PyObject_GetBuffer(array, view, PyBUF_STRIDES) < 0) return 0;
+    if (view->ndim == 1 && view->itemsize == 8) return 1;
+    PyErr_Format(PyExc_ValueError, "claims are lists of 64-bit words");
+    return 0;
+}
+
+static int parse_search(PyObject *tuple, Search *it) {
+    int exact, skipped;
+    if (!PyArg_ParseTuple(tuple, "O&O&pipK", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers, &it->crowd))
+        return 0;
+    it->asked = (Asked){it->keys.buf, it->details.buf, it->keys.strides[0], it->details.strides[0],
+                        Py_MIN(it->keys.shape[0], it->details.shape[0]), exact ? IDS : VALUES, skipped};
+    return 1;
+}
+
+static size_t cells_in(const Asked *asked) {
+    size_t cells = asked->kind == IDS ? asked->count : 0;
+    for (size_t i = 0; asked->kind == VALUES && i < asked->count; i++) cells += __builtin_popcountll(load(asked->details + i * asked->detail_step));
+    return cells;
+}
+
+/* Leaves the numbers of the matches' segments in their place, with few repeats. */
+static void keep_numbers(Buffer *found) {
+    u64 seen[SEEN_NUMBERS] = {0};
+    size_t kept = 0;
+    for (size_t at = 0; at < found->used; at += sizeof(Claim)) {
+        u64 number = load(found->bytes + at + offsetof(Claim, address)) >> POSITION_BITS;
+        if (seen[number % SEEN_NUMBERS] != number) store(found->bytes + 8 * kept++, seen[number % SEEN_NUMBERS] = number);
     }
-    PyBuffer_Release(&keys); PyBuffer_Release(&details);
+    found->used = 8 * kept;
+}
+
+static int run_search(const Source *sources, int count, Search *it, int *culprit) {
+    it->found.most = it->crowd * Py_MAX(LEAST_CELLS, cells_in(&it->asked)) * sizeof(Claim);
+    int outcome = chain_probe(sources, count, &it->asked, &it->found, culprit);
+    it->is_crowded = outcome == FAILED && errno == EOVERFLOW;
+    if (outcome == DONE && it->wants_numbers) keep_numbers(&it->found);
+    return it->is_crowded ? DONE : outcome;
+}
+
+static PyObject *search(PyObject *self, PyObject *args) {
+    PyObject *chain, *list, *result = NULL;
+    int outcome = DONE, culprit = 0;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyTuple_Type, &chain, &PyList_Type, &list)) return NULL;
+    Py_ssize_t count = PyList_GET_SIZE(list), parsed = 0, source_count = PyTuple_GET_SIZE(chain);
+    Source *sources = parse_chain(chain);
+    Search *all = sources ? PyMem_Calloc(count + 1, sizeof(Search)) : NULL;
+    if (!all) return sources ? (PyMem_Free(sources), PyErr_NoMemory()) : NULL;
+    while (parsed < count && parse_search(PyList_GET_ITEM(list, parsed), all + parsed)) parsed++;
+    if (parsed == count) {
+        Py_BEGIN_ALLOW_THREADS
+        for (Py_ssize_t i = 0; outcome == DONE && i < count; i++) outcome = run_search(sources, source_count, all + i, &culprit);
+        Py_END_ALLOW_THREADS
+        if (succeeded(outcome, culprit)) result = PyList_New(count);
+    }
+    for (Py_ssize_t i = 0; i < count; i++) {
+        Search *it = all + i;
+        PyObject *answer = !result ? NULL : it->is_crowded ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize((char *)it->found.bytes, it->found.used);
+        if (answer) PyList_SET_ITEM(result, i, answer);
+        else Py_CLEAR(result);
+        free(it->found.bytes);
+        PyBuffer_Release(&it->keys); PyBuffer_Release(&it->details);
+    }
+    PyMem_Free(all); PyMem_Free(sources);
     return result;
 }
 
 static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear", clear, METH_VARARGS},
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
-                                {"write", write_run, METH_VARARGS},     {"probe", probe, METH_VARARGS}, {NULL}};
+                                {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

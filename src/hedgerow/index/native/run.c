@@ -78,13 +78,17 @@ void read_ahead(const Run *run, u64 offset, u64 bytes) {
 }
 
 /* Queries in the rough order of their keys go through each file once, so they share address translations. */
-static void sort_queries(const u64 *keys, const u64 *details, size_t count, Query *sorted, size_t slot_starts[SLOTS + 1]) {
+static void sort_queries(const Asked *asked, Query *sorted, size_t slot_starts[SLOTS + 1]) {
+    size_t count = asked->count;
     u64 bits = Py_MAX(SLOT_BITS, Py_MIN(MOST_SORTED_BITS, bit_length(count / 4)));
     size_t starts[1 << MOST_SORTED_BITS];
     memset(starts, 0, sizeof *starts << bits);
-    for (size_t i = 0; i < count; i++) starts[turned(keys[i]) >> (64 - bits)]++;
+    for (size_t i = 0; i < count; i++) starts[turned(load(asked->keys + i * asked->key_step)) >> (64 - bits)]++;
     for (size_t i = 1; i < 1ULL << bits; i++) starts[i] += starts[i - 1];
-    for (size_t i = 0; i < count; i++) sorted[--starts[turned(keys[i]) >> (64 - bits)]] = (Query){turned(keys[i]), details[i], i};
+    for (size_t i = 0; i < count; i++) {
+        u64 key = turned(load(asked->keys + i * asked->key_step));
+        sorted[--starts[key >> (64 - bits)]] = (Query){key, load(asked->details + i * asked->detail_step), i};
+    }
     for (u64 slot = 0; slot < SLOTS; slot++) slot_starts[slot] = starts[slot << (bits - SLOT_BITS)];
     slot_starts[SLOTS] = count;
 }
@@ -104,15 +108,17 @@ static int source_probe(const Source *source, const Query *sorted, const size_t 
     return outcome;
 }
 
-int chain_probe(const Source *sources, int count, const u64 *keys, const u64 *details, size_t asked, int kind,
-                Buffer *found, int *culprit) {
-    Query *sorted = malloc((asked + 1) * sizeof(Query));
+int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit) {
+    Query *sorted = malloc((asked->count + 1) * sizeof(Query));
     if (!sorted) return FAILED;
     size_t starts[SLOTS + 1];
-    sort_queries(keys, details, asked, sorted, starts);
+    sort_queries(asked, sorted, starts);
     Probe probe = {found};
     int outcome = DONE;
-    for (int i = 0; outcome == DONE && i < count; i++) outcome = source_probe(sources + (*culprit = i), sorted, starts, kind, &probe);
+    for (int i = 0; outcome == DONE && i < count; i++)
+        if (i != asked->skipped) outcome = source_probe(sources + (*culprit = i), sorted, starts, asked->kind, &probe);
+    int error = errno;
     free(sorted); free(probe.passes.bytes); free(probe.spills.bytes);
+    errno = error;
     return outcome;
 }

@@ -76,8 +76,8 @@ void table_clear(Table *table, u32 slots) {
 const Contents *table_contents(const Table *table) { return &table->contents; }
 u32 table_part_bits(const Table *table) { return table->part_bits; }
 
-static int has_key(const Table *table, u32 link, u64 key) {
-    while (link && table->cells[link].key != key) link = table->cells[link].older;
+static int has_match(const Table *table, int kind, u32 link, u64 key, u64 detail) {
+    while (link && !(table->cells[link].key == key && agree(kind, table->cells[link].detail, detail))) link = table->cells[link].older;
     return link != 0;
 }
 
@@ -86,14 +86,15 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
     const Stored *claims = (const Stored *)stored;
     size_t count = bytes / sizeof(Stored), added = 0;
     if (segment >> (32 - POSITION_BITS) || table->count + count > table->capacity) return -1;
-    int is_new = kind == IDS;
+    int is_new = 1;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
         __builtin_prefetch(head_of(table, kind, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
         u64 key = turned(claims[i].key), *head = head_of(table, kind, key);
         if (!(slots >> slot_of(key) & 1)) continue;
         u64 filter = filter_of(key);
-        if (is_new && !(filter & ~*head)) is_new = !has_key(table, *head & LINK_MASK, key);
+        if (is_new && !(filter & ~*head) && (kind == IDS || head[1] & claims[i].detail))
+            is_new = !has_match(table, kind, *head & LINK_MASK, key, claims[i].detail);
         u32 at = next[key >> part_shift];
         if (at % BLOCK_CELLS == 0) {
             table->older_blocks[++table->blocks] = at ? at / BLOCK_CELLS - 1 : 0;
@@ -133,7 +134,7 @@ int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *clai
     return DONE;
 }
 
-/* A batch's chains are walked in step, so that their cache misses overlap. */
+/* A batch's chains are walked in step, so that their cache misses overlap. The table may have grown past the source. */
 int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     const Table *table = source->table;
     struct { const Query *query; u32 link; } walks[BATCH];
@@ -153,7 +154,9 @@ int table_probe(const Source *source, const Queries *queries, Buffer *found) {
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
                 const Cell *cell = table->cells + walks[i].link;
-                out = keep_match(out, claim_of(source, cell), walks[i].query, queries->kind, source->floor);
+                Claim claim = claim_of(source, cell);
+                if (claim.address >> POSITION_BITS <= source->last)
+                    out = keep_match(out, claim, walks[i].query, queries->kind, source->floor);
                 walks[left].query = walks[i].query;
                 __builtin_prefetch(table->cells + (walks[left].link = cell->older));
                 left += walks[left].link != 0;

@@ -1,0 +1,94 @@
+"""Where a shard's native work runs: on its loop while that is cheap, and otherwise in threads."""
+
+import asyncio
+import resource
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from time import monotonic
+from typing import Any, NamedTuple, TypeVar
+
+from hedgerow.index.chain import Search, Sources
+
+T = TypeVar("T")
+
+_INLINE_CLAIMS = 1 << 15
+"""Larger work goes to a thread. For smaller, that costs more than it frees, unless the loop is busy."""
+_INLINE_SHARE = 0.1
+_BURST_SECONDS = 0.02
+"""The loop of a lasting shard gives native work that share of any time this long."""
+_SLOW_SECONDS = 0.02
+_THREADED_SECONDS = 10
+"""After slow work that may have waited for the disk, all runs in threads for this long."""
+_SEARCH_THREADS = 4
+
+
+class _Waiting(NamedTuple):
+    sources: Sources
+    search: Search
+    answer: asyncio.Future[bytes | None]
+
+
+class Workshop:
+    def __init__(self, is_lasting: bool) -> None:
+        self._is_lasting = is_lasting
+        self._threaded_until = 0.0
+        self._blocks_read = self._threads = 0
+        self._waiting: deque[_Waiting] = deque()
+        self._lane = asyncio.Lock()
+
+    async def run(self, claims: int, work: Callable[..., T], *args: Any) -> T:
+        return self._inline(work, *args) if self._is_cheap(claims) else await asyncio.to_thread(work, *args)
+
+    async def run_unbounded(self, work: Callable[..., T], *args: Any) -> T:
+        """Work whose cost nobody knows takes turns in one thread, so it holds up only its like."""
+        async with self._lane:
+            return await asyncio.to_thread(work, *args)
+
+    async def search(self, sources: Sources, search: Search) -> bytes | None:
+        """Those of one turn of the loop go to the threads together."""
+        if self._is_cheap(len(search.keys)):
+            return self._inline(sources.search, [search])[0]
+        loop = asyncio.get_running_loop()
+        if not self._waiting:
+            loop.call_soon(self._hand_out)
+        self._waiting.append(waiting := _Waiting(sources, search, loop.create_future()))
+        return await waiting.answer
+
+    def _is_cheap(self, claims: int) -> bool:
+        return claims <= _INLINE_CLAIMS and monotonic() >= self._threaded_until
+
+    def _inline(self, work: Callable[..., T], *args: Any) -> T:
+        began = monotonic()
+        result = work(*args)
+        seconds = monotonic() - began
+        if self._is_lasting:
+            self._threaded_until = max(self._threaded_until, began - _BURST_SECONDS) + seconds / _INLINE_SHARE
+        if seconds > _SLOW_SECONDS:
+            before, self._blocks_read = self._blocks_read, resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+            if self._blocks_read > before:
+                self._threaded_until = began + _THREADED_SECONDS
+        return result
+
+    def _hand_out(self) -> None:
+        while self._waiting and self._threads < _SEARCH_THREADS:
+            sources, batch, room = self._waiting[0].sources, [], _INLINE_CLAIMS
+            while self._waiting and self._waiting[0].sources is sources and room > 0:
+                batch.append(self._waiting.popleft())
+                room -= len(batch[-1].search.keys)
+            self._threads += 1
+            searches = [each.search for each in batch]
+            done = asyncio.get_running_loop().run_in_executor(None, sources.search, searches)
+            done.add_done_callback(partial(self._answer, batch))
+
+    def _answer(self, batch: list[_Waiting], done: asyncio.Future[list[bytes | None]]) -> None:
+        self._threads -= 1
+        failure = done.exception()
+        for at, (*_, answer) in enumerate(batch):
+            if answer.done():
+                continue
+            if failure:
+                answer.set_exception(failure)
+            else:
+                answer.set_result(done.result()[at])
+        self._hand_out()

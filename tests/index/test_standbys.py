@@ -1,0 +1,268 @@
+"""Of two rivals the later knows the earlier, whatever happens to the shards and to what is sent to them."""
+
+import asyncio
+import os
+import random
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from world import SimulatedLoop
+
+from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.errors import Unavailable
+from hedgerow.format import segment as segments
+from hedgerow.format.claims import POSITION_BITS, claim_addresses, claim_ids, pack_claims, squeeze, unsqueeze
+from hedgerow.index import table
+from hedgerow.index.slots import ALL
+
+
+class Network:
+    """The log, the shards, and the links to them."""
+
+    def __init__(self, folder, seed, zones):
+        self.folder, self.random = folder, random.Random(seed)
+        self.cluster = self.cluster_of(zones)
+        self.log, self.packed, self.cells = [], {}, []
+        self.servers, self.following, self.delays = {}, {}, {}
+        self.sent, self.fetches, self.loss, self.slowest = Counter(), 0, 0.0, 0.0
+        self.arrivals = Counter()
+
+    def cluster_of(self, zones):
+        nodes = [
+            SimpleNamespace(name=f"{zone}{at}", zone=zone, index=True, data=self.folder / f"{zone}{at}")
+            for zone, size in zip("abc", zones, strict=False)
+            for at in range(size)
+        ]
+        return SimpleNamespace(nodes=nodes, zones=lambda: "abc"[: len(zones)])
+
+    def boot(self, *names):
+        for node in self.cluster.nodes:
+            if node.name in names or not names:
+                self.kill(node.name)
+                self.servers[node.name] = server = ShardServer(self.cluster, node, self, "0" * 16, "it", self)
+                self.following[node.name] = asyncio.create_task(server.follow())
+
+    def kill(self, name):
+        if self.servers.pop(name, None):
+            self.following[name].cancel()
+
+    def front(self):
+        return ClusterIndex(self.cluster, self, "it")
+
+    # As `Peers`.
+
+    async def travel(self, node):
+        """Messages to one node keep their order."""
+        now = asyncio.get_running_loop().time()
+        due = max(now + self.random.uniform(0.001, 0.003), self.arrivals[node.name] + 1e-6)
+        self.arrivals[node.name] = due
+        await asyncio.sleep(due - now + self.delays.get(node.name, 0))
+        if node.name not in self.servers:
+            raise Unavailable("it is down")
+        return self.servers[node.name]
+
+    async def call(self, node, role, method, body):
+        self.sent[method] += 1
+        return await (await self.travel(node)).handlers()[method](body)
+
+    def start(self, *args):
+        return asyncio.create_task(self.call(*args))
+
+    def tell(self, node, role, method, body):
+        async def deliver():
+            (await self.travel(node)).hints()[method](body)
+
+        self.sent[method] += 1
+        if self.random.random() >= self.loss:
+            asyncio.create_task(deliver()).add_done_callback(
+                lambda task: task.cancelled() or task.exception()
+            )
+
+    def is_suspect(self, node, role):
+        return node.name not in self.servers
+
+    def healthy_first(self, nodes, role):
+        return sorted(nodes, key=lambda node: self.is_suspect(node, role))
+
+    # As `Log`.
+
+    async def read(self, first, count):
+        await asyncio.sleep(0.002)
+        return self.log[first - 1 :][:count]
+
+    async def follow(self, first, upto):
+        return await self.read(first, 512)
+
+    async def packed_claims(self, segment, slots):
+        self.fetches += 1
+        await asyncio.sleep(0.01)
+        span = segment.claims_span(slots)
+        return self.packed[segment.object][span.offset : span.offset + span.length]
+
+    async def collected(self, first, last):
+        return b""
+
+    async def write(self, front, cells=None, dies=False):
+        cells = cells or self.random.sample(range(20_000), self.random.choice([1, 40, 40]))
+        is_import = len(cells) > 40 or self.random.random() < 0.5
+        ids = pa.array(map(str, cells))
+        claims = claim_ids(bytes(16), ids) if is_import else claim_addresses("p", np.sort(cells))
+        segment, _, packed = segments.encode(1, "", None if is_import else "p", ("id",), {"id": ids}, claims)
+        front.announce(segment, packed)
+        await asyncio.sleep(self.random.uniform(0.01, 0.05))
+        ours = {(is_import, cell) for cell in cells}
+        rivals = [number for number, theirs in enumerate(self.cells, 1) if ours & theirs]
+        self.packed[segment.object] = packed
+        self.log.append(segment)
+        self.cells.append(ours)
+        number, clock = len(self.log), asyncio.get_running_loop().time
+        if not dies:
+            began = clock()
+            met = await front.overlapping(number, segment, claims, number - 1)
+            self.slowest = max(self.slowest, clock() - began)
+            assert [each for each in met if each < number] == rivals
+        return number, claims
+
+    async def work(self, fronts, writes=15, deaths=0.0):
+        async def worker(front):
+            for _ in range(writes):
+                number, claims = await self.write(front, dies=self.random.random() < deaths)
+                if self.random.random() < 0.3:
+                    found = (await front.probe(claims, number)).spread()
+                    own = found.take(found.numbers() == number)
+                    addresses = own.addresses[np.argsort(own.queries)] - (number << POSITION_BITS)
+                    assert addresses.tolist() == claims.positions().tolist()
+
+        await asyncio.gather(*map(worker, fronts * 3))
+
+
+@pytest.fixture
+def simulate(tmp_path, monkeypatch):
+    monkeypatch.setattr(table, "FULL_CLAIMS", 256)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+
+    def run(story, seed=0, zones=(2, 2)):
+        async def main():
+            network = Network(tmp_path, seed, zones)
+            network.boot()
+            await asyncio.sleep(3)
+            await story(network)
+            for name in list(network.servers):
+                network.kill(name)
+
+        with asyncio.Runner(loop_factory=SimulatedLoop) as runner:
+            runner.run(main())
+
+    return run
+
+
+@pytest.mark.parametrize("zones", [(1, 1), (2, 2, 2), (3, 2)])
+def test_a_write_tells_and_asks_one_copy_and_nothing_is_fetched(simulate, zones):
+    async def story(network):
+        await network.work([network.front(), network.front()])
+        await asyncio.sleep(1)
+        assert network.fetches == 0
+        assert network.sent["announce"] == network.sent["rivals"] <= 90 * len(network.front()._parts)
+        assert {server._shard.position for server in network.servers.values()} == {90}
+
+    simulate(story, zones=zones)
+
+
+def test_lost_announcements_are_sent_again_and_not_fetched(simulate):
+    async def story(network):
+        network.loss = 0.3
+        await network.work([network.front()])
+        assert network.fetches == 0
+        assert network.slowest < 0.1
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("delay", [None, 0.5, 30], ids=["killed", "slowed", "paused"])
+def test_a_standby_takes_over_within_a_second_and_gives_way_again(simulate, delay):
+    async def story(network):
+        fronts = [network.front(), network.front()]
+        working = asyncio.create_task(network.work(fronts, 30))
+        await asyncio.sleep(0.3)
+        network.kill("a0") if delay is None else network.delays.update(a0=delay)
+        await working
+        assert network.slowest < 1
+        network.delays.clear()
+        network.boot("a0")
+        for _ in range(2):
+            await asyncio.sleep(4)
+            await network.work(fronts, 5)
+        assert all(front._holders.in_order(front._parts[0])[0].name == "a0" for front in fronts)
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_faults_hide_no_rival(simulate, seed):
+    async def story(network):
+        network.loss = 0.1
+        working = asyncio.create_task(network.work([network.front(), network.front()], 25, deaths=0.05))
+        while not working.done():
+            name = network.random.choice(list(network.servers))
+            network.delays[name] = network.random.choice([0, 0.2, 0.5, 3])
+            if network.random.random() < 0.4:
+                network.kill(name)
+            await asyncio.sleep(network.random.random())
+            network.delays.clear()
+            if name not in network.servers:
+                network.boot(name)
+        await working
+
+    simulate(story, seed, [(1, 1), (3, 2), (2, 2, 1)][seed % 3])
+
+
+def test_fronts_with_the_old_cluster_file_are_served_while_a_machine_is_added(simulate):
+    async def story(network):
+        old = network.front()
+        await network.work([old], 5)
+        network.cluster = network.cluster_of((3, 2))
+        for name in "a2", "b0", "a0", "b1", "a1":
+            network.boot(name)
+            await network.work([old, network.front()], 4)
+
+    simulate(story)
+
+
+def test_a_crowd_is_left_to_the_standbys_and_listed_only_where_it_matters(simulate):
+    async def story(network):
+        front = network.front()
+        for cut in [*range(20), 3, 19]:  # The last two are twins of earlier ones.
+            number, claims = await network.write(front, list(range(cut, cut + 3000)))
+        assert network.sent["crowd"]
+
+        async def matter(numbers):
+            return np.isin(numbers, [7, 21])
+
+        whole, thinned = await front.probe(claims, number), await front.probe(claims, number, matter)
+        assert whole.segments().tolist() == thinned.segments().tolist() == list(range(1, 23))
+        assert set(thinned.numbers().tolist()) == {4, 7}
+        for each in 7, 21:
+            ours, theirs = (
+                sorted(zip(it.queries[it.numbers() == each], it.addresses[it.numbers() == each], strict=True))
+                for it in (whole.spread(), thinned.spread())
+            )
+            assert ours == theirs != []
+
+    simulate(story)
+
+
+@pytest.mark.parametrize("slots", [ALL, 0x00F0000F, 0])
+def test_squeezed_values_come_back_whole_or_are_refused(slots):
+    addresses = np.unique(np.append(np.random.default_rng(0).integers(0, 1 << 33, 5000), np.arange(300)))
+    packed = pack_claims(claim_addresses("p", addresses))[0]
+    stored = np.frombuffer(packed, segments.CLAIM)
+    own = stored[slots >> stored["key"] % 32 & 1 == 1]
+    squeezed = squeeze("p", packed, slots)
+    assert unsqueeze("p", squeezed, len(own)) == own.tobytes()
+    assert len(squeezed) <= 6.5 * len(own)
+    for data, count in (squeezed[:-1], len(own) or 1), (squeezed + b"\0", len(own)), (squeezed, len(own) + 1):
+        with pytest.raises(ValueError, match="malformed"):
+            unsqueeze("p", data, count)
