@@ -61,6 +61,7 @@ class Story:
     async def start(self):
         process = await self.world.start(is_home=True)
         process.engine.commits.packs.move_seconds = self.random.choice([None, 0.01, 2])
+        process.engine.recall.seconds = self.random.choice([0, 2, 1000])
         collector = Collector(process.engine, round_seconds=self.random.choice([0.3, 1, 4]))
         self.tasks.append(asyncio.create_task(collector.run(wanted=lambda: self.running and process.alive)))
         return process

@@ -227,9 +227,14 @@ class _AnyHome:
 
     def __init__(self, world, local):
         self.append = partial(self._call, "append")
-        self.land = partial(self._call, "land")
         self._world = world
         self._local = local
+
+    async def land(self, proposal):
+        """A process that guesses lands on its own branches itself, as a front does."""
+        if self._local.queues._recall.seconds and not (proposal.ref.shared or proposal.source):
+            return await self._local.land(proposal)
+        return await self._call("land", proposal)
 
     async def _call(self, method, *args):
         with suppress(Unavailable):

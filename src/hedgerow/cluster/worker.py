@@ -36,6 +36,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.recall import RECALL_SECONDS
 from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.graph.packs import MOVE_SECONDS
 from hedgerow.engine.identity import Identity, open_store, stamp
@@ -63,6 +64,7 @@ async def run_front(
     engine = await open_engine(cluster, me, peers, refs, watcher, cache_bytes, front.refuse)
     engine.answers.board = ClusterBoard(cluster, peers)
     engine.commits.packs.move_seconds = MOVE_SECONDS
+    engine.recall.seconds = RECALL_SECONDS
     front.start(engine)
 
 

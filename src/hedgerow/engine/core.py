@@ -14,6 +14,7 @@ from hedgerow.engine.coordination.answers import Answers, MemoryBoard
 from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.lookups import Lookups
+from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.data.segment_log import Fence, Log, Sequencer, Upstream
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
@@ -47,10 +48,10 @@ class Homes(Protocol):
 class LocalHomes:
     """The homes of this process."""
 
-    def __init__(self, refs: BoundRefs, commits: Commits) -> None:
+    def __init__(self, refs: BoundRefs, commits: Commits, recall: Recall | None = None) -> None:
         self.incarnation = refs.name
         self.sequencer = Sequencer(refs)
-        self.queues = Queues(refs, commits)
+        self.queues = Queues(refs, commits, recall or Recall())
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
         return await self.sequencer.append(segment, fence)
@@ -85,6 +86,7 @@ class Engine:
     now: Callable[[], Awaitable[datetime]] = _own_clock
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
     turns: Turns = field(default_factory=Turns)
+    recall: Recall = field(default_factory=Recall)
     lookups: Lookups = field(default_factory=Lookups)
     uptime: Callable[[], Awaitable[float]] | None = None
     """`OnDisk.uptime`, if the refs have it."""
@@ -113,7 +115,7 @@ class Engine:
             index(identity, log),
             commits,
             segments,
-            homes(LocalHomes(refs, commits)),
+            homes(LocalHomes(refs, commits, recall := Recall())),
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
             SortedTables(objects, cache_bytes // 16),
@@ -121,6 +123,7 @@ class Engine:
             Answers(MemoryBoard(0), cache_bytes // 32),
             role=identity.role,
             uptime=uptime,
+            recall=recall,
         )
 
     async def read(
@@ -157,7 +160,8 @@ class Engine:
                     stored = [archived.get(key, value) for key, value in zip(settled, stored, strict=True)]
         finally:
             abandon(early)
-        return epoch, Fence(epoch.number, current.revision), found[: len(keys)], stored
+        self.recall.saw_epoch(fence := Fence(epoch.number, current.revision), epoch.archived)
+        return epoch, fence, found[: len(keys)], stored
 
     async def read_settled(self, keys: list[str]) -> list[bytes | None]:
         found: list[bytes | None] = []

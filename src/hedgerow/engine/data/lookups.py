@@ -21,9 +21,13 @@ class Lookups:
 
     def start(self, read: Read, key: str, upto: int) -> asyncio.Future[bytes | None]:
         """A settled key never changes, so it does no harm to look further than was asked."""
+        found: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
+        if not upto:
+            found.set_result(None)
+            return found
         if not self._gathered:
             spawn(self._look(read))
-        self._gathered.append((key, found := asyncio.get_running_loop().create_future()))
+        self._gathered.append((key, found))
         self._upto = max(self._upto, upto)
         return found
 

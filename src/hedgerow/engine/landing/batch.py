@@ -54,6 +54,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """The key that its operation renews for as long as it runs."""
     reign: int = 0
     """As in `Attempt`."""
+    guesses: dict[str, int] = {}
+    """The keys of the refs that its planner did not read, with the revisions that they must have."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +70,7 @@ class Batch:
 
 async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Proposal]) -> Batch | None:
     """The batch of those proposals that are right on this head, if any are. Nothing is stored yet."""
-    accepted, chain, nodes = await _chain(commits, ref, proposals)
+    accepted, chain, nodes = await _chain(commits, ref, _agreeing(proposals, revision))
     if not accepted:
         return None
     epoch = max(epoch_of(ref.head), *(proposal.fence.epoch for proposal in accepted))
@@ -82,13 +84,17 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
     return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)))
 
 
-async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, int], dict[str, bytes]]:
+async def stage(
+    commits: Commits, refs: Refs, batch: Batch, is_first_try: bool
+) -> tuple[dict[str, int], dict[str, bytes]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
     merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
-    guards, changes = await merge_records.stage(refs, batch.moved.line, merges)
+    are_new = is_first_try and all(proposal.guesses for proposal in batch.proposals)
+    guards, changes = await merge_records.stage(refs, batch.moved.line, merges, are_new)
     changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)
     for proposal in batch.proposals:
         commit = batch.commits[id(proposal)]
+        guards |= proposal.guesses
         guards[records.OP + proposal.op_id] = 0
         changes[records.OP + proposal.op_id] = encode(
             OpRecord(proposal.request, commit, list(proposal.segments))
@@ -97,6 +103,18 @@ async def stage(commits: Commits, refs: Refs, batch: Batch) -> tuple[dict[str, i
     guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
     changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
     return guards, changes
+
+
+def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
+    """Those whose guesses one transaction can check. One that has guessed the branch itself must come first."""
+    own = records.REF + proposals[0].name
+    guessed = {own: revision}
+    agreeing: list[Proposal] = []
+    for p in proposals:
+        if all(guessed.setdefault(key, at) == at for key, at in p.guesses.items()):
+            agreeing.append(p)
+            guessed[own] = -1
+    return agreeing
 
 
 async def _chain(

@@ -26,16 +26,20 @@ def joined(*merged: MergeRecord) -> Holders:
 
 
 async def stage(
-    refs: Refs, holder: str, merges: Iterable[tuple[dict[str, int], int]]
+    refs: Refs, holder: str, merges: Iterable[tuple[dict[str, int], int]], are_new: bool
 ) -> tuple[dict[str, int], dict[str, bytes]]:
-    """The guards and changes that record merges into `holder`. Each gives the depths that it takes in, and its own."""
+    """The guards and changes that record merges into `holder`. Each gives the depths that it takes in, and its own.
+
+    With `are_new` it guesses that no line was merged before, and the guards fail if one was.
+    """
     new: dict[str, list[Holders]] = {}
     for taken, at in merges:
         for line, depth in taken.items():
             new.setdefault(records.MERGED + line, []).append({holder: (depth, at)})
     guards, changes = {}, {}
     # A stale read fails its guard, or shows a merge that was recorded.
-    for key, entry in zip(new, await refs.get(*new, REIGN) if new else [], strict=False):
+    entries = await refs.get(*new, REIGN) if new and not are_new else [None] * len(new)
+    for key, entry in zip(new, entries, strict=False):
         before = stored(entry)
         if (after := joined(before, *new[key])) != before:
             guards[key], changes[key] = entry.revision if entry else 0, encode(after)

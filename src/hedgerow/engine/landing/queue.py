@@ -5,13 +5,14 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from hedgerow.api.outcomes import Commit
+from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing.batch import Batch, Proposal, build, stage
 from hedgerow.engine.landing.reservation import Reservations
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Ref, ref_in
-from hedgerow.storage.refs import REIGN, Refs
+from hedgerow.storage.refs import REIGN, Refs, satisfies
 from hedgerow.util.tasks import Cache, spawn
 
 MAX_WAITING = 8192
@@ -49,9 +50,10 @@ class _Queue:
 
 
 class Queues:
-    def __init__(self, refs: Refs, commits: Commits) -> None:
+    def __init__(self, refs: Refs, commits: Commits, recall: Recall) -> None:
         self._refs = refs
         self._commits = commits
+        self._recall = recall
         self._queues: dict[str, _Queue] = {}
         self._heads: Cache[tuple[Ref, int]] = Cache(4096)
 
@@ -100,18 +102,23 @@ class Queues:
         """Try until the batch lands, or none of it is right any more."""
         known = [(proposal.ref, proposal.revision) for proposal in proposals]
         ref, revision = max([*known, self._heads.get(name) or known[0]], key=lambda head: head[1])
-        while batch := await build(self._commits, ref, revision, proposals):
-            guards, changes = await stage(self._commits, self._refs, batch)
+        is_first_try = True
+        while proposals and (batch := await build(self._commits, ref, revision, proposals)):
+            guards, changes = await stage(self._commits, self._refs, batch, is_first_try)
+            is_first_try = False
             if landed := await self._refs.commit({records.REF + name: revision, **guards}, changes):
                 self._heads.put(name, (batch.moved, landed), 1)
+                self._recall.wrote(name, changes[records.REF + name], landed, batch.moved.shared)
                 self._commits.packs.landed(batch.pack.name, batch.pack.data)
                 return batch
             # Something that a guard names has changed. Only the proposals that it concerns leave the batch.
             fence = min(proposal.fence for proposal in proposals)
             ops = [records.OP + proposal.op_id for proposal in proposals]
-            current, is_open, reign, *done = await self._refs.get(
-                records.REF + name, *fence.guard(), REIGN, *ops
+            guessed = [key for proposal in proposals for key in proposal.guesses]
+            current, is_open, reign, *rest = await self._refs.get(
+                records.REF + name, *fence.guard(), REIGN, *ops, *guessed
             )
+            done, entries = rest[: len(ops)], dict(zip(guessed, rest[len(ops) :], strict=True))
             if current is None or (found := ref_in(current)) is None:
                 break  # It is deleted or parked. The planners find out which.
             ref, revision = found, current.revision
@@ -121,5 +128,6 @@ class Queues:
                 if not record
                 and (is_open or p.fence != fence)
                 and (not p.reign or (reign and p.reign == reign.revision))
+                and all(satisfies(entries[key], at) for key, at in p.guesses.items())
             ]
         return None

@@ -1,5 +1,6 @@
 """Running an operation exactly once under its op id, however often it is submitted or restarted."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -13,6 +14,7 @@ from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.engine.coordination.joining import OpLease
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data.recall import Guess
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
@@ -30,7 +32,9 @@ from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
 from hedgerow.format.records import OpRecord, Ref, decode, encode, ref_in
+from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import REIGN, Entry, reign_guard
+from hedgerow.util.tasks import abandon
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
 _MAX_ATTEMPTS = 50
@@ -40,6 +44,10 @@ _MAX_MARGIN = 16
 
 class Stale(Exception):
     """What an attempt had read has changed. It published nothing, and must start again."""
+
+
+class Unread(Exception):
+    """An attempt cannot go on from a guess. It published nothing, and the refs must be read."""
 
 
 @dataclass(frozen=True)
@@ -58,7 +66,11 @@ class Intent:
 
 @dataclass(frozen=True)
 class Attempt:
-    """One try at an operation, with the refs as they were when it found its op id unused."""
+    """One try at an operation, with the refs as they were when it found its op id unused, or as it guesses them.
+
+    An attempt on a guess answers only with what it has published under `confirmation`. Its transaction then finds
+    the refs as guessed and no op record, while the fence holds. So a record could be only where `archived` looked.
+    """
 
     engine: Engine
     intent: Intent
@@ -70,6 +82,8 @@ class Attempt:
     """The key of the operation's lease."""
     reign: int = 0
     """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
+    archived: asyncio.Future[bytes | None] | None = None
+    """For a guess, the op record in the archive."""
     started: float = field(default_factory=lambda: time.monotonic())
 
     @property
@@ -81,6 +95,22 @@ class Attempt:
         """Time for another try. That one also has all that overtook this one to compare, so the margin grows."""
         margin = min(1 << self.earlier, _MAX_MARGIN)
         return _LEAST_RESERVE_SECONDS + margin * (time.monotonic() - self.started) if self.is_retry else 0
+
+    @property
+    def is_guess(self) -> bool:
+        return self.archived is not None
+
+    def may_plan_on(self, name: str) -> bool:
+        """Only the first of the guessed refs is likely to be current."""
+        return not self.is_guess or name == next(iter(self.entries))
+
+    async def confirmation(self, but: str | None = None) -> dict[str, int]:
+        """The guards under which a guess is as good as a read."""
+        if self.archived is None:
+            return {}
+        if await self.archived is not None:
+            raise Unread
+        return {records.REF + name: self.ref(name)[1] for name in self.entries if name != but}
 
     def ref(self, name: str) -> tuple[Ref | None, int]:
         """A ref, and the revision that guards it."""
@@ -101,9 +131,15 @@ class Attempt:
         """Record the outcome under the op id, atomically with these changes."""
         key = records.OP + self.intent.op_id
         record = encode(OpRecord(self.intent.request, outcome))
-        guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), key: 0}
-        if not await self.engine.refs.commit(guards, {**changes, key: record}):
+        confirmation = await self.confirmation()
+        if any(guards.get(guarded, revision) != revision for guarded, revision in confirmation.items()):
+            raise Unread
+        guards = {**guards, **confirmation, **self.fence.guard(), **reign_guard(self.reign), key: 0}
+        if not (revision := await self.engine.refs.commit(guards, {**changes, key: record})):
             raise Stale
+        for name in self.entries:
+            if records.REF + name in changes:
+                self.engine.recall.wrote(name, changes[records.REF + name], revision)
         return outcome
 
 
@@ -130,6 +166,15 @@ async def _attempts(
 ) -> Outcome:
     async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
         earlier = 0
+        if (guess := engine.recall.guess(intent.op_id, names)) and not intent.is_failover:
+            await op_lease.before_attempt(guess.fence.epoch, None)
+            lease.cover(guess.fence.epoch)
+            try:
+                return await _attempt_on(guess, engine, intent, lease.key, work)
+            except Stale:
+                earlier = 1
+            except Unread:
+                pass
         while earlier < _MAX_ATTEMPTS:
             others = (
                 [op_lease.key] if earlier else [op_lease.key, REIGN, *(records.HEAD_PACK + n for n in names)]
@@ -137,6 +182,7 @@ async def _attempts(
             fence, found, (leased, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
+            engine.recall.saw(found)
             if stored is not None:
                 record = decode(stored, type=OpRecord)
                 if record.request not in (intent.request, intent.former_request):
@@ -147,8 +193,7 @@ async def _attempts(
                     engine.commits.offer(ref.head, brought.value)
             reign = quick[0].revision if quick and quick[0] else 0
             try:
-                target = ref_in(found.get(intent.permit.target or ""))
-                intent.permit.require(bool(target and target.protected))
+                _require_permit(intent, found)
                 if not await op_lease.before_attempt(fence.epoch, leased):
                     continue
                 lease.cover(fence.epoch)
@@ -165,6 +210,25 @@ async def _attempts(
                     raise
             earlier += 1
     raise Unavailable(f"other writers overtook the operation {_MAX_ATTEMPTS} times")
+
+
+async def _attempt_on(
+    guess: Guess, engine: Engine, intent: Intent, lease: str, work: Callable[[Attempt], Awaitable[Outcome]]
+) -> Outcome:
+    """No refusal rests on a guess."""
+    archived = engine.lookups.start(engine.read_archive, records.OP + intent.op_id, guess.archived)
+    try:
+        _require_permit(intent, guess.entries)
+        return await work(Attempt(engine, intent, guess.fence, guess.entries, 0, lease, archived=archived))
+    except (*_FINAL_REFUSALS, InvalidInput, Unauthorized, Absent):
+        raise Unread from None
+    finally:
+        abandon([archived])
+
+
+def _require_permit(intent: Intent, entries: Mapping[str, Entry | None]) -> None:
+    target = ref_in(entries.get(intent.permit.target or ""))
+    intent.permit.require(bool(target and target.protected))
 
 
 async def resolve(engine: Engine, name: str) -> Pointer:

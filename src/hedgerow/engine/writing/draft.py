@@ -25,7 +25,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
-from hedgerow.engine.operations.operation import Attempt, Stale
+from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
 from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
@@ -114,6 +114,8 @@ class Draft:
 
     @classmethod
     async def begin(cls, attempt: Attempt, branch: str, fence: Fence | None = None) -> "Draft":
+        if not attempt.may_plan_on(branch):
+            raise Unread
         ref, _ = attempt.branch(branch)
         return cls(attempt, branch, await attempt.engine.commits.version(ref.head), fence)
 
@@ -392,6 +394,8 @@ async def propose(
         reserve_seconds=attempt.reserve_seconds,
         lease=attempt.lease,
         reign=attempt.reign,
+        # A plan that was not made on this branch rests on its premises alone.
+        guesses=await attempt.confirmation(None if attempt.may_plan_on(branch) else branch),
     )
     if (commit := await attempt.engine.homes.land(proposal)) is None:
         raise Stale
