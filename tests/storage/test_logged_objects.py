@@ -307,3 +307,14 @@ def test_a_reader_follows_new_records_without_a_listing_and_past_a_torn_one(tmp_
     assert served(reader, later) == set(later)
     asyncio.run(writer.delete(list(stored)))
     assert not any(map(reader.get_cached, stored))
+
+
+@pytest.mark.parametrize("part", [slice(0, 1500), slice(-1500, None), slice(3000, 4500)])
+def test_records_are_found_when_their_hashes_are_bunched(tmp_path, part):
+    contents = sorted(noise(6000, 8), key=lambda data: object_name(1, data))
+    objects = LoggedObjects(tmp_path)
+    stored = store(objects, *contents[part])
+    store(objects, *contents[part][::7])
+    objects.list_names(1)
+    assert (tmp_path / "00000001" / "index").stat().st_size > 1500 * 32
+    assert LoggedObjects(tmp_path).holding(object_name(1, data) for data in contents) == set(stored)

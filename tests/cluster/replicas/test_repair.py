@@ -9,6 +9,7 @@ from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.settings import config
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import Absent, object_name
 
 
@@ -237,3 +238,17 @@ def test_the_last_machine_of_a_zone_cannot_retire_alone(tmp_path):
         config.parse(three, tmp_path)
     cluster = config.parse(three + '[[nodes]]\nhost = "d.test"\nzone = "c"\n', tmp_path)
     assert [node.retire for node in cluster.nodes] == [False, False, True, False]
+
+
+@with_rig
+async def test_an_emptied_node_stores_each_copy_once(rig, monkeypatch):
+    monkeypatch.setattr(feed, "PAGE_NAMES", 1000)
+    rig.describe("a b c")
+    stored = {object_name(1, data): data for data in (rig.random.randbytes(100) for _ in range(4000))}
+    for node in "bc":
+        disk = LoggedObjects(rig.folder / node / "objects")
+        await asyncio.gather(*(disk.put(name, data) for name, data in stored.items()))
+    await rig.start()
+    await rig.until("a", lambda status: status.whole)
+    sizes = {(rig.folder / node / "objects" / "00000001" / "log").stat().st_size for node in "abc"}
+    assert rig.held("a") == set(stored) and len(sizes) == 1

@@ -94,10 +94,11 @@ class Catalog:
         for group in np.split(offered, np.flatnonzero(np.diff(epochs_of(offered))) + 1):
             epoch = int(epochs_of(group)[0])
             unknown = _without(group, self.names(epoch))
-            here = np.array([self._disk.objects.holds(name) for name in unpack(unknown)], np.bool_)
-            self._add(epoch, unknown[here])
-            if not here.all():
-                lacking += set(unpack(unknown[~here])) - self._disk.deleted(epoch)
+            if names := unpack(unknown):
+                here = self._disk.objects.holding(names)
+                self._add(epoch, np.sort(pack(here)))
+                if len(here) < len(names):
+                    lacking += set(names) - here - self._disk.deleted(epoch)
         return lacking
 
     def _listed(self, epoch: int) -> Names:

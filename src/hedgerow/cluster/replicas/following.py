@@ -2,29 +2,24 @@
 
 import asyncio
 import logging
-import random
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from weakref import WeakValueDictionary
 
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import RECORD, Names
-from hedgerow.cluster.replicas.messages import (
-    FEED,
-    INSPECT,
-    FeedRequest,
-)
+from hedgerow.cluster.replicas.feed import RECORD, Names, pack
+from hedgerow.cluster.replicas.fetching import Fetcher
+from hedgerow.cluster.replicas.messages import FEED, FeedRequest
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
-from hedgerow.cluster.replicas.writing import RESTART_SECONDS
+from hedgerow.cluster.replicas.writing import BACKLOG_SECONDS, RESTART_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.util.tasks import map_limited
 
-FETCHES_AT_ONCE = 16
+LATE_SECONDS = 3 * BACKLOG_SECONDS
+"""A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 POLLS_A_SECOND = 8
@@ -69,11 +64,10 @@ class Follower:
         self._disk = disk
         self._peers = peers
         self._find_lacking = find_lacking
-        self._reader = Reader(placement, me, disk, peers)
+        self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers)
         self._slots = placement.slots(me).tobytes()
         self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / POLLS_A_SECOND / 5)
-        self._turns = asyncio.Semaphore(FETCHES_AT_ONCE)
-        self._fetching: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._is_whole = False
         self._pass = 0
 
     async def run(self) -> None:
@@ -85,6 +79,7 @@ class Follower:
             for _ in range(2 if len(self._placement.nodes) > len(self._placement.zones) else 1):
                 await self._catch_up()
             self._poll_seconds = max(POLL_SECONDS, len(self.sources) / POLLS_A_SECOND)
+            self._is_whole = True
             with self._disk.declared_whole(self._placement.layout):
                 logger.info("%s has caught up, and is whole", self._me.name)
                 while self._disk.whole_layout() == self._placement.layout:
@@ -135,36 +130,19 @@ class Follower:
         if asked_in_pass == self._pass:
             source.scans_when_first_seen.setdefault(page.whole, page.scans)
         offered = np.frombuffer(page.names, RECORD)
-        source.lacking = set(await self._find_lacking(offered) if len(offered) else ())
-        if source.lacking:
-            await self._fetch_all(source)
-            await self._find_lacking(offered)  # Enters the new copies in the catalog.
+        is_waiting = self._is_whole and not page.more
+        await self._fetch_offered(source, offered, LATE_SECONDS if is_waiting else 0)
         source.position = page.position
         if not page.more:
             source.drained_at_scans = page.scans
         return page.more
 
-    async def _fetch_all(self, source: Source) -> None:
-        async def fetch_once(name: str) -> None:
-            async with self._fetching.setdefault(name, asyncio.Lock()), self._turns:
-                if not self._disk.objects.holds(name):
-                    await self._fetch(source.node, name)
-            source.lacking.discard(name)
-
-        # In an order of its own, so that sources that offer the same names share the work.
-        shuffled = random.sample(list(source.lacking), len(source.lacking))
-        await map_limited(fetch_once, shuffled, FETCHES_AT_ONCE)
-
-    async def _fetch(self, node: Node, name: str) -> None:
-        if self._disk.objects.room() <= 0:
-            raise Unavailable("the disk is full")
-        try:
-            data = await self._reader.read_from(node, name)
-        except Unavailable:
-            [condition] = (await INSPECT.call(self._peers, node, [name])).conditions
-            if condition == "good":
-                raise
-            if condition == "damaged":
-                self._disk.want(name)
-            return
-        await self._disk.objects.put(name, data)
+    async def _fetch_offered(self, source: Source, offered: Names, grace_seconds: float = 0) -> None:
+        source.lacking = set(await self._find_lacking(offered) if len(offered) else ())
+        if source.lacking and grace_seconds:
+            late, source.lacking = pack(source.lacking), set()
+            await asyncio.sleep(grace_seconds)
+            source.lacking = set(await self._find_lacking(late))
+        if source.lacking:
+            await self._fetcher.fetch(source.node, source.lacking)
+            await self._find_lacking(offered)  # Enters the new copies in the catalog.

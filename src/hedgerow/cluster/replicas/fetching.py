@@ -1,0 +1,70 @@
+"""Brings copies from other nodes in batches, each copy once, however many of them offer it."""
+
+import asyncio
+
+from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.messages import INSPECT
+from hedgerow.cluster.replicas.reading import READS_A_CALL, Reader
+from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
+from hedgerow.util.tasks import map_limited
+
+BATCHES_AT_ONCE = 8
+BATCHES_A_SOURCE = 3
+LEAST_BATCH = 16
+
+
+class Fetcher:
+    def __init__(self, reader: Reader, disk: Disk, peers: Peers) -> None:
+        self._reader = reader
+        self._disk = disk
+        self._peers = peers
+        self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
+        self._taken: dict[str, asyncio.Event] = {}
+        """The names that some batch is fetching, and its end."""
+
+    async def fetch(self, node: Node, lacking: set[str]) -> None:
+        """Take each name out of `lacking` once we have it, or know that this node has no good copy."""
+
+        async def fetch_batch(names: list[str]) -> None:
+            async with self._turns:
+                ours, ended = [name for name in names if name not in self._taken], asyncio.Event()
+                self._taken.update(dict.fromkeys(ours, ended))
+                try:
+                    here = await asyncio.to_thread(self._disk.objects.holding, ours)
+                    await self._copy(node, [name for name in ours if name not in here])
+                    lacking.difference_update(ours)
+                finally:
+                    for name in ours:
+                        del self._taken[name]
+                    ended.set()
+
+        while names := sorted(lacking):
+            size = min(max(len(names) // BATCHES_A_SOURCE, LEAST_BATCH), READS_A_CALL)
+            batches = (names[start : start + size] for start in range(0, len(names), size))
+            await map_limited(fetch_batch, batches, BATCHES_A_SOURCE)
+            for name in sorted(lacking):
+                if ended := self._taken.get(name):
+                    await ended.wait()
+
+    async def _copy(self, node: Node, names: list[str]) -> None:
+        while names:
+            if self._disk.objects.room() <= 0:
+                raise Unavailable("the disk is full")
+            answers = await self._reader.read_some_from(node, [(name, None) for name in names])
+            pairs, names = list(zip(names, answers, strict=False)), names[len(answers) :]
+            await asyncio.gather(
+                *(self._disk.objects.start_put(name, it) for name, it in pairs if it is not None)
+            )
+            if failed := [name for name, data in pairs if data is None]:
+                await self._explain(node, failed)
+
+    async def _explain(self, node: Node, failed: list[str]) -> None:
+        """Copies that are gone need nothing more, and damaged ones must come from elsewhere."""
+        conditions = (await INSPECT.call(self._peers, node, failed)).conditions
+        for name, condition in zip(failed, conditions, strict=True):
+            if condition == "damaged":
+                self._disk.want(name)
+        if "good" in conditions:
+            raise Unavailable(f"{node.name} did not give copies that it has")
