@@ -31,6 +31,7 @@ NEWS_WEIGHT = 0.3
 NOISE = 0.25
 """It keeps writers that know the same from all choosing the same."""
 
+ROOM_KNOWN_SECONDS = 600
 ROOM_WEIGHT = 20
 ROOM_BOUND = 0.75
 """Room outweighs a delay of up to twice the usual, and never that of a machine in trouble."""
@@ -48,7 +49,11 @@ class _Machine:
     puts: int = 0
     """Those under way."""
     silent_since: float = 0
-    free_share: float | None = None
+    free_share: float = 1
+
+    def room(self, now: float) -> float:
+        """A machine that has not been tried lately may be empty, or nobody would ever find out."""
+        return max(self.free_share, 1e-9) if now - self.timed_at < ROOM_KNOWN_SECONDS else 1
 
     def remembered(self, now: float) -> float:
         return float(self.delay * 0.5 ** ((now - self.timed_at) / HALF_LIFE_SECONDS))
@@ -107,10 +112,10 @@ class Load:
         now, machines = monotonic(), [self._machines[node.name] for node in rivals]
         delays = [machine.expected(now) for machine in machines]
         usual_delay = median(delays)
-        usual_share = median([each.free_share for each in machines if each.free_share] or [1])
+        usual_share = median([machine.room(now) for machine in machines])
         costs = {}
         for node, machine, delay in zip(rivals, machines, delays, strict=True):
-            room = 1 if machine.free_share is None else max(machine.free_share / usual_share, 1e-9)
+            room = machine.room(now) / usual_share
             cost = min(max(-ROOM_WEIGHT * log(room), -ROOM_BOUND), ROOM_BOUND) + random.gauss(0, NOISE)
             if node.name == self._me.name:
                 cost += OWN_COST * (room >= OWN_ROOM_SHARE and delay <= OWN_DELAY_RATIO * usual_delay)
