@@ -109,7 +109,7 @@ class FolderObjects(Local):
         return await self._in_thread("read", lambda: self.list_names(epoch))
 
     async def delete(self, names: Sequence[str]) -> None:
-        await self._in_thread("write", lambda: self._remove(names))
+        await self._in_thread("write", lambda: self.remove(names))
 
     async def marks(self) -> list[str]:
         def read() -> list[str]:
@@ -243,7 +243,7 @@ class FolderObjects(Local):
                 raise Damaged(f"{self.file(name)} cannot be read") from error
             raise
 
-    def _remove(self, names: Sequence[str]) -> None:
+    def remove(self, names: Sequence[str]) -> None:
         for name in names:
             with suppress(FileNotFoundError):
                 os.unlink(self.file(name))

@@ -151,7 +151,8 @@ class Rig:
                 await open_objects(self.cluster, self.cluster.nodes[0], self.peers).audit(list(names))
             ).values()
             return all(status.whole for status in (await self.status()).values() if status) and all(
-                len(c.good) == len(zones) and not (c.missing or c.damaged or c.unreachable) for c in copies
+                len(c.good) == min(len(zones), 3) and not (c.missing or c.damaged or c.unreachable)
+                for c in copies
             )
 
         await eventually(reached)

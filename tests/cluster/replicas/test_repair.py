@@ -6,6 +6,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.replicas import feed, keeper
 from hedgerow.cluster.replicas.catalog import Catalog
+from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings import config
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.folder import FolderObjects
@@ -60,10 +61,24 @@ async def test_one_of_five_becomes_whole_while_another_is_dead(rig):
     await rig.start()
     await rig.settled()
     await rig.stop("a b")
-    stored = await rig.fill(10)
+    stored = await rig.fill(30)
     await rig.start("a")
     await rig.until("a", lambda status: status.whole)
-    assert rig.held("a") == set(stored)
+    owners = Placement(rig.cluster).owners
+    assert rig.held("a") == {name for name in stored if rig.cluster.node("a") in owners(name)}
+
+
+@with_rig
+async def test_five_copies_of_an_earlier_release_become_three(rig):
+    rig.describe("a b c d e")
+    stored = {object_name(1, data): data for data in (rig.random.randbytes(100) for _ in range(60))}
+    for position, (name, data) in enumerate(stored.items()):
+        for node in rig.random.sample("abcde", 3 if position % 2 else 5):  # Some had yet to spread.
+            await LoggedObjects(rig.folder / node / "objects").put(name, data)
+    await rig.start()
+    assert [await rig.objects.get(name) for name in stored] == [*stored.values()]
+    await rig.settled(stored)
+    assert sum(len(rig.held(node)) for node in "abcde") == 3 * len(stored)
 
 
 @pytest.mark.usefixtures("either_layout")

@@ -1,7 +1,8 @@
-"""The cluster's own object store: one copy in each zone, acknowledged by a majority of them.
+"""The cluster's own object store: up to three copies in different zones, acknowledged by a majority of zones.
 
-`store` puts and gets, through `writing` and `reading`; `handlers` serves a node's `disk`. The `keeper` lists
-that disk in a `catalog`, publishes it as a `feed`, and repairs it by `following` the feeds of the others.
+`store` puts and gets, through `writing` and `reading`. A name's `placement` gives its owners, and writers choose
+names by the machines' `load`. `handlers` serves a node's `disk`. The `keeper` lists that disk in a `catalog`,
+publishes it as a `feed`, and repairs it by `following` the feeds of the others and `fetching` what it lacks.
 """
 
 from hedgerow.cluster.replicas.handlers import blob_handlers

@@ -85,6 +85,13 @@ class Catalog:
     def misplaced(self, epoch: int) -> list[str]:
         return unpack(self._not_owned(self.names(epoch)))
 
+    def drop(self, epoch: int, names: list[str]) -> None:
+        """Remove copies that were handed over. Their going is then neither a loss nor a deletion."""
+        if names and epoch in self.counts:
+            self._forget(epoch, pack(names))
+            self._stamps[epoch] = None
+            self._disk.objects.remove(names)
+
     def lacking(self, offered: Names) -> list[str]:
         """The offered names that are neither here nor deleted. Those that are here enter the catalog."""
         lacking: list[str] = []
@@ -113,13 +120,16 @@ class Catalog:
             gone = pack(
                 name for name in unpack(_without(known, listed)) if not self._disk.objects.holds(name)
             )
-            if lost := set(unpack(gone[self._owned_slots[slots_of(gone)]])) - self._disk.deleted(epoch):
+            if lost := set(unpack(gone)) - self._disk.deleted(epoch):
                 raise CopiesLost(f"{len(lost)} copies are gone from the disk, such as {min(lost)}")
-            kept = _without(known, gone)
-            self._file(epoch).write_bytes(kept.tobytes())
-            self._weighed.pop(epoch, None)
-            self._record(epoch, kept)
+            self._forget(epoch, gone)
         self._add(epoch, new)
+
+    def _forget(self, epoch: int, gone: Names) -> None:
+        kept = _without(self.names(epoch), np.sort(gone))
+        self._file(epoch).write_bytes(kept.tobytes())
+        self._weighed.pop(epoch, None)
+        self._record(epoch, kept)
 
     def _add(self, epoch: int, new: Names) -> None:
         if len(new):

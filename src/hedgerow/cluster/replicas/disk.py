@@ -92,6 +92,11 @@ class Disk:
             conditions |= found
         return [conditions[name] for name in names]
 
+    def glance(self, names: Sequence[str]) -> list[Condition]:
+        here = self.objects.holding(names)
+        deleted = set[str]().union(*map(self.deleted, set(map(epoch_of, set(names) - here))))
+        return ["good" if name in here else "deleted" if name in deleted else "missing" for name in names]
+
     async def verify(self, name: str) -> Condition:
         try:
             await self.objects.get(name)

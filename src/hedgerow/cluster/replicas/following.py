@@ -9,7 +9,7 @@ import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import RECORD, Names, pack
+from hedgerow.cluster.replicas.feed import RECORD, Names, pack, slots_of
 from hedgerow.cluster.replicas.fetching import Fetcher
 from hedgerow.cluster.replicas.messages import FEED, FeedRequest
 from hedgerow.cluster.replicas.placement import Placement
@@ -20,6 +20,7 @@ from hedgerow.errors import Unavailable
 
 LATE_SECONDS = 3 * BACKLOG_SECONDS
 """A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
+SPARES_AT_ONCE = 4096
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
 POLLS_A_SECOND = 8
@@ -41,6 +42,8 @@ class Source:
     scans_when_first_seen: dict[bool, int] = field(default_factory=dict)
     """Its count of scans when, in this pass, we first saw it whole (True) and not whole (False)."""
     drained_at_scans: int = -1
+    spare_names: list[Names] = field(default_factory=list)
+    """Until we are whole, what it has offered in the slots for which we are a spare."""
 
     def is_drained(self, *, while_whole: bool) -> bool:
         """Whether we have all that it held when this pass began. The first scan to end may predate that."""
@@ -65,7 +68,7 @@ class Follower:
         self._peers = peers
         self._find_lacking = find_lacking
         self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers)
-        self._slots = placement.slots(me).tobytes()
+        self._slots, self._spare_slots = placement.slots(me), placement.spare_slots(me)
         self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / POLLS_A_SECOND / 5)
         self._is_whole = False
         self._pass = 0
@@ -75,11 +78,15 @@ class Follower:
             for source in self.sources:
                 group.create_task(self._follow(source))
             await asyncio.sleep(RESTART_SECONDS if self.sources else 0)
-            # One pass can miss a copy that moves between two machines of a zone. It moves only once.
-            for _ in range(2 if len(self._placement.nodes) > len(self._placement.zones) else 1):
+            # One pass can miss a copy that moves between two machines. It moves only once.
+            for _ in range(2 if len(self._placement.nodes) > self._placement.copies else 1):
                 await self._catch_up()
+            while self._placement.has_spares and not (await self._fetch_spares() and self._is_caught_up()):
+                await asyncio.sleep(CATCH_UP_POLL_SECONDS)
             self._poll_seconds = max(POLL_SECONDS, len(self.sources) / POLLS_A_SECOND)
-            self._is_whole = True
+            self._is_whole, self.waiting_for = True, []
+            for source in self.sources:
+                source.spare_names.clear()
             with self._disk.declared_whole(self._placement.layout):
                 logger.info("%s has caught up, and is whole", self._me.name)
                 while self._disk.whole_layout() == self._placement.layout:
@@ -95,14 +102,36 @@ class Follower:
         self._pass += 1
         for source in self.sources:
             source.scans_when_first_seen.clear()
-        others = [source for source in self.sources if source.node.zone != self._me.zone]
-        while True:
-            self.waiting_for = [s.node.name for s in others if not s.is_drained(while_whole=False)]
-            whole = {s.node.name for s in others if s.is_drained(while_whole=True)}
-            if not self.waiting_for or len(self._placement.zones_within(whole)) >= self._placement.majority:
-                self.waiting_for = []
-                return
+        while not self._is_caught_up():
             await asyncio.sleep(CATCH_UP_POLL_SECONDS / 2)
+
+    def _is_caught_up(self) -> bool:
+        others = [source for source in self.sources if source.node.zone != self._me.zone]
+        self.waiting_for = [s.node.name for s in others if not s.is_drained(while_whole=False)]
+        whole = {s.node.name for s in others if s.is_drained(while_whole=True)}
+        return not self.waiting_for or len(self._placement.zones_within(whole)) >= self._placement.majority
+
+    async def _fetch_spares(self) -> bool:
+        """Fetch what this disk may have acknowledged as a spare: whatever no majority of zones offers.
+
+        With every zone up that is next to nothing. Returns False if it must be tried again.
+        """
+        silent = [source for source in self.sources if not source.is_drained(while_whole=False)]
+        if any(source.layout is not None for source in silent):
+            return False
+        offers = [(source.node, list(source.spare_names)) for source in self.sources]
+        unfetched: list[Names] = []
+        for node, names in await asyncio.to_thread(_scarce, offers, self._placement.majority):
+            for start in range(0, len(names), SPARES_AT_ONCE):
+                if any(source.layout is not None for source in silent):
+                    return False  # It is back, and has most of them.
+                try:
+                    batch = names[start : start + SPARES_AT_ONCE]
+                    await self._fetcher.fetch(node, set(await self._find_lacking(batch)))
+                except Unavailable:
+                    unfetched.append(names[start:])
+                    break
+        return not (unfetched and await self._find_lacking(np.concatenate(unfetched)))
 
     async def _follow(self, source: Source) -> None:
         while True:
@@ -117,7 +146,8 @@ class Follower:
     async def _take_page(self, source: Source) -> bool:
         asked_in_pass = self._pass
         try:
-            request = FeedRequest(source.feed_id, source.position, self._slots)
+            slots = self._slots if self._is_whole else self._slots | self._spare_slots
+            request = FeedRequest(source.feed_id, source.position, slots.tobytes())
             page = await FEED.call(self._peers, source.node, request)
         except Unavailable:
             source.layout = None
@@ -127,11 +157,15 @@ class Follower:
         if page.feed_id != source.feed_id:
             source.feed_id, source.position, source.drained_at_scans = page.feed_id, 0, -1
             source.scans_when_first_seen.clear()
+            source.spare_names.clear()
         if asked_in_pass == self._pass:
             source.scans_when_first_seen.setdefault(page.whole, page.scans)
         offered = np.frombuffer(page.names, RECORD)
+        is_owned = self._slots[slots_of(offered)]
+        if not (self._is_whole or is_owned.all()):
+            source.spare_names.append(offered[~is_owned])
         is_waiting = self._is_whole and not page.more
-        await self._fetch_offered(source, offered, LATE_SECONDS if is_waiting else 0)
+        await self._fetch_offered(source, offered[is_owned], LATE_SECONDS if is_waiting else 0)
         source.position = page.position
         if not page.more:
             source.drained_at_scans = page.scans
@@ -146,3 +180,16 @@ class Follower:
         if source.lacking:
             await self._fetcher.fetch(source.node, source.lacking)
             await self._find_lacking(offered)  # Enters the new copies in the catalog.
+
+
+def _scarce(offers: list[tuple[Node, list[Names]]], enough_zones: int) -> list[tuple[Node, Names]]:
+    """For each node, those of its names that too few zones offer."""
+    offered = [(node, np.concatenate(pages)) for node, pages in offers if pages]
+    if not offered:
+        return []
+    zones = {node.zone for node, _ in offered}
+    in_zones = [
+        np.unique(np.concatenate([names for node, names in offered if node.zone == zone])) for zone in zones
+    ]
+    distinct, counts = np.unique(np.concatenate(in_zones), return_counts=True)
+    return [(node, np.intersect1d(names, distinct[counts < enough_zones])) for node, names in offered]

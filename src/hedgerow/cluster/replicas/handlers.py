@@ -43,6 +43,9 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     async def inspect(names: list[str]) -> Inspection:
         return Inspection(layout, await disk.inspect(names))
 
+    async def glance(names: list[str]) -> Inspection:
+        return Inspection(layout, await asyncio.to_thread(disk.glance, names))
+
     async def feed(request: FeedRequest) -> FeedPage:
         return await asyncio.to_thread(read_feed, disk, request, layout)
 
@@ -70,5 +73,6 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         **messages.PUT_MARK.served_by(disk.objects.put_mark),
         **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
         **messages.INSPECT.served_by(inspect),
+        **messages.GLANCE.served_by(glance),
         **messages.FEED.served_by(feed),
     }

@@ -1,4 +1,4 @@
-"""The background work that keeps one intact copy of each object in each zone, on the machine that owns it."""
+"""The background work that keeps an intact copy of each object on each machine that owns it, and no others."""
 
 import asyncio
 import logging
@@ -10,13 +10,16 @@ from functools import partial
 from time import monotonic, thread_time
 from typing import NoReturn, TypeVar
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import unpack
 from hedgerow.cluster.replicas.following import Follower
 from hedgerow.cluster.replicas.messages import (
+    GLANCE,
     INSPECT,
+    Inspection,
     Progress,
 )
 from hedgerow.cluster.replicas.placement import Placement
@@ -49,7 +52,9 @@ async def keep(cluster: Cluster, me: Node, peers: Peers) -> None:
     try:
         while True:
             try:
-                catalog = await asyncio.wrap_future(thread.submit(Catalog, disk, placement.slots(me)))
+                catalog = await asyncio.get_running_loop().run_in_executor(
+                    thread, Catalog, disk, placement.slots(me)
+                )
                 await Keeper(placement, me, disk, peers, catalog, thread).run()
             except* Exception as errors:
                 logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
@@ -87,7 +92,7 @@ class Keeper:
             group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
 
     async def _in_thread(self, work: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.wrap_future(self._thread.submit(work, *arguments))
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
 
     async def _scan_forever(self) -> NoReturn:
         def scan(lacking: set[str], waiting_for: list[str]) -> float:
@@ -109,12 +114,7 @@ class Keeper:
         for name in self._disk.wanted():
             with suppress(Unavailable):
                 condition = await self._disk.verify(name)
-                is_handed_over = condition == "missing" and self._me not in self._placement.owners(name)
-                if (
-                    condition != "good"
-                    and not is_handed_over
-                    and name not in self._disk.deleted(epoch_of(name))
-                ):
+                if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
                     with suppress(Absent):
                         await self._disk.objects.put(name, await self._reader.get(name, None))
                         logger.warning("restored the copy of %s on %s", name, self._me.name)
@@ -145,26 +145,33 @@ class Keeper:
                 # A node that runs with an older cluster file still looks for the copies here.
                 if any(s.layout not in (None, self._placement.layout) for s in self._follower.sources):
                     return
-                await self._disk.objects.delete(await self._taken(names[start : start + HAND_OVER_BATCH]))
+                taken = await self._taken(names[start : start + HAND_OVER_BATCH])
+                await self._in_thread(self._catalog.drop, epoch, taken)
 
     async def _taken(self, names: list[str]) -> list[str]:
-        """Those that are safe with their owner in this zone, or with every owner if the zone retires."""
-        asking: dict[str, list[str]] = {}
+        """Those that are safe with their owner in this zone, or with every owner if it has none."""
+        heirs: dict[Node, list[str]] = {}
         for name in names:
-            for owner in self._placement.owners(name):
-                if owner.zone == self._me.zone or self._me.zone not in self._placement.zones:
-                    asking.setdefault(owner.name, []).append(name)
+            owners = self._placement.owners(name)
+            for owner in [owner for owner in owners if owner.zone == self._me.zone] or owners:
+                heirs.setdefault(owner, []).append(name)
         needed: set[str] = set()
-        for owner in self._placement.nodes:
-            if theirs := asking.get(owner.name):
-                safe: set[str] = set()
-                with suppress(Unavailable):
-                    found = await INSPECT.call(self._peers, owner, theirs)
-                    if found.layout == self._placement.layout:
-                        pairs = zip(theirs, found.conditions, strict=True)
-                        safe = {name for name, condition in pairs if condition in ("good", "deleted")}
-                needed |= set(theirs) - safe
+        for method in GLANCE, INSPECT:  # While one owner lacks a copy, the others need not hash theirs.
+            for owner, owned in heirs.items():
+                if theirs := [name for name in owned if name not in needed]:
+                    needed |= set(theirs) - await self._safe_with(owner, method, theirs)
         return [name for name in names if name not in needed]
+
+    async def _safe_with(
+        self, owner: Node, method: Method[list[str], Inspection], names: list[str]
+    ) -> set[str]:
+        with suppress(Unavailable):
+            if not self._peers.is_suspect(owner, "blobs"):
+                found = await method.call(self._peers, owner, names)
+                if found.layout == self._placement.layout:
+                    pairs = zip(names, found.conditions, strict=True)
+                    return {name for name, condition in pairs if condition in ("good", "deleted")}
+        return set()
 
 
 async def _repeat(work: Callable[[], Awaitable[None]], rest_seconds: float, rest_ratio: float) -> NoReturn:

@@ -113,4 +113,6 @@ MARKS = Method[None, list[str]]("blobs", "marks")
 PUT_MARK = Method[str, None]("blobs", "put_mark")
 DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
 INSPECT = Method[list[str], Inspection]("blobs", "inspect")
+GLANCE = Method[list[str], Inspection]("blobs", "glance")
+"""`INSPECT` that reads no copy, and so calls any that is there good."""
 FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

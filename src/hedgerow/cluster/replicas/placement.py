@@ -16,7 +16,8 @@ from hedgerow.cluster.calls.peers import ranked
 from hedgerow.cluster.settings.config import Cluster, Node, majority
 
 SLOTS = 4096
-MOST_COPIES = 5
+MOST_COPIES = 3
+"""They are a majority of five zones, so there a put waits for all of them. See journal/three-copies.md."""
 
 
 def slot_of(name: str) -> int:

@@ -48,8 +48,12 @@ class Writer:
         if monotonic() - began >= RESTART_SECONDS:
             # A node that lost its copy before the last one was stored may have caught up without finding any.
             # The order of the answers does not tell which was last.
-            for node in holders:
-                await self._confirm(node, name)
+            try:
+                await self._confirm(holders, name)
+            except Unavailable:
+                if set(holders) <= set(owners := self.placement.owners(name)):
+                    raise
+                await self._confirm(owners, name)  # Another machine may have handed its copy over.
 
     def lags(self, node: Node) -> bool:
         oldest = next(iter(self._stragglers[node.name].values()), None)
@@ -86,13 +90,14 @@ class Writer:
         self._stragglers[node.name][copy] = monotonic()
         copy.add_done_callback(finished)
 
-    async def _confirm(self, node: Node, name: str) -> None:
-        if node.name == self._me.name:
-            conditions = await self._disk.inspect([name])
-        else:
-            conditions = (await INSPECT.call(self._peers, node, [name])).conditions
-        if conditions != ["good"]:
-            raise Unavailable(f"{node.name} lost object {name} while it was being stored")
+    async def _confirm(self, nodes: list[Node], name: str) -> None:
+        for node in nodes:
+            if node.name == self._me.name:
+                conditions = await self._disk.inspect([name])
+            else:
+                conditions = (await INSPECT.call(self._peers, node, [name])).conditions
+            if conditions != ["good"]:
+                raise Unavailable(f"{node.name} lost object {name} while it was being stored")
 
 
 class _Put:

@@ -254,13 +254,13 @@ class LoggedObjects(FolderObjects):
                 read(group, None)
         return answers
 
-    def _remove(self, names: Sequence[str]) -> None:
+    def remove(self, names: Sequence[str]) -> None:
         for epoch, group in groupby(sorted(names), epoch_of):
             erase = partial(Listing.erase, digests=set(map(hash_of, group)))
             with suppress(FileNotFoundError), changing(self.epoch_folder(epoch)):
                 self._with_log(epoch, erase, flags=os.O_RDWR)
             self._views.pop(epoch, None)
-        super()._remove(names)
+        super().remove(names)
 
     def _with_log(
         self, epoch: int, work: Callable[[Listing], T], waits: bool = True, flags: int = os.O_RDONLY

@@ -1,0 +1,216 @@
+"""Storage nodes on simulated time and a simulated network. Their code and their folders are real."""
+
+import asyncio
+import os
+import random
+import shutil
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from unittest.mock import patch
+
+from world import SimulatedLoop
+
+from hedgerow.cluster.replicas import blob_handlers, keep, keeper, load, open_objects, writing
+from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.errors import Unavailable
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.object_logs import writes
+from hedgerow.storage.objects import Absent
+
+GIVE_UP_SECONDS = 1.2
+"""As long as a link waits for a peer that is silent."""
+
+
+class Machine:
+    def __init__(self, world, node):
+        self.world, self.node, self.disk = world, node, Disk(node)
+        self.folder = Path(node.data)
+        self.handlers = None
+        self.paused_until = self.cut_until = self.busy_until = 0.0
+        self.puts_wait_until = 0.0
+        self.bytes_a_second = 1e9
+        """Of its incoming link."""
+        self.received = {}
+        """For each method, the bytes of its requests and of the answers to its own."""
+        self._tasks = set()
+
+    def start(self):
+        cluster, peers = self.world.cluster, Peers(self.world, self)
+        self.handlers = blob_handlers(cluster, self.node)
+        self.objects = open_objects(cluster, self.node, peers)
+        self.spawn(keep(cluster, self.node, peers))
+
+    def spawn(self, work):
+        self._tasks.add(task := asyncio.ensure_future(work))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def crash(self):
+        self.handlers = None
+        for task in list(self._tasks):
+            task.cancel()
+        await asyncio.sleep(0.01)
+
+    def is_whole(self):
+        return self.disk.whole_layout() is not None
+
+    def held(self):
+        objects = self.disk.objects
+        return {name for epoch in objects.list_epochs() for name in objects.list_names(epoch)}
+
+    def save_disk(self):
+        shutil.rmtree(old := self.folder.with_suffix(".old"), ignore_errors=True)
+        if self.folder.exists():
+            shutil.copytree(self.folder, old)
+
+    def lose_disk(self, to_old):
+        shutil.rmtree(self.folder, ignore_errors=True)
+        if to_old and (old := self.folder.with_suffix(".old")).exists():
+            shutil.copytree(old, self.folder)
+        self.disk = Disk(self.node)
+
+    async def receive(self, method, size_bytes):
+        loop = self.world.loop
+        self.received[method] = self.received.get(method, 0) + size_bytes
+        self.busy_until = max(self.busy_until, loop.now) + size_bytes / self.bytes_a_second
+        await asyncio.sleep(max(self.busy_until, self.paused_until) - loop.now)
+
+
+class Peers:
+    """A process's view of the network. A call that it gives up on may still run, much later."""
+
+    def __init__(self, world, machine):
+        self._world, self._machine = world, machine
+        self._suspect_until = {}
+
+    async def call(self, node, role, method, body):
+        return await self.start(node, role, method, body)
+
+    def start(self, node, role, method, body):
+        reply = self._world.loop.create_future()
+        body = b"".join(body) if isinstance(body, list) else bytes(body)
+        self._world.spawn(self._carry(self._world.machines[node.name], method, body, reply))
+        return reply
+
+    def is_suspect(self, node, role):
+        return self._suspect_until.get(node.name, 0) > self._world.loop.now
+
+    def is_behind(self, node, role):
+        return False
+
+    def healthy_first(self, nodes, role):
+        return sorted(nodes, key=lambda node: self.is_suspect(node, role))
+
+    async def _carry(self, target, method, body, reply):
+        world, loop = self._world, self._world.loop
+
+        def fail(error):
+            if not reply.done():
+                reply.set_exception(error)
+                reply.exception()
+
+        def give_up():
+            until = max(target.paused_until, target.cut_until, self._machine.cut_until)
+            self._suspect_until[target.node.name] = until
+            fail(Unavailable("it does not answer"))
+
+        async def travel(to, size_bytes):
+            is_slow = world.random.random() < 3 * world.loss
+            await asyncio.sleep(world.random.expovariate(1.5 if is_slow else 1000))
+            is_cut = max(target.cut_until, self._machine.cut_until) > loop.now
+            if is_cut or world.random.random() < world.loss:
+                loop.call_later(GIVE_UP_SECONDS, give_up)
+                return False
+            if target.paused_until > loop.now + GIVE_UP_SECONDS:
+                loop.call_later(GIVE_UP_SECONDS, give_up)
+            await to.receive(method, size_bytes)
+            return True
+
+        if not await travel(target, len(body)):
+            return
+        if method == "put" and target.puts_wait_until > loop.now:
+            await asyncio.sleep(target.puts_wait_until - loop.now)
+        if target.handlers is None:
+            return fail(Unavailable("it refused the connection"))
+        await asyncio.wait([handling := target.spawn(target.handlers[method](body))])
+        if handling.cancelled():
+            return fail(Unavailable("it closed the connection"))
+        error = handling.exception()
+        if error and not isinstance(error, Unavailable | OSError):
+            world.bugs.append(error)
+        if await travel(self._machine, 0 if error else len(handling.result())):
+            if error:
+                fail(error if isinstance(error, Absent) else Unavailable(str(error)))
+            elif not reply.done():
+                reply.set_result(bytes(handling.result()))
+
+
+class World:
+    """A machine's zone is the first letter of its name."""
+
+    def __init__(self, seed, names, folder):
+        self.random = random.Random(seed)
+        self.loop = SimulatedLoop()
+        nodes = [Node(name, name, name[0], str(folder / name), {}, 1) for name in names.split()]
+        self.cluster = Cluster(nodes, "", False)
+        self.placement = Placement(self.cluster)
+        self.machines = {node.name: Machine(self, node) for node in nodes}
+        self.loss = 0.0
+        """The share of messages that are lost. Three times as many are slow."""
+        self.bugs = []
+        self._tasks = set()
+
+    def spawn(self, work):
+        self._tasks.add(task := asyncio.ensure_future(work))
+        task.add_done_callback(self._tasks.discard)
+
+    async def until(self, check, seconds=120):
+        end = self.loop.now + seconds
+        while not check():
+            assert self.loop.now < end, "it never came to pass"
+            await asyncio.sleep(0.5)
+
+    async def start(self):
+        for machine in self.machines.values():
+            machine.start()
+        await self.until(lambda: all(machine.is_whole() for machine in self.machines.values()))
+
+    def write(self, descriptor, parts, done):
+        with open(descriptor, "wb", buffering=0):
+            written = os.writev(descriptor, parts)
+        self.loop.call_later(0.001, done, written)
+
+
+def simulate(seed, names, story, settings=()):
+    """Run `await story(world)`."""
+    with ExitStack() as stack:
+        memory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
+        world = World(seed, names, Path(stack.enter_context(tempfile.TemporaryDirectory(dir=memory))))
+        for target, name, value in [
+            *((module, "monotonic", world.loop.time) for module in (time, keeper, load, writing)),
+            *((random, name, getattr(world.random, name)) for name in ("random", "gauss", "sample")),
+            (os, "urandom", world.random.randbytes),
+            (keeper, "thread_time", lambda: 0),
+            (writes, "write_and_close", world.write),
+            (FolderObjects, "room", lambda self: 1 << 40),
+            (Disk, "free_share", lambda self: 0.5),
+            *settings,
+        ]:
+            stack.enter_context(patch.object(target, name, value))
+
+        async def run():
+            try:
+                return await story(world)
+            finally:
+                for machine in world.machines.values():
+                    with suppress(Exception):
+                        await machine.crash()
+
+        with asyncio.Runner(loop_factory=lambda: world.loop) as runner:
+            result = runner.run(run())
+        assert not world.bugs
+        return result
