@@ -54,3 +54,20 @@ def test_a_refusal_before_the_end_of_an_upload():
 def test_another_kind_of_server(answer):
     with pytest.raises(ConnectionError, match="not a hedgerow node"):
         post([answer])
+
+
+def test_a_connection_that_is_sent_on_dials_the_same_node_again():
+    def serve():
+        for answer in ANSWER.replace(b"OK", b"OK\r\nConnection: close"), ANSWER:
+            with server.accept()[0] as caller:
+                caller.recv(1000)
+                caller.sendall(answer)
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as pool:
+        connection = Connection(server.getsockname(), None, 60)
+        pool.submit(serve)
+        for _ in range(2):
+            assert connection.is_idle()
+            status, answer = connection.post("/", "token", b"", time.monotonic() + 60)
+            assert (status, answer, connection.reusable) == (200, b"ab\r\n\r\ncd", True)
+        connection.close()

@@ -6,6 +6,7 @@ import ssl
 import sys
 import time
 from contextlib import suppress
+from http import HTTPStatus
 from typing import TypeVar
 
 from hedgerow.client.http import heads
@@ -27,18 +28,23 @@ class Connection:
         self.address = address
         self.reusable = True
         self.silence_seconds = silence_seconds
-        self._input = b""
-        self._socket = socket.create_connection(address, silence_seconds)
+        self._tls = tls
+        self._dial()
+
+    def _dial(self) -> None:
+        self._input, self._is_sent_on = b"", False
+        self._socket = socket.create_connection(self.address, self.silence_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if tls:
-            self._socket = tls.wrap_socket(self._socket, server_hostname=address[0])
+        if self._tls:
+            self._socket = self._tls.wrap_socket(self._socket, server_hostname=self.address[0])
 
     def close(self) -> None:
         self._socket.close()
 
     def is_idle(self) -> bool:
         """False if the node has closed it since its last use."""
-        self._drain()
+        if not self._is_sent_on:
+            self._drain()
         return self.reusable and not self._input
 
     def post(
@@ -49,6 +55,8 @@ class Connection:
             f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode()
+        if self._is_sent_on:
+            self._dial()
         began = time.monotonic()
         self._set_timeout(began, deadline)
         if len(body) <= _JOINED_BYTES:
@@ -63,7 +71,12 @@ class Connection:
             if time.monotonic() - began > self.silence_seconds:
                 self._set_timeout(began, deadline)
             self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
-        return answer.status, self._body(answer)
+        content = self._body(answer)
+        if not answer.keeps_alive:
+            # A front that served the request is sending us on to another of its node, which is known to be well.
+            self._is_sent_on = self.reusable = answer.status == HTTPStatus.OK
+            self.close()
+        return answer.status, content
 
     def _cork(self, is_on: bool) -> None:
         """TLS writes 16 KiB at a time, and each would be a packet that wakes the node. Only Linux can hold them."""
@@ -99,7 +112,6 @@ class Connection:
     def _body(self, head: Head) -> memoryview:
         if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
             raise ForeignReply(head.status)
-        self.reusable &= head.keeps_alive
         body = wire.allocate(head.body_size)
         start, self._input = self._input[head.size : head.size + len(body)], b""
         body[: len(start)], at = start, len(start)

@@ -1,15 +1,14 @@
 """What a process sends to the others, and where a request waits for them."""
 
-import ctypes
-import mmap
 import os
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import Path
 from typing import NamedTuple
 
+from hedgerow.util.memory_files import mapped, memory_file
+
 _NAME = "hedgerow-traffic"
-_MFD_CLOEXEC = 1
 
 
 class Traffic(NamedTuple):
@@ -26,14 +25,8 @@ class Traffic(NamedTuple):
 SENDS, MESSAGES, CALLS, BYTES = range(len(Traffic._fields))
 
 
-def _shared_counts() -> memoryview:
-    """They lie in a nameless file, so that a supervisor can read them from a process that is too busy to ask."""
-    descriptor = ctypes.CDLL(None).memfd_create(_NAME.encode(), _MFD_CLOEXEC)  # Conda's `os` lacks it.
-    os.ftruncate(descriptor, size := 8 * len(Traffic._fields))
-    return memoryview(mmap.mmap(descriptor, size)).cast("Q")
-
-
-counts = _shared_counts()
+counts = mapped(memory_file(_NAME, 8 * len(Traffic._fields))).cast("Q")
+"""In a file, so that a supervisor can read them from a process that is too busy to ask."""
 
 
 def traffic_of(pid: int) -> Traffic:

@@ -25,9 +25,11 @@ from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
+from hedgerow.cluster.front.gathering import Gathering
 from hedgerow.cluster.front.listener import Acceptor
 from hedgerow.cluster.front.metrics import FrontMetrics
 from hedgerow.cluster.home.enrich import ClusterCoordinator
+from hedgerow.cluster.node.loads import Loads
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
@@ -97,6 +99,7 @@ class Front:
         self._others = Gate(_OTHERS_AT_ONCE)
         gates = self._memory, writes, reads, lookups, self._others
         self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
+        self._gathering = Gathering(Loads())
         self._clock = Clock.of(cluster, peers)
         self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
 
@@ -108,6 +111,7 @@ class Front:
     def start(self, engine: Engine) -> None:
         self.engine = replace(engine, now=self._clock.now)
         spawn(self._clock.keep_forever())
+        spawn(self._gathering.run())
 
     def refuse(self, reason: str) -> None:
         """Say why there is no engine yet. Clients go on to the other nodes, which may be set up rightly."""
@@ -154,9 +158,10 @@ class Front:
             failure = HedgerowError(f"{self._me.name} failed with {error!r}; its log has more")
         else:
             with room or nullcontext():
-                self._metrics.count(
-                    name, "ok", monotonic() - began, http.received_bytes, sum(map(len, parts))
-                )
+                sizes = http.received_bytes, sum(map(len, parts))
+                self._metrics.count(name, "ok", monotonic() - began, *sizes)
+                is_write = issubclass(REQUESTS.get(name, object), messages.Operation)
+                http.head.keeps_alive &= self._gathering.keeps(http, is_write, *sizes)
                 return await http.send(HTTPStatus.OK, parts)
         refusal = Failure.of(failure)
         known = name if name in REQUESTS else "other"

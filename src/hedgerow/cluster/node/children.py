@@ -56,9 +56,11 @@ _TUNING = {
 }
 
 
-async def keep_running(role: str, command: Sequence[str], restarts: Counter[str]) -> None:
+async def keep_running(
+    role: str, command: Sequence[str], restarts: Counter[str], variables: Mapping[str, str] = {}
+) -> None:
     """Run a worker until cancelled, and start it again whenever it exits."""
-    environment = {**_TUNING, **os.environ}
+    environment = {**_TUNING, **os.environ, **variables}
     backoff_s = 0.0
     while True:
         started = monotonic()

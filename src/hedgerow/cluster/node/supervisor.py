@@ -7,7 +7,7 @@ import os
 import signal
 import sys
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -23,6 +23,7 @@ from hedgerow.cluster.node.etcd_member import EtcdMember
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
+from hedgerow.cluster.node.loads import front_environments
 from hedgerow.cluster.node.protocol import EtcdState, Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
@@ -83,15 +84,17 @@ class _Supervisor:
             stack.push_async_callback((await self._listen()).cleanup)
             self._folder.take()
             logger.info("started in %s. %s", self._me.zone, self._cluster.survives())
-            jobs = [self._log_waits(), self._run_member(), self._join(), *map(self._keep_running, roles)]
+            jobs = [self._log_waits(), self._run_member(), self._join()]
+            jobs += (self._keep_running("front", each) for each in front_environments(roles.count("front")))
+            jobs += (self._keep_running(role) for role in roles if role != "front")
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(job) for job in jobs]
                 await stopping.wait()
                 for task in tasks:
                     task.cancel()
 
-    async def _keep_running(self, role: str) -> None:
-        await keep_running(role, [*self._worker, role], self._restarts)
+    async def _keep_running(self, role: str, variables: Mapping[str, str] = {}) -> None:
+        await keep_running(role, [*self._worker, role], self._restarts, variables)
 
     async def _run_member(self) -> None:
         if self._founding:

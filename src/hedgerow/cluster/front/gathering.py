@@ -1,0 +1,85 @@
+"""Gathers the connections that make small writes onto as few of a node's fronts as their load needs.
+
+A busy front has warm caches, shares packets and wakes less, so it spends a third less on a cycle. The kernel deals
+out connections at random. So a front that is not needed ends a writer's connection with its answer, and the client
+dials again, until it meets one that is. An overloaded front does likewise. Connections that read or move much data
+stay where they were dealt, and so use every core. See `journal/few-busy-fronts.md`.
+"""
+
+import asyncio
+import math
+from time import monotonic, process_time
+from weakref import WeakSet
+
+from hedgerow.cluster.node.loads import Load, Loads
+
+FULL_CORES = 0.55
+"""Fronts are filled to this."""
+OVERLOADED_CORES = 0.75
+LARGE_REQUEST_BYTES = 4 << 20
+LARGE_ANSWER_BYTES = 256 << 10
+_TICK_SECONDS = 0.25
+_IDLE_TICK_SECONDS = 1.0
+_STALE_SECONDS = 1.5
+"""A front that has shown no load for this long is paused or dead, and has no room."""
+_MEMORY_SECONDS = 3.0
+_LEAST_WRITES = 4.0
+"""With fewer a second on the node, the handshakes would cost more than they save."""
+_SHED_SHARE = 1 / 6
+"""Of the connections that an overloaded front serves in one tick."""
+
+
+class Gathering:
+    def __init__(self, loads: Loads) -> None:
+        self._loads = loads
+        self._load = Load(monotonic(), 0.0, 0.0)
+        self._cpu_seconds = process_time()
+        self._is_spare = self._is_overloaded = False
+        self._gathered: WeakSet[object] = WeakSet()
+        self._large: WeakSet[object] = WeakSet()
+        self._served: set[int] = set()
+        self._writes = self._shed = 0
+
+    def keeps(self, connection: object, is_write: bool, request_bytes: int, answer_bytes: int) -> bool:
+        """Whether the connection should outlive the answer that is about to be sent."""
+        self._served.add(id(connection))
+        if request_bytes > LARGE_REQUEST_BYTES or answer_bytes > LARGE_ANSWER_BYTES:
+            self._large.add(connection)
+        elif is_write and connection not in self._large:
+            self._writes += 1
+            if self._is_spare:
+                return False
+            self._gathered.add(connection)
+        may_shed = self._is_overloaded and self._shed < (len(self._served) - 1) * _SHED_SHARE
+        if may_shed and connection in self._gathered:
+            self._shed += 1
+            return False
+        return True
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_TICK_SECONDS if self._load.writes > 0.1 else _IDLE_TICK_SECONDS)
+            self.tick(monotonic(), process_time())
+
+    def tick(self, now: float, cpu_seconds: float) -> None:
+        seconds = now - self._load.at
+        kept = math.exp(-seconds / _MEMORY_SECONDS)
+        writes = kept * self._load.writes + (1 - kept) * self._writes / seconds
+        cores = (self._load.cores + (cpu_seconds - self._cpu_seconds) / seconds) / 2
+        self._load, self._cpu_seconds = Load(now, cores, writes), cpu_seconds
+        self._served, self._writes, self._shed = set(), 0, 0
+        self._loads.show(self._load)
+
+        loads = self._loads.all()
+        live = [row for row, load in enumerate(loads) if now - load.at < _STALE_SECONDS]
+        order = sorted(live, key=lambda row: -loads[row].writes)
+        place = order.index(self._loads.row)
+        ahead, rest = [loads[row] for row in order[:place]], [loads[row] for row in order[place:]]
+        room = sum(max(FULL_CORES - load.cores, 0) for load in ahead)
+        # A front may be busy with large requests, which stay. So writes are weighed at what they cost those ahead.
+        writes_ahead, writes_left = sum(load.writes for load in ahead), sum(load.writes for load in rest)
+        self._is_spare = (
+            writes_ahead + writes_left >= _LEAST_WRITES
+            and sum(load.cores for load in ahead) * writes_left < room * writes_ahead
+        )
+        self._is_overloaded = cores > OVERLOADED_CORES and min(loads[row].cores for row in live) < FULL_CORES

@@ -1,0 +1,40 @@
+"""The table in which a node's fronts show each other their loads. The supervisor holds it, and gives each a row."""
+
+import os
+import struct
+from typing import NamedTuple
+
+from hedgerow.util.memory_files import mapped, memory_file
+
+_VARIABLE = "HEDGEROW_FRONT_ROW"
+_ROW = struct.Struct("ddd")
+
+
+class Load(NamedTuple):
+    at: float
+    """In `time.monotonic` seconds."""
+    cores: float
+    """The CPU that the process has just used."""
+    writes: float
+    """Small writes a second, over the last several."""
+
+
+def front_environments(count: int) -> list[dict[str, str]]:
+    """Make a table. A front that starts with one of these variables finds its row."""
+    path = f"/proc/{os.getpid()}/fd/{memory_file('hedgerow-loads', max(count, 1) * _ROW.size)}"
+    return [{_VARIABLE: f"{path} {row}"} for row in range(count)]
+
+
+class Loads:
+    """There is no lock: a row that is read half written misplaces a connection at worst."""
+
+    def __init__(self, place: str | None = None) -> None:
+        """A front with no supervisor is alone in its table."""
+        path, row = (place or os.environ.get(_VARIABLE) or front_environments(1)[0][_VARIABLE]).split()
+        self._table, self.row = mapped(os.open(path, os.O_RDWR)), int(row)
+
+    def show(self, load: Load) -> None:
+        _ROW.pack_into(self._table, self.row * _ROW.size, *load)
+
+    def all(self) -> list[Load]:
+        return list(map(Load._make, _ROW.iter_unpack(self._table)))
