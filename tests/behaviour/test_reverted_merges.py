@@ -33,9 +33,10 @@ def assert_refused(store, source, into, revert):
     assert store.snapshot(into).id == head
 
 
-def test_the_revert_of_a_merge_that_brought_nothing_refuses_no_other_branch(store, n, fork, job):
+def test_the_revert_of_a_merge_that_brought_nothing_refuses_nothing(store, n, fork, job):
     fork(n.idle)
     store.revert(store.merge(n.idle, n.main).id, n.main)
+    assert store.merge(n.idle, n.main).added == 0
     assert store.merge(n.job, n.main).added == 2
 
 
@@ -165,3 +166,12 @@ def test_a_revert_that_lands_while_the_merge_is_planned_refuses_it(store, n, job
     with pytest.raises(Conflict) as refusal:
         store.merge(n.job, n.main)
     assert reverts[0].id in str(refusal.value)
+
+
+def test_a_revert_that_finds_its_rows_back_already_still_refuses_the_work(store, n, main, fork):
+    team, other = fork(n.team), fork(n.other)
+    main.remove(["a"])
+    merge = store.merge(n.main, n.team)
+    team.import_rows({"id": ["a"]}, replace=True)
+    store.merge(n.main, other.name)
+    assert_refused(store, n.other, n.team, store.revert(merge.id, n.team))

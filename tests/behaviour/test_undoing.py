@@ -347,3 +347,20 @@ def test_a_value_leaves_if_each_side_has_superseded_the_others_revision(store, n
     assert values(store, n.one)["a"] == values(store, n.other)["a"] == "y"
     assert counts(store.merge(n.one, n.other)) == (0, 0, 1, 1)
     assert store.snapshot(n.other).count("p/k") == 1
+
+
+def test_a_restore_is_not_late_for_the_removal_that_it_restored(store, n, main, fork):
+    removal = main.remove(["a"])
+    fork(n.job).import_rows({"id": ["a"]}, replace=True)
+    store.revert(removal.id, n.main)
+    main.remove(["a"])
+    assert store.merge(n.job, n.main).suppressed == 1
+    assert len(store.snapshot(n.main)) == 2
+
+
+def test_a_write_that_adds_nothing_gives_no_column_a_type(store, n, main):
+    main.attach("p", {"id": ["a"], "k": pa.nulls(1)})
+    schema = store.snapshot(n.main).schema
+    assert main.attach("p", {"id": ["a"], "k": pa.nulls(1, pa.float64())}).added == 0
+    assert main.import_rows({"id": ["c"], "payload": [b"C"], "note": pa.nulls(1, pa.int8())}).added == 0
+    assert store.snapshot(n.main).schema == schema

@@ -179,12 +179,12 @@ def _returning(ours: Cell, theirs: Cell, both: Cell) -> list[bytes]:
 
 
 def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
-    """Whether an earlier removal takes what a side wrote, and the other side has not left that work out before."""
+    """Whether an earlier removal takes what a side wrote without knowing of it, and had not left that out before."""
     return any(
-        (other.puts[name].time if name in other.puts else 0) < removal.time < side.puts[name].time
-        for names in side.standing.values()
-        for name in names
-        for removal in both.keeping_out(side.puts[name].content)
+        (other.puts[name].time if name in other.puts else 0) < removal.time < put.time
+        for name, put in ((name, side.puts[name]) for names in side.standing.values() for name in names)
+        for removal_name, removal in both.in_force.items()
+        if are_equal(put.content, removal.content) and removal_name not in put.restores
     )
 
 

@@ -68,13 +68,13 @@ async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: V
         if not (merged := await _if_kept(engine, merged_id)):
             continue
         revert_id = await _revert(engine, op_id)
-        if source_id != merged_id:
-            if await _has(engine, source_id, revert_id):
-                continue
-            merge, revert = await _if_kept(engine, merge_id), await commits.get(revert_id)
-            if not await _Route(engine, merged_id, merged, merge, revert).is_direct(source_id):
-                continue
-        raise revert_conflict(action, revert_id, source_id, merged_id)
+        if source_id != merged_id and await _has(engine, source_id, revert_id):
+            continue
+        route = _Route(
+            engine, merged_id, merged, await _if_kept(engine, merge_id), await commits.get(revert_id)
+        )
+        if await route.brought_work() and (source_id == merged_id or await route.is_direct(source_id)):
+            raise revert_conflict(action, revert_id, source_id, merged_id)
 
 
 async def _suspects(draft: Draft, source: Version) -> list[tuple[str, str]]:
@@ -101,11 +101,15 @@ class _Route:
     merge: StoredCommit | None
     revert: StoredCommit
 
+    async def brought_work(self) -> bool:
+        """If the merge brought nothing, its revert leaves nothing out."""
+        return not (
+            self.merge and await self._has_work(await self.engine.commits.version(self.merge.parents[0]))
+        )
+
     async def is_direct(self, start: Pointer) -> bool:
         """First parents are searched first, so the route that is found is the one by which the work first came."""
         commits, waiting, visited = self.engine.commits, [start], set()
-        if self.merge and await self._has_work(await commits.version(self.merge.parents[0])):
-            return False  # The merge brought nothing, so its revert left nothing out.
         while waiting:
             if (commit_id := waiting.pop()) in visited:
                 continue

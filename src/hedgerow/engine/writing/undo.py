@@ -191,7 +191,7 @@ class _Revert:
         )
         await rows.join(draft, offer, "undo", matches, np.flatnonzero(undone))
         # The commit need not be in this branch's history, so nothing else may keep the rows that return.
-        returned = before[undone & (before != 0)]
+        returned = before[undone & (before != 0) & (is_same | ~are_equal(names[0], names[2]))]
         draft.written |= await engine.segments.entries(distinct(returned >> POSITION_BITS).tolist())
 
     async def _revert_values(self, now: Version, number: int, segment: Segment, gained: Mask) -> None:

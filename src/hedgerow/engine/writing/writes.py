@@ -9,6 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 import pyarrow as pa
 
+from hedgerow import values
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
@@ -59,7 +60,7 @@ async def import_rows(
     if draft.moves:
         await moves.carry(draft)
         await moves.count(draft)
-    return await draft.land(f"the import into {branch!r}")
+    return await _land(draft, intake, f"the import into {branch!r}")
 
 
 async def begin_import(attempt: Attempt, branch: str, intake: Intake) -> Draft:
@@ -99,9 +100,7 @@ async def attach(
         await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
-    if not (reading.has_same_rows and remain.all()):  # What was dropped must not bring a freed column back.
-        draft.types = {column: type for column, type in draft.types.items() if draft.gained[column]}
-    return await draft.land(f"the attach to {branch!r}")
+    return await _land(draft, intake, f"the attach to {branch!r}")
 
 
 async def _begin(attempt: Attempt, branch: str, schema: pa.Schema, prefix: str) -> Draft:
@@ -112,6 +111,20 @@ async def _begin(attempt: Attempt, branch: str, schema: pa.Schema, prefix: str) 
         raise InvalidInput(f"the column {column!r} is {ours} on {branch!r}, but {theirs} in this write")
     draft.types.update(types)
     return draft
+
+
+async def _land(draft: Draft, intake: Intake, action: str) -> Commit:
+    """What was unchanged or dropped gives no column its type (law 4). A table with no rows declares its columns."""
+
+    def only_names_its_extension(column: str, type: pa.DataType) -> bool:
+        """Format 1 dropped extension types, and writing the same values again brings them back."""
+        return draft.target.type(column) == values.bare_type(type)
+
+    if intake.table.num_rows:
+        draft.types = {
+            c: t for c, t in draft.types.items() if draft.gained[c] or only_names_its_extension(c, t)
+        }
+    return await draft.land(action)
 
 
 async def _keep_if_new(draft: Draft, staged: Staged, prefix: str) -> bool:
