@@ -5,6 +5,25 @@ import msgspec
 MASK_BYTES_AN_ENTRY = 16
 
 
+class Prepared(msgspec.Struct, array_like=True):
+    """The tree that a large change makes of the head on which it was planned. No commit stores this record."""
+
+    head: str
+    root: str
+    packs: list[str]
+    """Those that were stored for it."""
+    rows: int
+    """How many more it holds."""
+    last: int
+    watched: bytes
+    absent: bytes
+    """Ascending 64-bit numbers: the segments whose states must be as at `head`, and those that must not be live."""
+    source: str | None
+    """Of the segments that `head` has not seen, those live in this commit are watched, and others it knows absent."""
+    highest: int
+    """It rests on no segment with a higher number."""
+
+
 class Change(msgspec.Struct, array_like=True, omit_defaults=True):
     states: dict[int, int] = {}
     """For each segment that is held differently afterwards, all of its state but the shadow. Flags are only added."""
@@ -20,12 +39,14 @@ class Change(msgspec.Struct, array_like=True, omit_defaults=True):
     supersedes: bool = False
     """Whether it replaces or removes anything."""
     removes: bool = False
-    """Whether it detaches a value, or changes which row stands for an id that has or had one."""
+    """Whether it detaches a value, or changes which row stands for an id that has or had one. Or it must seem to."""
     retyped: dict[str, int] = {}
     """The columns that all their rows lose, and how many those are. They then take their new type."""
     reverts: dict[str, str] = {}
     recounts: bool = False
     """Whether `counts` makes up for the row columns that format 1 did not count."""
+    prepared: Prepared | None = None
+    """It stands for `states`, `shadows`, `seen` and `masks`, and for the premises about segments."""
 
     def tail_size(self) -> int:
         """About how many entries it adds to the tail of a manifest."""

@@ -40,6 +40,11 @@ class Claims(NamedTuple):
     exact: bool
     """Whether a match needs an equal detail, as for ids, or only a shared bit, as for words."""
 
+    @classmethod
+    def of_all(cls, parts: list["Claims"]) -> "Claims":
+        keys, details, exact = zip(*parts, strict=True)
+        return cls(np.concatenate(keys), np.concatenate(details), all(exact))
+
     def take(self, which: I64 | Mask | slice) -> "Claims":
         return Claims(self.keys[which], self.details[which], self.exact)
 
@@ -205,6 +210,12 @@ def run_starts(values: I64) -> I64:
 def distinct(values: I64) -> I64:
     ordered = np.sort(values)
     return ordered[run_starts(ordered)]
+
+
+def among(values: I64, ascending: I64) -> Mask:
+    """As `np.isin`, at a cost that hardly grows with the second array."""
+    found: Mask = ascending.searchsorted(values, "right") > ascending.searchsorted(values)
+    return found
 
 
 def grouped(labels: I64) -> list[tuple[int, I64]]:

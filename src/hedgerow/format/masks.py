@@ -44,8 +44,13 @@ def encode(cuts: I64) -> bytes:
     return len(cuts).to_bytes(4, "little") + bytes(pa.compress(planes, "zstd", asbytes=True))
 
 
+def count(data: bytes) -> int:
+    """How many cuts are encoded."""
+    return int.from_bytes(data[:4], "little")
+
+
 def decode(data: bytes) -> I64:
-    if not (count := int.from_bytes(data[:4], "little")):
+    if not (cuts := count(data)):
         return NO_CUTS
-    planes = np.frombuffer(pa.decompress(data[4:], 4 * count, "zstd"), np.uint8).reshape(4, count)
+    planes = np.frombuffer(pa.decompress(data[4:], 4 * cuts, "zstd"), np.uint8).reshape(4, cuts)
     return np.cumsum(np.ascontiguousarray(planes.T).view("<u4"), dtype=np.int64)

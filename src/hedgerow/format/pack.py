@@ -36,7 +36,7 @@ class Manifest(msgspec.Struct, frozen=True, array_like=True):
     attaches: int = 0
     """How many commits along the first parents have changed values."""
     removals: int = 0
-    """How many have removed, replaced or restored rows, freed a column, or reverted a merge."""
+    """How many have removed, replaced or restored rows, freed a column, reverted a merge, or merged rivals in bulk."""
     masks: dict[int, bytes] = {}
     reverts: dict[str, str] = {}
 

@@ -28,7 +28,7 @@ def check_of(object_name: str) -> int:
     return int(object_name[-6:], 16) >> 1 or 1
 
 
-def shadowed(state: int) -> int:
+def shadowed(state: _States) -> _States:
     return state & ~SHADOWS | (state + SHADOW) & SHADOWS | CONTESTED
 
 

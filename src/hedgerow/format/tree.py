@@ -31,6 +31,12 @@ class OpenLeaf(NamedTuple):
     large: Mapping[int, Pointer]
     """The other masks, by segment number."""
 
+    def rows(self) -> int:
+        return int((self.states & ROWS).sum())
+
+    def equals(self, other: "OpenLeaf") -> bool:
+        return all(map(np.array_equal, self[:2], other[:2])) and self.large == other.large
+
 
 EMPTY_LEAF = OpenLeaf(np.zeros(1 << LEAF_BITS, np.int64), masks.NO_CUTS, {})
 
@@ -53,10 +59,14 @@ def decode_leaf(leaf: Leaf) -> OpenLeaf:
 
 
 async def find_leaf(nodes: Nodes, root: Pointer | None, index: int) -> OpenLeaf:
+    return await nodes.leaf(await leaf_pointer(nodes, root, index))
+
+
+async def leaf_pointer(nodes: Nodes, root: Pointer | None, index: int) -> Pointer | None:
     at = root
     for level in reversed(range(HEIGHT)):
         at = _child(await nodes.inner(at), index >> level * FANOUT_BITS & FANOUT_MASK)
-    return await nodes.leaf(at)
+    return at
 
 
 async def differing_leaves(
@@ -88,45 +98,75 @@ async def leaf_rows(
                 yield found
 
 
+def by_leaf(states: Mapping[int, int]) -> dict[int, dict[int, int]]:
+    """By the index of the leaf, and then by the place in it."""
+    found: dict[int, dict[int, int]] = {}
+    for number, state in states.items():
+        found.setdefault(number >> LEAF_BITS, {})[number & LEAF_MASK] = state
+    return found
+
+
 async def rewrite(
     nodes: Nodes,
     root: Pointer | None,
     states: Mapping[int, int],
     new_masks: Mapping[int, bytes],
     out: list[Node],
-    height: int = HEIGHT,
 ) -> tuple[Pointer, int]:
     """Append to `out` the nodes of a tree with these states and masks. Returns its root within `out`, and its rows."""
+    leaves = {
+        index: add_leaf(changed_leaf(await find_leaf(nodes, root, index), index, own, new_masks, out), out)
+        for index, own in sorted(by_leaf(states).items())
+    }
+    return await relink(nodes, root, leaves, out)
+
+
+async def relink(
+    nodes: Nodes,
+    root: Pointer | None,
+    leaves: Mapping[int, tuple[Pointer, int]],
+    out: list[Node],
+    height: int = HEIGHT,
+) -> tuple[Pointer, int]:
+    """As `rewrite`, given the new leaves with their rows."""
     if height == 0:
-        return _rewrite_leaf(await nodes.leaf(root), states, new_masks, out)
+        (leaf,) = leaves.values()
+        return leaf
     inner = await nodes.inner(root)
     children = dict(inner.children)
-    shift = LEAF_BITS + (height - 1) * FANOUT_BITS
-    for slot, group in groupby(sorted(states.items()), lambda item: item[0] >> shift & FANOUT_MASK):
-        children[slot] = await rewrite(nodes, _child(inner, slot), dict(group), new_masks, out, height - 1)
+    shift = (height - 1) * FANOUT_BITS
+    for slot, group in groupby(sorted(leaves.items()), lambda item: item[0] >> shift & FANOUT_MASK):
+        children[slot] = await relink(nodes, _child(inner, slot), dict(group), out, height - 1)
     out.append(Inner(children))
     return pointer("", len(out) - 1), sum(rows for _, rows in children.values())
 
 
-def _rewrite_leaf(
-    old: OpenLeaf, states: Mapping[int, int], new_masks: Mapping[int, bytes], out: list[Node]
-) -> tuple[Pointer, int]:
+def changed_leaf(
+    old: OpenLeaf, index: int, states: Mapping[int, int], new_masks: Mapping[int, bytes], out: list[Node]
+) -> OpenLeaf:
+    """`states` are by their places in the leaf. Its new large masks go to `out`."""
     found = old.states.copy()
-    found[[number & LEAF_MASK for number in states]] = list(states.values())
+    found[list(states)] = list(states.values())
     keeps_mask = found & MASKED != 0
     added, large = [], {}
-    for number in sorted(new_masks.keys() & states.keys()):
-        keeps_mask[number & LEAF_MASK] = False
-        if len(cuts := masks.decode(new_masks[number])) <= _SMALL_CUTS:
-            added.append(cuts + ((number & LEAF_MASK) << masks.CUT_BITS))
+    for at in sorted(states) if new_masks else ():
+        if (encoded := new_masks.get(number := index << LEAF_BITS | at)) is None:
+            continue
+        keeps_mask[at] = False
+        if masks.count(encoded) <= _SMALL_CUTS:
+            added.append(masks.decode(encoded) + (at << masks.CUT_BITS))
         else:
             large[number] = pointer("", len(out))
-            out.append(LargeMask(new_masks[number]))
+            out.append(LargeMask(encoded))
     small = np.sort(np.concatenate([old.cuts[keeps_mask[old.cuts >> masks.CUT_BITS]], *added]))
     large |= {number: mask for number, mask in old.large.items() if keeps_mask[number & LEAF_MASK]}
-    packed = pa.compress(found.tobytes(), "zstd", asbytes=True)
-    out.append(Leaf(packed, masks.encode(small) if len(small) else b"", large))
-    return pointer("", len(out) - 1), int((found & ROWS).sum())
+    return OpenLeaf(found, small, large)
+
+
+def add_leaf(leaf: OpenLeaf, out: list[Node]) -> tuple[Pointer, int]:
+    packed = pa.compress(leaf.states.tobytes(), "zstd", asbytes=True)
+    out.append(Leaf(packed, masks.encode(leaf.cuts) if len(leaf.cuts) else b"", dict(leaf.large)))
+    return pointer("", len(out) - 1), leaf.rows()
 
 
 def _child(inner: Inner, slot: int) -> Pointer | None:

@@ -5,6 +5,7 @@ import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from itertools import chain, pairwise
+from operator import attrgetter
 from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
@@ -61,6 +62,7 @@ class Segments:
         """A number for each `Kind`."""
         self.widths = Memo(partial(self._facts, _width), np.uint32)
         """The bytes that a segment has for each position, on average."""
+        self.sizes = Memo(partial(self._facts, attrgetter("size")), np.uint32)
 
     def kind(self, number: int) -> Kind:
         return self._kinds[number]

@@ -1,8 +1,8 @@
 """`Version`: the content of one commit. It says which positions of which segments are held, and the schema."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Iterable, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
@@ -32,6 +32,9 @@ class Difference(NamedTuple):
     ours: I64
     theirs: I64
 
+    def take(self, which: I64 | Mask) -> "Difference":
+        return Difference(*(each[which] for each in self))
+
     def live(self) -> I64:
         found: I64 = self.numbers[self.ours & LIVE != 0]
         return found
@@ -43,6 +46,8 @@ class Version:
     manifest: Manifest
     base: Base
     shared: Base
+    drafted: Mapping[int, tree.OpenLeaf] = field(default_factory=dict, kw_only=True)
+    """Leaves that override the stored ones while a large change is planned. Only look-ups by number heed them."""
 
     @cached_property
     def types(self) -> dict[str, bytes]:
@@ -78,12 +83,19 @@ class Version:
     async def state(self, number: int) -> int:
         if (state := self.manifest.states.get(number)) is not None:
             return state
-        return int((await self._stored_leaf(number >> tree.LEAF_BITS)).states[number & tree.LEAF_MASK])
+        return int((await self.stored_leaf(number >> tree.LEAF_BITS)).states[number & tree.LEAF_MASK])
+
+    async def stored_leaf(self, index: int) -> tree.OpenLeaf:
+        return self.drafted.get(index) or await tree.find_leaf(self.nodes, self.base.root, index)
+
+    @cached_property
+    def tail_by_leaf(self) -> dict[int, dict[int, int]]:
+        return tree.by_leaf(self.manifest.states)
 
     async def leaf(self, index: int) -> I64:
         """The states of one leaf's segments."""
-        found = (await self._stored_leaf(index)).states
-        if tail := self._tail_by_leaf.get(index):
+        found = (await self.stored_leaf(index)).states
+        if tail := self.tail_by_leaf.get(index):
             found = found.copy()
             found[list(tail)] = list(tail.values())
         return found
@@ -112,7 +124,7 @@ class Version:
         held: Mask = states & LIVE != 0
         masked = np.flatnonzero(states & MASKED)
         for index, group in grouped(numbers[masked] >> tree.LEAF_BITS):
-            at, leaf = masked[group], await self._stored_leaf(index)
+            at, leaf = masked[group], await self.stored_leaf(index)
             positions = addresses[at] & POSITION_MASK
             held[at] = masks.holds(leaf.cuts, (numbers[at] & tree.LEAF_MASK) << masks.CUT_BITS | positions)
             if leaf.large or self.manifest.masks:
@@ -128,7 +140,7 @@ class Version:
             return np.array([0, state & ROWS or size]) if state & LIVE else masks.NO_CUTS
         if encoded := self.manifest.masks.get(number):
             return _decode_mask(encoded)
-        leaf = await self._stored_leaf(number >> tree.LEAF_BITS)
+        leaf = await self.stored_leaf(number >> tree.LEAF_BITS)
         if number in leaf.large:
             return await self.nodes.mask(leaf.large[number])
         first = (number & tree.LEAF_MASK) << masks.CUT_BITS
@@ -138,30 +150,35 @@ class Version:
         """Whether each position of a segment is held."""
         return masks.holds(await self.cuts(number, size), np.arange(size))
 
+    async def leaves_apart(self, other: "Version") -> list[int]:
+        """In order, the leaves that it may not share with the other version."""
+        stored = await tree.differing_leaves(self.nodes, self.base.root, other.base.root)
+        return sorted({*stored, *self.tail_by_leaf, *other.tail_by_leaf})
+
     async def beyond(self, other: "Version") -> Difference:
         """The segments that are live here and not held just so by `other`, or that only this version has seen."""
-        leaves = set(await tree.differing_leaves(self.nodes, self.base.root, other.base.root))
-        leaves.update(self._tail_by_leaf, other._tail_by_leaf)
-        found = [np.zeros((3, 0), np.int64)]
-        for index in sorted(leaves):
+
+        async def compare(index: int) -> I64:
             ours, theirs = await asyncio.gather(self.leaf(index), other.leaf(index))
             differs = (ours ^ theirs) & HELD != 0
             if (both_masked := ours & theirs & MASKED != 0).any():
                 differs[await self._masked_otherwise(other, index, both_masked)] = True
             at = np.flatnonzero((differs & (ours & LIVE != 0)) | (ours & ~theirs & SEEN != 0))
-            found.append(np.stack([at + (index << tree.LEAF_BITS), ours[at], theirs[at]]))
-        return Difference(*np.concatenate(found, axis=1))
+            return np.stack([at + (index << tree.LEAF_BITS), ours[at], theirs[at]])
+
+        found = await map_eagerly(compare, await self.leaves_apart(other), 8)
+        return Difference(*np.concatenate([np.zeros((3, 0), np.int64), *found], axis=1))
 
     async def leaf_rows(self) -> dict[int, int]:
         """How many rows each leaf holds, in order, for those that hold any."""
         rows = {index: count async for index, count in tree.leaf_rows(self.nodes, self.base.root)}
-        for index in self._tail_by_leaf:
+        for index in self.tail_by_leaf:
             rows[index] = int((await self.leaf(index) & ROWS).sum())
         return {index: rows[index] for index in sorted(rows) if rows[index]}
 
     async def live(self, flags: int = LIVE) -> AsyncIterator[tuple[I64, I64]]:
         """The numbers and states of all the live segments, or of those with any of `flags`, a leaf at a time."""
-        leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self._tail_by_leaf}
+        leaves = {*await tree.differing_leaves(self.nodes, self.base.root, None), *self.tail_by_leaf}
         for index in sorted(leaves):
             found = await self.leaf(index)
             at = np.flatnonzero(found & flags)
@@ -231,7 +248,7 @@ class Version:
             tail_masks,
             old.reverts | change.reverts,
         )
-        return Version(self.nodes, manifest, self.base, self.shared)
+        return Version(self.nodes, manifest, self.base, self.shared, drafted=self.drafted)
 
     def tail_size(self) -> int:
         tail = self.manifest
@@ -273,19 +290,9 @@ class Version:
         found: list[int] = (await self.states(numbers)).tolist()
         return found
 
-    async def _stored_leaf(self, index: int) -> tree.OpenLeaf:
-        return await tree.find_leaf(self.nodes, self.base.root, index)
-
-    @cached_property
-    def _tail_by_leaf(self) -> dict[int, dict[int, int]]:
-        found: dict[int, dict[int, int]] = {}
-        for number, state in self.manifest.states.items():
-            found.setdefault(number >> tree.LEAF_BITS, {})[number & tree.LEAF_MASK] = state
-        return found
-
     async def _masked_otherwise(self, other: "Version", index: int, both_masked: Mask) -> I64:
         """The places in a leaf of the segments that both versions mask, but not alike."""
-        ours, theirs = await self._stored_leaf(index), await other._stored_leaf(index)
+        ours, theirs = await self.stored_leaf(index), await other.stored_leaf(index)
         first = index << tree.LEAF_BITS
         doubtful = set(distinct(np.setxor1d(ours.cuts, theirs.cuts, True) >> masks.CUT_BITS).tolist())
         for mine, others in (ours.large, theirs.large), (self.manifest.masks, other.manifest.masks):

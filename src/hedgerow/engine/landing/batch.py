@@ -9,6 +9,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.commits import Commits, NewPack
 from hedgerow.engine.landing import merge_records
+from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
 from hedgerow.format.change import Counts, Plan
 from hedgerow.format.pack import Node, Pointer, StoredCommit
@@ -128,11 +129,16 @@ async def _chain(
         forks = dict([*forks.items(), (parent.line, parent.depth)][-MAX_FORKS:])
     accepted: dict[str, Proposal] = {}
     chain: list[StoredCommit] = []
+    has_new_root = False
     for p in proposals:
         if p.ref.line != ref.line or p.op_id in accepted or not await version.admits(p.plan):
             continue
         if ref.protected and not p.ref.protected:
             continue  # Its permit has yet to rule on that.
+        if prepared := p.plan.change.prepared:
+            if not (rebased := await rebase(commits, version, prepared)):
+                continue
+            version, has_new_root = rebased, True
         accepted[p.op_id] = p
         version, counts = await version.apply(p.plan.change), p.plan.counts
         parent = StoredCommit(
@@ -156,10 +162,13 @@ async def _chain(
             suppressed=counts.suppressed,
             source=p.source_name,
             token=p.token,
+            packs=prepared.packs if prepared else [],
         )
         parent_id = pack.pointer("", len(chain))
         chain.append(parent)
+        if has_new_root:
+            break  # Only a flush can record that. The queue ends a batch with such a proposal.
     nodes: list[Node] = []
-    if chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL):
+    if has_new_root or (chain and version.tail_size() > (SHARED_TAIL if ref.shared else PRIVATE_TAIL)):
         chain[-1] = msgspec.structs.replace(parent, manifest=await version.flushed(nodes))
     return list(accepted.values()), chain, nodes

@@ -43,7 +43,7 @@ class _Queue:
             if self.reservations.holds_back(proposal):
                 held.append(self.waiting.popleft())
                 continue
-            tail += proposal.plan.change.tail_size()
+            tail += _MAX_BATCH_TAIL if proposal.plan.change.prepared else proposal.plan.change.tail_size()
             batch.append(self.waiting.popleft())
         self.waiting.extendleft(reversed(held))
         return batch

@@ -27,11 +27,13 @@ class _Reservation:
         self.proposal = stale
         self.granted = asyncio.Event()
         self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
+        self._rests_on_all_up_to = stale.plan.change.prepared.highest if stale.plan.change.prepared else 0
 
     def is_spoiled_by(self, change: Change) -> bool:
         return (
             change.removes
-            or bool(change.reverts)
+            or bool(change.reverts or change.prepared)
+            or any(number <= self._rests_on_all_up_to for number in chain(change.states, change.shadows))
             or (change.changes_values and self.proposal.plan.premises.attaches is not None)
             or (bool(change.states) and self.proposal.plan.premises.rows is not None)
             or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))

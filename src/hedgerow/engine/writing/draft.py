@@ -11,8 +11,9 @@ knows the earlier:
 - A row that is there leaves only by a removal or replacement, and the manifest counts those.
 """
 
+import asyncio
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -20,13 +21,14 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column
+from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
+from hedgerow.engine.writing.preparing import prepare
 from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
 from hedgerow.format import segment as segments
@@ -39,6 +41,9 @@ from hedgerow.util.tasks import map_limited, offload
 
 _MOST_REPLAYED_SEGMENTS = 128
 """A plan that names more is not kept in its commit."""
+MOST_QUEUED_SEGMENTS = 4096
+"""One that names more is prepared before it goes to the queue."""
+_SEGMENTS_A_STEP = 256
 
 
 class Staged(NamedTuple):
@@ -86,6 +91,8 @@ class Draft:
         self.engine = attempt.engine
         self.branch = branch
         self.target = target
+        self.ground = target
+        """The target with what a large merge has taken in bulk. The edits apply to this."""
         self.fence = fence or attempt.fence
         self.conflicts = Conflicts()
         self.counts = Counts()
@@ -102,7 +109,7 @@ class Draft:
         self.moves = Moves()
         self.supersedes = False
         """Whether it takes the right to replace. A merge works that out in full only for a protected branch."""
-        self.revises_rows = False
+        self.revises_rows = self.spoils_plans = self.changes_values = False
         self.rests_on_all_values = self.rests_on_all_rows = False
         self.reverts: dict[str, str] = {}
         self.written: dict[int, Segment] = {}
@@ -163,6 +170,17 @@ class Draft:
     def gain(self, column: str, type: pa.DataType, count: int) -> None:
         self.take_type(column, type)
         self.gained[column] += count
+
+    def gain_whole(
+        self, source: Version, producer: str | None, keys: Collection[str], is_removal: bool, count: int
+    ) -> None:
+        """Count this many positions of the source's segments, for which the target had nothing."""
+        for column in (key_column(producer, key) if producer else key for key in keys):
+            if is_removal:
+                self.take_type(column, None)
+            else:
+                self.gain(column, source.type(column), count)
+        self.counts.added += count * (len(keys) if producer else 1) * (not is_removal)
 
     async def stage(
         self,
@@ -231,6 +249,9 @@ class Draft:
     def release(self, number: int, segment: Segment, positions: I64) -> None:
         self._edits.append(_Edit(number, segment, positions, False, CONTESTED))
 
+    def released(self) -> list[int]:
+        return [edit.number for edit in self._edits if not edit.is_held]
+
     def contest(self, stored: I64) -> None:
         """Note that the values at these addresses have lost their rows, so that no merge takes them unread."""
         self._shadows.update(distinct(stored >> POSITION_BITS).tolist())
@@ -250,7 +271,7 @@ class Draft:
 
     async def so_far(self) -> Version:
         """The target with the rows and values that are planned by now. Its schema is still the target's."""
-        return await self.target.apply(await self._holdings()) if self._edits else self.target
+        return await self.ground.apply(await self._holdings()) if self._edits else self.ground
 
     async def finish(self, action: str, origin: Pointer | None = None) -> Plan:
         """The plan, or else the refusal. `origin` is the commit that the offer comes from."""
@@ -262,16 +283,24 @@ class Draft:
         if self.conflicts.total:
             raise await self.conflicts.refusal(self.engine, action)
         await self._check_counts(change, action)
-        change.changes_values = any(not edit.segment.claims_ids for edit in self._edits)
+        change.changes_values = self.changes_values or any(
+            not edit.segment.claims_ids for edit in self._edits
+        )
         change.shadows = list(self._shadows)
         change.supersedes, change.reverts = self.supersedes, self.reverts
-        change.removes = self.revises_rows or self.counts.removed > 0
+        change.removes = self.revises_rows or self.spoils_plans or self.counts.removed > 0
         return Plan(change, self.premises(), self.counts)
 
     async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:
         plan = await self.finish(action, origin)
         named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
         is_kept = not origin and named <= _MOST_REPLAYED_SEGMENTS
+        is_bulk, change = self.ground is not self.target, plan.change
+        named += len(change.seen) + len(plan.premises.absent) + sum(map(len, change.masks.values())) // 256
+        if is_bulk or named > MOST_QUEUED_SEGMENTS:
+            head, after = self.attempt.branch(self.branch)[0].head, await self.ground.apply(change)
+            plan = await prepare(self.engine, self.fence, plan, head, after, origin if is_bulk else None)
+            is_kept = False
         replay = Counts(self.counts.added, 0, self.counts.removed) if is_kept else None
         return await propose(self.attempt, self.branch, self.fence, plan, source, self.written, replay)
 
@@ -284,7 +313,7 @@ class Draft:
             segment = edits[0].segment
             count = segment.size
             if len(edits) > 1 or edits[0].positions is not None:
-                held = await self.target.held(number, segment.size)
+                held = await self.ground.held(number, segment.size)
                 for edit in edits:
                     held[slice(None) if edit.positions is None else edit.positions] = edit.is_held
                 if 0 < (count := int(np.count_nonzero(held))) < segment.size:
@@ -294,12 +323,15 @@ class Draft:
                 state |= LIVE | MASKED * (count < segment.size) | count * (segment.producer is None)
                 state |= check_of(segment.object) << CHECK_SHIFT
             change.states[number] = state
+            if len(change.states) % _SEGMENTS_A_STEP == 0:
+                await asyncio.sleep(0)
         return change
 
     async def _check_counts(self, change: Change, action: str) -> None:
         """The counts must account for the change in the rows held, and in the values that the schema counts."""
-        before = await self.target.states(change.states)
+        before = await self.ground.states(change.states)
         rows = sum(state & ROWS for state in change.states.values()) - sum((before & ROWS).tolist())
+        rows += self.ground.manifest.rows - self.target.manifest.rows
         keys = {column: more for column, more in change.counts.items() if is_key_column(column)}
         counted = self.counts.added - self.counts.removed - self.replaced - self.hidden
         most = self.target.manifest.rows + rows

@@ -11,7 +11,7 @@ merge rules decide those cells. They need no common ancestor, since each revisio
 may move while this is planned: `draft` says why a plan whose premises still hold is right at the new head too.
 
 Each segment is planned as a part with premises of its own, so a merge that proves stale plans only the parts again
-that have.
+that have. A large merge leaves most segments to `bulk`.
 """
 
 import asyncio
@@ -22,14 +22,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from hedgerow.api.column_names import key_column
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import lookup, row_revisions, value_revisions
 from hedgerow.engine.cells.merge_rules import Policy
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.graph.version import Version
+from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.writing import keys, moves, reverted, rows
+from hedgerow.engine.writing import bulk, keys, moves, reverted, rows
 from hedgerow.engine.writing.draft import Draft, Source, propose
 from hedgerow.engine.writing.merged import lines_taken
 from hedgerow.format.change import Counts
@@ -135,16 +134,19 @@ class _Planner:
         """Whether the target is known to get each of the source's rows at the same address."""
 
     async def plan(self) -> None:
-        draft = self._draft
-        numbers, ours, theirs = await self._source.beyond(draft.target)
-        unseen = theirs & SEEN == 0
-        self._rows_are_in_place = not (ours[~unseen] & ROWS).any()
-        for number in numbers[unseen & (ours & LIVE == 0)].tolist():
-            draft.see(number)
-        unseen &= ours & LIVE != 0
-        both = zip(ours[unseen].tolist(), theirs[unseen].tolist(), strict=True)
-        self._states = dict(zip(numbers[unseen].tolist(), both, strict=True))
-        segments = dict(sorted((await self._engine.segments.entries(list(self._states))).items()))
+        draft, in_bulk = self._draft, None
+        difference = await self._source.beyond(draft.target)
+        if bulk.is_worthwhile(difference):
+            self._parts = {}  # These rest on the bulk, so they are not kept.
+            self._rows_are_in_place, in_bulk = False, bulk.Bulk(draft, self._source, difference)
+            segments = await self._note(await in_bulk.take_rows(self._policy))
+        else:
+            numbers, ours, theirs = difference
+            unseen = theirs & SEEN == 0
+            self._rows_are_in_place = not (ours[~unseen] & ROWS).any()
+            for number in numbers[unseen & (ours & LIVE == 0)].tolist():
+                draft.see(number)
+            segments = await self._note(difference.take(unseen & (ours & LIVE != 0)))
         of_rows = {number: segment for number, segment in segments.items() if segment.claims_ids}
         self._rows_are_in_place &= not any(self._is_contested(n) or s.producer for n, s in of_rows.items())
         planned_anew = await self._take_all(of_rows, self._take_rows)
@@ -155,12 +157,20 @@ class _Planner:
                 draft.revises_rows or not part.row_segments.isdisjoint(planned_anew)
             ):
                 del self._parts[number]
-        if len(of_rows) < len(segments):
+        if len(of_rows) < len(segments) or (in_bulk and in_bulk.has_values()):
             self._after = await draft.so_far()
+            if in_bulk:
+                segments |= await self._note(await in_bulk.take_values(self._after))
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
         await moves.count(draft)
         if draft.revises_rows:
             self._parts.clear()
+
+    async def _note(self, offered: Difference) -> dict[int, Segment]:
+        """Note segments that are to be taken in one by one, and return their entries in order."""
+        numbers, ours, theirs = (each.tolist() for each in offered)
+        self._states.update(zip(numbers, zip(ours, theirs, strict=True), strict=True))
+        return dict(sorted((await self._engine.segments.entries(numbers)).items()))
 
     async def _take_all(
         self, segments: dict[int, Segment], take: Callable[[_Part, int, Segment], Awaitable[None]]
@@ -212,17 +222,8 @@ class _Planner:
         await self._count_whole(draft, segment, segment.size)
 
     async def _count_whole(self, draft: Draft, segment: Segment, count: int) -> None:
-        """Count this many of a segment's positions, for which the target had nothing."""
-        if segment.producer is None:
-            columns = list(await self._engine.segments.row_columns(segment))
-        else:
-            columns = [key_column(segment.producer, key) for key in segment.keys]
-        for column in columns:
-            if segment.is_removal:
-                draft.take_type(column, None)
-            else:
-                draft.gain(column, self._source.type(column), count)
-        draft.counts.added += count * (len(columns) if segment.producer else 1) * (not segment.is_removal)
+        names = await self._engine.segments.row_columns(segment)
+        draft.gain_whole(self._source, segment.producer, names, segment.is_removal, count)
 
     async def _take_rows(self, part: _Part, number: int, segment: Segment) -> None:
         """An id belongs to the part of its revision if the target has not seen that, and otherwise to its row's."""
@@ -236,7 +237,8 @@ class _Planner:
             is_own = (theirs.rows == here) & ~await self._draft.target.held(number, segment.size)
             if theirs.revisions.any():
                 is_own &= ~np.isin(theirs.revisions >> POSITION_BITS, list(self._states))
-        await rows.join(part.draft, rows.Offer(claims, theirs), self._policy, matches, np.flatnonzero(is_own))
+        offer = rows.Offer(claims, theirs, source=self._source)
+        await rows.join(part.draft, offer, self._policy, matches, np.flatnonzero(is_own))
 
     async def _take_values(self, part: _Part, number: int, segment: Segment) -> None:
         """A cell belongs to the part of the segment in which it stands, for the anchor of its row."""

@@ -16,10 +16,21 @@ from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
 from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
 from hedgerow.engine.cells.rulings import Rulings
 from hedgerow.engine.data import layouts
+from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format import payloads as large
-from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, Matches, distinct, grouped
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    POSITION_MASK,
+    Claims,
+    Mask,
+    Matches,
+    distinct,
+    grouped,
+    run_starts,
+)
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import SEEN
@@ -33,10 +44,12 @@ class Offer(NamedTuple):
     stored: Found
     table: pa.Table | None = None
     """The rows of a write, which need not be stored yet."""
+    source: Version | None = None
+    """Where a merge's rows come from."""
 
     def take(self, which: I64) -> "Offer":
         table = None if self.table is None else self.table.take(which)
-        return Offer(self.claims.take(which), self.stored.take(which), table)
+        return Offer(self.claims.take(which), self.stored.take(which), table, self.source)
 
     def present(self) -> Mask:
         found: Mask = (self.stored.rows != 0) | (self.table is not None)
@@ -53,7 +66,10 @@ async def join(
     plain, ruled = at[is_plain[at]], at[~is_plain[at]]
     new, known = plain[ours.rows[plain] == 0], plain[ours.rows[plain] != 0]
     refuses = policy in ("attach", "merge")
-    differing = known[~await _compare(draft, offer, ours.rows, known, refuses)]
+    doubtful = known
+    if offer.source:  # If it has seen our row, and has no revision, it has found the two equal.
+        doubtful = known[await offer.source.states(ours.rows[known] >> POSITION_BITS) & SEEN == 0]
+    differing = doubtful[~await _compare(draft, offer, ours.rows, doubtful, refuses)]
     draft.counts.unchanged += len(known) - len(differing)
     if not refuses:
         ruled = np.union1d(ruled, differing)
@@ -113,14 +129,13 @@ async def _payloads(draft: Draft, stored: dict[str, pa.Array]) -> pa.Array:
 async def _are_twins(draft: Draft, ours: I64, theirs: I64) -> Mask:
     """Which pairs of rows with one id are known to be equal, because their segments have the same content."""
     found: Mask = ours == theirs
-    if len(theirs) and theirs.all() and (theirs >> POSITION_BITS == theirs[0] >> POSITION_BITS).all():
-        number = int(theirs[0]) >> POSITION_BITS
-        aligned = distinct(ours[(ours ^ theirs) & POSITION_MASK == 0] >> POSITION_BITS)
-        entries = await draft.engine.segments.entries([number, *aligned.tolist()])
-        if content := entries[number].content_hash:
-            found |= np.isin(
-                ours >> POSITION_BITS, [n for n, e in entries.items() if e.content_hash == content]
-            )
+    if len(at := np.flatnonzero(~found & (theirs != 0) & ((ours ^ theirs) & POSITION_MASK == 0))):
+        numbers = np.stack([ours[at], theirs[at]]) >> POSITION_BITS
+        met = distinct(np.concatenate([side[run_starts(side)] for side in numbers]))
+        entries = await draft.engine.segments.entries(met.tolist())
+        firsts: dict[bytes | int, int] = {}
+        labels = np.array([firsts.setdefault(entries[n].content_hash or n, n) for n in met.tolist()])
+        found[at] = np.equal(*labels[met.searchsorted(numbers)])
     return found
 
 

@@ -13,24 +13,22 @@ import numpy as np
 from msgspec.structs import replace
 
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.api.outcomes import RefOutcome
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.landing.batch import TICK
-from hedgerow.engine.operations.operation import Attempt, Stale
+from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.reading.passing import Passing
 from hedgerow.engine.reading.views import held_positions
-from hedgerow.format import masks, pack, records, tree
+from hedgerow.engine.writing.preparing import PACK_BYTES, store_nodes
+from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Mask, claimed_addresses
 from hedgerow.format.pack import Node, Pointer, StoredCommit
-from hedgerow.format.records import ROW_PRODUCER, OpRecord, encode
+from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN, SHADOWS
 from hedgerow.storage.objects import epoch_of
 from hedgerow.util.tasks import map_eagerly, map_limited
 
-PACK_BYTES = 1 << 20
-"""A reader loads a whole pack for one mask."""
 _STATE_BYTES = 32
 _SEGMENTS_AT_ONCE = 16
 _SPANS_AT_ONCE = 8
@@ -213,12 +211,8 @@ class _Subset:
         return kept
 
     async def _store(self) -> None:
-        """Put what is pending into the tree. The collector and backups know a pack by an op record, so it gets one."""
+        """Put what is pending into the tree."""
         engine, nodes = self._engine, list[Node]()
         root, _ = await tree.rewrite(engine.commits, self._root, self._states, self._masks, nodes)
-        await engine.commits.store(new := engine.commits.prepare(self._epoch, [], nodes))
-        record = encode(OpRecord(b"", RefOutcome("pin", "", pack.pointer(new.name, 0))))
-        if not await engine.refs.commit(self._attempt.fence.guard(), {f"{records.OP}\t{new.name}": record}):
-            raise Stale
-        self.packs.append(new.name)
-        self._root, self._states, self._masks, self._size_bytes = new.name + root, {}, {}, 0
+        self.packs.append(name := await store_nodes(engine, self._attempt.fence, self._epoch, nodes))
+        self._root, self._states, self._masks, self._size_bytes = name + root, {}, {}, 0
