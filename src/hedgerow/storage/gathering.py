@@ -21,6 +21,8 @@ class Gathering(ABC):
 
 async def get_many(objects: Objects, wanted: Sequence[Wanted]) -> list[Bytes]:
     """What `get` gives for each, or the first failure. The caller bounds the bytes, since all are held at once."""
+    if len(wanted) == 1:
+        return [await objects.get(*wanted[0])]
     if isinstance(objects, Gathering):
         return await objects.get_many(wanted)
     return await map_eagerly(lambda each: objects.get(*each), wanted, READS_AT_ONCE)

@@ -172,9 +172,12 @@ async def _follow(segments: Segments, key: str, stored: I64) -> list[Cell]:
         link, *columns = (await segments.take(stored, types)).values()
         links, numbers = link.fill_null(0).to_numpy(), stored >> POSITION_BITS
         is_named = (links >= 0) & columns[0].is_null().to_numpy(zero_copy_only=False)
+        entries = await segments.entries(distinct(numbers).tolist())
         described = {
-            number: ((await segments.header(entry)).version, bytes.fromhex(entry.object)[-NAME_BYTES:])
-            for number, entry in (await segments.entries(distinct(numbers).tolist())).items()
+            number: (header.version, bytes.fromhex(entry.object)[-NAME_BYTES:])
+            for (number, entry), header in zip(
+                entries.items(), await segments.headers(entries.values()), strict=True
+            )
         }
         contents = await names_at(segments, key, stored * is_named)
         steps.append(_Step(at, numbers, links, contents, columns, described))

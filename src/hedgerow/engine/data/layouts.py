@@ -15,7 +15,6 @@ from hedgerow.engine.data.segments import Segments, Types
 from hedgerow.format.claims import I64, POSITION_BITS, grouped
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import TARGET_BYTES, decode_type, part_bounds
-from hedgerow.util.tasks import map_eagerly
 
 _PART_BYTES = 2 * TARGET_BYTES
 """However small a write, what it meets may be huge."""
@@ -51,7 +50,7 @@ async def groups(
     names = [*names, APART] if names and "payload" in names else names
     numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
     entries = await segments.entries(numbers[numbers > 0].tolist())
-    headers = dict(zip(entries, await map_eagerly(segments.header, list(entries.values()), 16), strict=True))
+    headers = dict(zip(entries, await segments.headers(entries.values()), strict=True))
     labels: dict[tuple[tuple[str, bytes], ...], int] = {}
     found = []
     for number in numbers.tolist():

@@ -1,6 +1,6 @@
-"""Fetching the pages of segments: in one native call if this machine has them at hand, and else one by one.
+"""Fetching the pages of segments: in one native call if this machine has them at hand, and else by their spans.
 
-Those fetched one by one are kept if they are worth their memory.
+The latter are kept if they are worth their memory.
 """
 
 import time
@@ -13,12 +13,16 @@ from xxhash import xxh3_64_intdigest
 
 from hedgerow.engine.data import _pages
 from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
-from hedgerow.storage.objects import Local, Objects
+from hedgerow.storage.gathering import READS_AT_ONCE, get_many
+from hedgerow.storage.objects import Bytes, Local, Objects, Span
 from hedgerow.util.tasks import Cache, map_eagerly
 from hedgerow.values import Page
 
 _ENTRY_BYTES = 400
-_READS_AT_ONCE = 32
+_MANY_READS = 8
+_GATHERED_READS = 256
+_GATHERED_READ_BYTES = 4 * PAGE_BYTES
+"""Of many reads, those up to this size share their calls."""
 _READ_BYTES = 1 << 20
 """A read of this size is checked while it is in the processor's cache, and needs no thread if it is local."""
 _UNDIVIDED_BYTES = 64 << 20
@@ -43,6 +47,8 @@ class Visit(msgspec.Struct, gc=False):
 
 _Lacking: TypeAlias = tuple[int, int, int, int, int, list[Page]]
 """Where a page's bytes start and stop, their checksum, where its addresses start and stop, and where it goes."""
+_Read: TypeAlias = tuple[Visit, list[_Lacking]]
+"""Pages that lie side by side."""
 
 
 class Pages:
@@ -75,14 +81,19 @@ class Pages:
 
         return load
 
-    async def read(self, wanted: tuple[Visit, list[_Lacking]]) -> None:
-        """Read pages that lie side by side."""
-        visit, pages = wanted
-        segment, span, began = visit.segment, pages_span(pages), time.monotonic()
-        data = await self._objects.get(segment.object, span)
+    async def read(self, reads: list[_Read]) -> None:
+        spans, began = [pages_span(pages) for _, pages in reads], time.monotonic()
+        wanted = [(visit.segment.object, span) for (visit, _), span in zip(reads, spans, strict=True)]
+        stored = await get_many(self._objects, wanted)
+        seconds = (time.monotonic() - began) * min(1, READS_AT_ONCE / len(reads))
+        for (visit, pages), span, data in zip(reads, spans, stored, strict=True):
+            self._deliver(visit, pages, span, data, seconds)
+
+    def _deliver(self, visit: Visit, pages: list[_Lacking], span: Span, data: Bytes, seconds: float) -> None:
+        segment = visit.segment
         # Nobody will soon want the pages of a large segment again, if this read takes most of it.
         if keep := visit.taken * 2 < segment.size or segment.claims_offset < PAGE_BYTES:
-            self._earned_bytes += _BYTES_KEPT_A_READ + (time.monotonic() - began) * _BYTES_KEPT_A_SECOND
+            self._earned_bytes += _BYTES_KEPT_A_READ + seconds * _BYTES_KEPT_A_SECOND
             if keep := self._earned_bytes >= span.length and span.length <= _READ_BYTES:
                 self._earned_bytes = 0
         for offset, end, _, start, stop, into in pages:
@@ -98,7 +109,7 @@ class Fetch:
     def __init__(self, pages: Pages) -> None:
         self._pages = pages
         self._cached = pages.cache.get
-        self._lacking: list[tuple[Visit, list[_Lacking]]] = []
+        self._lacking: list[_Read] = []
 
     def want(self, visit: Visit, column: Column, into: list[Page]) -> None:
         """Say all that is wanted of one segment before the next."""
@@ -113,7 +124,7 @@ class Fetch:
             self._lacking[-1][1].append((offsets[n], offsets[n + 1], column.checksums[n], start, stop, into))
 
     async def finish(self) -> None:
-        reads: list[tuple[Visit, list[_Lacking]]] = []
+        reads: list[_Read] = []
         size_bytes = 0
         for visit, lacking in self._lacking:
             start = end = 0
@@ -123,4 +134,12 @@ class Fetch:
                     start = page[0]
                 reads[-1][1].append(page)
                 size_bytes, end = size_bytes + page[1] - page[0], page[1]
-        await map_eagerly(self._pages.read, reads, _READS_AT_ONCE)
+        calls: list[list[_Read]] = []
+        small: list[_Read] = []
+        for read in reads:
+            if len(reads) >= _MANY_READS and read[1][-1][1] - read[1][0][0] <= _GATHERED_READ_BYTES:
+                small.append(read)
+            else:
+                calls.append([read])
+        calls += (small[start : start + _GATHERED_READS] for start in range(0, len(small), _GATHERED_READS))
+        await map_eagerly(self._pages.read, calls, READS_AT_ONCE)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 from itertools import chain, pairwise
 from operator import attrgetter
-from typing import NamedTuple, TypeAlias, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar, cast
 
 import numpy as np
 import pyarrow as pa
@@ -21,7 +21,8 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, run_starts
 from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
-from hedgerow.storage.objects import Objects
+from hedgerow.storage.gathering import get_many
+from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
 
 T = TypeVar("T")
@@ -80,9 +81,25 @@ class Segments:
         return _complete(await self._log.get(numbers), numbers)
 
     async def header(self, segment: Segment) -> Header:
-        if (header := self._headers.get(segment.object)) is None:
-            header = Header.decode(await self._objects.get(segment.object, segment.header_span()))
-            self._headers.put(segment.object, header, segment.header_length * _DECODED_BYTES_PER_BYTE)
+        return self._headers.get(segment.object) or self._keep_header(
+            segment, await self._objects.get(segment.object, segment.header_span())
+        )
+
+    async def headers(self, segments: Collection[Segment]) -> list[Header]:
+        """Each machine is asked once for all that it has."""
+        found = {segment.object: self._headers.get(segment.object) for segment in segments}
+        lacking = [segment for segment in segments if not found[segment.object]]
+        for start in range(0, len(lacking), _SLAB_SEGMENTS):
+            part = lacking[start : start + _SLAB_SEGMENTS]
+            stored = await get_many(self._objects, [(each.object, each.header_span()) for each in part])
+            found.update(
+                zip((each.object for each in part), map(self._keep_header, part, stored), strict=True)
+            )
+        return cast(list[Header], [found[segment.object] for segment in segments])
+
+    def _keep_header(self, segment: Segment, data: Bytes) -> Header:
+        header = Header.decode(data)
+        self._headers.put(segment.object, header, segment.header_length * _DECODED_BYTES_PER_BYTE)
         return header
 
     async def types(self, segment: Segment) -> Types:
@@ -135,6 +152,7 @@ class Segments:
             slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)
             if len(slabs) == 1 and not are_small:
                 return await self._assemble(visits, runs, count, types)
+            await self.headers([visit.segment for visit in visits[: 4 * _SLAB_SEGMENTS]])
             if not are_small and (arrays := await self._pick(visits, len(slabs), runs, count, types)):
                 return arrays
             pages = await self._condense(slabs, packed, types)
@@ -169,7 +187,7 @@ class Segments:
         try:
             for start in range(0, len(visits), step):
                 part = visits[start : start + step]
-                headers = await map_eagerly(self.header, [visit.segment for visit in part], 16)
+                headers = await self.headers([visit.segment for visit in part])
                 most_bytes = _SLAB_BYTES + 2 * sum(map(_used_bytes, part))
                 if not (load := self._pages.loader(part, headers, _encoded(types), most_bytes)):
                     return None
@@ -209,7 +227,7 @@ class Segments:
     async def _assemble(
         self, visits: list[Visit], runs: Runs, count: int, types: Types
     ) -> dict[str, pa.Array]:
-        headers = await map_eagerly(self.header, [visit.segment for visit in visits], 16)
+        headers = await self.headers([visit.segment for visit in visits])
         used_bytes = sum(map(_used_bytes, visits))
         if load := self._pages.loader(visits, headers, _encoded(types), sys.maxsize):
 

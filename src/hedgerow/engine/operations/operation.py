@@ -246,6 +246,6 @@ async def writers(engine: Engine, addresses: I64) -> list[Outcome | None]:
     """The commit that stored what lies at each address, or None for address 0."""
     numbers, inverse = np.unique(addresses >> POSITION_BITS, return_inverse=True)
     segments = await engine.segments.entries(numbers[numbers > 0].tolist())
-    op_ids = [(await engine.segments.header(segment)).op_id for segment in segments.values()]
+    op_ids = [header.op_id for header in await engine.segments.headers(segments.values())]
     commits = dict(zip(segments, await outcomes(engine, op_ids), strict=True))
     return [commits.get(number) for number in numbers[inverse].tolist()]

@@ -110,13 +110,12 @@ async def varying_bytes(engine: Engine, numbers: I64, types: Types, closely: boo
         opened = distinct(numbers[wide])
         segments = await engine.segments.entries(opened.tolist())
 
-        async def measure(number: int) -> int:
-            columns = (await engine.segments.header(segments[number])).columns
-            return sum(columns[name].data_bytes for name in names if name in columns) // segments[number].size
-
-        widths[wide] = np.array(await map_eagerly(measure, opened.tolist(), 32))[
-            opened.searchsorted(numbers[wide])
+        wanted = [segments[number] for number in opened.tolist()]
+        measured = [
+            sum(header.columns[name].data_bytes for name in names if name in header.columns) // segment.size
+            for segment, header in zip(wanted, await engine.segments.headers(wanted), strict=True)
         ]
+        widths[wide] = np.array(measured)[opened.searchsorted(numbers[wide])]
     return widths
 
 

@@ -11,7 +11,6 @@ raised its rivals' shadows.
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
-from functools import partial
 
 import numpy as np
 
@@ -38,7 +37,7 @@ from hedgerow.format.claims import (
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import MAX_ROWS, Segment
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
-from hedgerow.util.tasks import map_eagerly, map_limited
+from hedgerow.util.tasks import map_limited
 
 LEAST_SEGMENTS = 512
 """Fewer are planned one by one, which gives narrower premises and saves a pack."""
@@ -199,9 +198,10 @@ class Bulk:
 
     async def _are_first(self, numbers: list[int]) -> Mask:
         """A protected branch must know whether it is brought a removal."""
-        entries = await self._engine.segments.entries(numbers)
-        test = partial(value_revisions.are_all_first, self._engine.segments)
-        return np.array(await map_eagerly(test, [entries[n] for n in numbers], 2 * _READS_AT_ONCE), bool)
+        segments = self._engine.segments
+        entries = await segments.entries(numbers)
+        await segments.headers(entries.values())
+        return np.array([await value_revisions.are_all_first(segments, entries[n]) for n in numbers], bool)
 
     async def _probe(self, claims: Claims) -> Matches:
         latest = max(self._source, self._draft.target, key=lambda version: version.manifest.last)

@@ -20,7 +20,7 @@ from hedgerow.format.records import PART_PRODUCER, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import BULK_KEYS
-from hedgerow.util.tasks import map_limited, offload
+from hedgerow.util.tasks import offload
 
 _COLUMNS = {"key": pa.binary(), "offset": pa.uint32(), "checksum": pa.uint64()}
 _THREAD_FACTOR = 4
@@ -45,7 +45,7 @@ async def find(engine: Engine, keys: Collection[bytes]) -> dict[bytes, Held]:
     entries = await _usable(engine, await engine.log.get(distinct(matches.numbers()).tolist()))
     addresses = distinct(matches.addresses[np.isin(matches.numbers(), list(entries))])
     stored = await engine.segments.take(addresses, _COLUMNS)
-    headers = dict(zip(entries, await map_limited(engine.segments.header, entries.values()), strict=True))
+    headers = dict(zip(entries, await engine.segments.headers(entries.values()), strict=True))
     rows = zip((addresses >> POSITION_BITS).tolist(), *(stored[n].to_pylist() for n in _COLUMNS), strict=True)
 
     def rank(row: tuple[int, ...]) -> tuple[int, bool]:
