@@ -47,9 +47,10 @@ from hedgerow.format.pack import Pointer
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.format.states import CONTESTED, LIVE, MASKED, ROWS, SEEN
-from hedgerow.util.tasks import map_eagerly
+from hedgerow.util.tasks import Cache, map_eagerly
 
 _SEGMENTS_AT_ONCE = 4
+_REMEMBERED_ROWS = 1 << 20
 _NO_RIVALS = np.zeros(0, np.int64)
 
 
@@ -59,6 +60,13 @@ class _Part(NamedTuple):
     """For values, the segments of their rows, where it has looked those up."""
 
 
+class _Read(NamedTuple):
+    """What a merge has found out about a segment of rows, which stays true whatever overtakes it."""
+
+    claims: Claims
+    equals: I64
+
+
 class Merge:
     """One merge, through all its attempts."""
 
@@ -66,6 +74,7 @@ class Merge:
         self._source, self._into, self._policy = source, into, policy
         self._action = f"the merge of {source!r} into {into!r}"
         self._parts: dict[int, _Part] = {}
+        self._read: Cache[_Read] = Cache(_REMEMBERED_ROWS)
         self._planned: tuple[tuple[Pointer, str, bool], Fence] | None = None
         """The source, the target's line and protection, and the fence with which those were planned."""
 
@@ -104,7 +113,7 @@ class Merge:
         await reverted.note_merge(draft, source)
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}
-        await _Planner(draft, source, self._policy, self._parts).plan()
+        await _Planner(draft, source, self._policy, self._parts, self._read).plan()
         return draft
 
     async def _fence(self, attempt: Attempt, sides: tuple[Pointer, str, bool]) -> Fence:
@@ -113,17 +122,20 @@ class Merge:
             fence = self._planned[1]
             if fence == attempt.fence or (await attempt.engine.refs.get(*fence.guard()))[0]:
                 return fence
-        self._parts, self._planned = {}, (sides, attempt.fence)
+        self._parts, self._planned, self._read = {}, (sides, attempt.fence), Cache(_REMEMBERED_ROWS)
         return attempt.fence
 
 
 class _Planner:
-    def __init__(self, draft: Draft, source: Version, policy: Policy, parts: dict[int, _Part]) -> None:
+    def __init__(
+        self, draft: Draft, source: Version, policy: Policy, parts: dict[int, _Part], read: Cache[_Read]
+    ) -> None:
         self._draft = draft
         self._engine = draft.engine
         self._source = source
         self._policy = policy
         self._parts = parts
+        self._read = read
         self._after = draft.target
         """The target with the source's rows."""
         self._states: dict[int, tuple[int, int]] = {}
@@ -227,8 +239,10 @@ class _Planner:
 
     async def _take_rows(self, part: _Part, number: int, segment: Segment) -> None:
         """An id belongs to the part of its revision if the target has not seen that, and otherwise to its row's."""
-        claims = await self._engine.segments.claims(segment)
-        matches = await self._probe(claims)
+        if not (read := self._read.get(number)):
+            read = _Read(await self._engine.segments.claims(segment), np.zeros(segment.size, np.int64))
+            self._read.put(number, read, segment.size)
+        matches = await self._probe(read.claims)
         theirs = await lookup.find(self._source, matches, segment.size)
         here = addresses_of(number, segment)
         if segment.producer == ROW_PRODUCER:
@@ -237,7 +251,7 @@ class _Planner:
             is_own = (theirs.rows == here) & ~await self._draft.target.held(number, segment.size)
             if theirs.revisions.any():
                 is_own &= ~np.isin(theirs.revisions >> POSITION_BITS, list(self._states))
-        offer = rows.Offer(claims, theirs, source=self._source)
+        offer = rows.Offer(read.claims, theirs, source=self._source, equals=read.equals)
         await rows.join(part.draft, offer, self._policy, matches, np.flatnonzero(is_own))
 
     async def _take_values(self, part: _Part, number: int, segment: Segment) -> None:

@@ -46,6 +46,8 @@ class Offer(NamedTuple):
     """The rows of a write, which need not be stored yet."""
     source: Version | None = None
     """Where a merge's rows come from."""
+    equals: I64 | None = None
+    """For each row, the address of one that is known to be equal, or 0. A join adds what it finds."""
 
     def take(self, which: I64) -> "Offer":
         table = None if self.table is None else self.table.take(which)
@@ -69,7 +71,10 @@ async def join(
     doubtful = known
     if offer.source:  # If it has seen our row, and has no revision, it has found the two equal.
         doubtful = known[await offer.source.states(ours.rows[known] >> POSITION_BITS) & SEEN == 0]
-    differing = doubtful[~await _compare(draft, offer, ours.rows, doubtful, refuses)]
+    equals = np.zeros_like(ours.rows) if offer.equals is None else offer.equals
+    doubtful = doubtful[equals[doubtful] != ours.rows[doubtful]]
+    is_equal = await _compare(draft, offer, ours.rows, doubtful, refuses)
+    equals[doubtful], differing = ours.rows[doubtful] * is_equal, doubtful[~is_equal]
     draft.counts.unchanged += len(known) - len(differing)
     if not refuses:
         ruled = np.union1d(ruled, differing)
