@@ -25,6 +25,8 @@ _MAX_BATCH_TAIL = 256
 class _Waiting:
     proposal: Proposal
     answer: asyncio.Future[Commit | None]
+    grants: int
+    """How many reservations had been granted when it came."""
 
 
 @dataclass
@@ -40,7 +42,7 @@ class _Queue:
         tail = 0
         while self.waiting and len(batch) < MAX_BATCH and tail < _MAX_BATCH_TAIL:
             proposal = self.waiting[0].proposal
-            if self.reservations.holds_back(proposal):
+            if self.reservations.holds_back(proposal, self.waiting[0].grants):
                 held.append(self.waiting.popleft())
                 continue
             tail += _MAX_BATCH_TAIL if proposal.plan.change.prepared else proposal.plan.change.tail_size()
@@ -68,7 +70,7 @@ class Queues:
             spawn(self._run(proposal.name, queue))
         if len(queue.waiting) >= MAX_WAITING:
             raise Unavailable(f"the queue of {proposal.name!r} is full")
-        waiting = _Waiting(proposal, asyncio.get_running_loop().create_future())
+        waiting = _Waiting(proposal, asyncio.get_running_loop().create_future(), queue.reservations.grants)
         queue.waiting.append(waiting)
         queue.changed.set()
         if (commit := await asyncio.shield(waiting.answer)) is None:

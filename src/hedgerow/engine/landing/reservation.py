@@ -26,14 +26,17 @@ class _Reservation:
     def __init__(self, stale: Proposal) -> None:
         self.proposal = stale
         self.granted = asyncio.Event()
+        self.place = 0
+        """How many were granted before its operation's first."""
         self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
         self._rests_on_all_up_to = stale.plan.change.prepared.highest if stale.plan.change.prepared else 0
 
     def is_spoiled_by(self, change: Change) -> bool:
+        highest = self._rests_on_all_up_to
         return (
             change.removes
             or bool(change.reverts or change.prepared)
-            or any(number <= self._rests_on_all_up_to for number in chain(change.states, change.shadows))
+            or (highest > 0 and any(number <= highest for number in chain(change.states, change.shadows)))
             or (change.changes_values and self.proposal.plan.premises.attaches is not None)
             or (bool(change.states) and self.proposal.plan.premises.rows is not None)
             or not (self._rests_on.isdisjoint(change.states) and self._rests_on.isdisjoint(change.shadows))
@@ -52,6 +55,7 @@ class Reservations:
         self._changed = changed
         self._granted: dict[str, _Reservation] = {}
         self._waiting: dict[str, _Reservation] = {}
+        self.grants = 0
 
     def __bool__(self) -> bool:
         return bool(self._granted)
@@ -85,16 +89,19 @@ class Reservations:
                 else:
                     self._grant(reservation)
 
-    def holds_back(self, proposal: Proposal) -> bool:
+    def holds_back(self, proposal: Proposal, grants: int) -> bool:
+        """Only those that were granted before a proposal came hold it back, or a stream of them would for ever."""
         change = proposal.plan.change
         return proposal.op_id not in self._granted and any(
-            c.is_spoiled_by(change) for c in self._granted.values()
+            each.place < grants and each.is_spoiled_by(change) for each in self._granted.values()
         )
 
     def _all(self) -> Iterator[_Reservation]:
         return chain(self._granted.values(), self._waiting.values())
 
     def _grant(self, reservation: _Reservation) -> None:
+        earlier = self._granted.get(reservation.proposal.op_id)
+        reservation.place, self.grants = earlier.place if earlier else self.grants, self.grants + 1
         self._granted[reservation.proposal.op_id] = reservation
         reservation.granted.set()
         spawn(self._watch(reservation))
