@@ -74,10 +74,18 @@ def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
         )
         for proposal in quick, slow, other, apart:
             reservations.request(proposal)
-        assert [reservations.holds_back(each) for each in (quick, slow, apart)] == [False, True, False]
+        assert [reservations.holds_back(each, reservations.grants) for each in (quick, slow, apart)] == [
+            False,
+            True,
+            False,
+        ]
         reservations.release("quick")
         reservations.request(quick)
-        assert [reservations.holds_back(each) for each in (quick, slow, other)] == [True, False, True]
+        assert [reservations.holds_back(each, reservations.grants) for each in (quick, slow, other)] == [
+            True,
+            False,
+            True,
+        ]
 
     asyncio.run(main())
 

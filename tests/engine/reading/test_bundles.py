@@ -68,8 +68,9 @@ def bundle(folder):
 def cold_read(tmp_path, monkeypatch):
     """Reads a commit's keys in a fresh engine. Returns them, and how many segments it had to visit."""
     visits = []
-    original = Segments.header
-    monkeypatch.setattr(Segments, "header", lambda *args: visits.append(1) or original(*args))
+    header, headers = Segments.header, Segments.headers
+    monkeypatch.setattr(Segments, "header", lambda self, one: visits.append(one) or header(self, one))
+    monkeypatch.setattr(Segments, "headers", lambda self, many: visits.extend(many) or headers(self, many))
 
     async def work(commit):
         engine = await open_folder(tmp_path)

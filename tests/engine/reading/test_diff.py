@@ -78,8 +78,9 @@ def test_shared_segments_are_not_read(tmp_path, monkeypatch):
     for part in range(20):
         main.import_rows({"id": [f"s{part}"]})
     store.create_branch("work", "main").import_rows({"id": ["new"]})
-    opened, header = set(), Segments.header
-    monkeypatch.setattr(Segments, "header", lambda self, s: opened.add(s.object) or header(self, s))
+    opened, header, headers = set(), Segments.header, Segments.headers
+    monkeypatch.setattr(Segments, "header", lambda self, s: opened.add(s) or header(self, s))
+    monkeypatch.setattr(Segments, "headers", lambda self, many: opened.update(many) or headers(self, many))
     assert cells(store, "main", "work") == {("new", None, None, "added")}
     assert len(opened) == 1
 
