@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from hedgerow.bench.driver import _read_nodes
-from hedgerow.bench.figures import measure
+from hedgerow.bench.figures import Wire, measure
 from hedgerow.bench.records import CYCLE, Journal, NodeUsage, Outcome, Usage
 from hedgerow.bench.report import Report, headline, render
 from hedgerow.bench.settings import Settings
@@ -55,6 +55,19 @@ def test_costs_leave_out_the_generator_and_restarted_nodes():
     assert (costs.client_cpu_ms, costs.generator_cpu_ms, costs.sent_bytes) == pytest.approx((20, 10, 10))
     server = costs.server
     assert (server.nodes, server.cpu_ms, server.written_bytes, server.stored_bytes) == (1, 30, 80, 5)
+
+
+def test_the_leader_is_counted_apart_and_the_wire_includes_the_clients():
+    def node(name, scale, leading=False):
+        sent = {"packets": 100 * scale, "bytes": 1000 * scale, "sends": 50 * scale, "round_trips": 25 * scale}
+        return NodeUsage(
+            name, cpu_by_role={"journal": scale, "front": 2 * scale}, sent=sent, refs_leading=leading
+        )
+
+    nodes = [[node("a", 1), node("b", 1)], [node("a", 4, leading=True), node("b", 2)]]
+    server = measure(SETTINGS, [journal(DUE + 0.05, nodes=nodes)]).costs.server
+    assert server.cpu_ms_by_role == {"front": 80, "leader": 30, "journal": 10}
+    assert server.wire == Wire(packets=4, bytes=40 + 10, sends=2, round_trips=1)
 
 
 @pytest.mark.parametrize("nodes", [[], [[NodeUsage("a")]], [[], [NodeUsage("a")]]])

@@ -1,5 +1,7 @@
 """The arithmetic that turns the drivers' journals into figures."""
 
+from collections import defaultdict
+
 import msgspec
 import numpy as np
 import numpy.typing as npt
@@ -27,6 +29,15 @@ class Period(msgspec.Struct, frozen=True):
     """The cycles that were due and unanswered at the period's end."""
 
 
+class Wire(msgspec.Struct, frozen=True):
+    """For each cycle. Packets and bytes include the clients'. The others are among the servers alone."""
+
+    packets: float = 0.0
+    bytes: float = 0.0
+    sends: float = 0.0
+    round_trips: float = 0.0
+
+
 class Server(msgspec.Struct, frozen=True):
     """The sum over the nodes, for each cycle."""
 
@@ -36,6 +47,9 @@ class Server(msgspec.Struct, frozen=True):
     written_bytes: float
     stored_bytes: float
     largest_rss_bytes: int
+    cpu_ms_by_role: dict[str, float]
+    """The `leader` is the journal's process on the node that led at the end, and is not in `journal`."""
+    wire: Wire
 
 
 class Costs(msgspec.Struct, frozen=True):
@@ -146,11 +160,11 @@ def _costs(journals: list[Journal], answered: Cycles) -> Costs:
         generator_cpu_ms=1e3 * used("generator_seconds"),
         arrow_bytes=float(answered["arrow_bytes"].sum()) / count,
         sent_bytes=used("sent_bytes"),
-        server=_server(journals[0].nodes, count),
+        server=_server(journals[0].nodes, count, Wire(used("sent_packets"), used("sent_bytes"))),
     )
 
 
-def _server(readings: list[list[NodeUsage]], count: int) -> Server | None:
+def _server(readings: list[list[NodeUsage]], count: int, clients: Wire) -> Server | None:
     if len(readings) < 2:
         return None
     before = {node.name: node for node in readings[0]}
@@ -161,10 +175,19 @@ def _server(readings: list[list[NodeUsage]], count: int) -> Server | None:
     def used(name: str) -> float:
         return float(sum(getattr(node, name) - getattr(before[node.name], name) for node in after)) / count
 
+    roles, wire = defaultdict[str, float](float), msgspec.structs.asdict(clients)
+    for node in after:
+        for role, seconds in node.cpu_by_role.items():
+            name = "leader" if role == "journal" and node.refs_leading else role
+            roles[name] += 1e3 * (seconds - before[node.name].cpu_by_role.get(role, 0)) / count
+        for name, total in node.sent.items():
+            wire[name] += (total - before[node.name].sent[name]) / count
     return Server(
         nodes=len(after),
         cpu_ms=1e3 * used("cpu_seconds"),
         written_bytes=used("written_bytes"),
         stored_bytes=used("stored_bytes"),
         largest_rss_bytes=max(node.rss_bytes for node in after),
+        cpu_ms_by_role=dict(sorted(roles.items(), key=lambda item: -item[1])),
+        wire=Wire(**wire),
     )

@@ -39,6 +39,7 @@ class Usage(msgspec.Struct, frozen=True):
     cpu_seconds: float = 0.0
     generator_seconds: float = 0.0
     sent_bytes: int = 0
+    sent_packets: int = 0
 
 
 class NodeUsage(msgspec.Struct, frozen=True):
@@ -47,6 +48,9 @@ class NodeUsage(msgspec.Struct, frozen=True):
     rss_bytes: int = 0
     written_bytes: int = 0
     stored_bytes: int = 0
+    cpu_by_role: dict[str, float] = {}
+    sent: dict[str, int] = {}
+    refs_leading: bool | None = None
 
 
 class Pinned(msgspec.Struct, frozen=True):

@@ -85,6 +85,13 @@ def _cost_lines(costs: Costs) -> list[str]:
             f"{server.stored_bytes / 1e3:,.0f} kB stored, over {server.nodes} nodes; "
             f"the largest ends with {server.largest_rss_bytes / 1e9:.2f} GB of memory"
         )
+        roles = ", ".join(f"{role} {ms:.1f}" for role, ms in server.cpu_ms_by_role.items() if ms >= 0.05)
+        wire = server.wire
+        lines += [
+            f"server/role  ms CPU a cycle: {roles}",
+            f"wire/cycle   {wire.packets:,.1f} packets, {wire.bytes / 1e3:,.0f} kB; "
+            f"among servers, {wire.sends:,.1f} sends and {wire.round_trips:,.1f} round trips",
+        ]
     else:
         lines.append("server/cycle not measured: no node gave its usage at both ends of the window")
     return lines

@@ -101,6 +101,8 @@ class Usage(msgspec.Struct):
     index_bytes: int
     disk_free_bytes: int
     disk_total_bytes: int
+    sent: dict[str, int]
+    """TCP `packets` and `bytes` to anyone. `sends` and `round_trips` to the cluster's other processes."""
 
 
 class Supervisors(AbstractAsyncContextManager["Supervisors"]):

@@ -46,6 +46,7 @@ class NodeReport(msgspec.Struct):
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
     written_bytes: int | None = None
+    sent: dict[str, int] | None = None
     stored_bytes: int | None = None
     disk_free_bytes: int | None = None
     disk_total_bytes: int | None = None
@@ -93,6 +94,7 @@ class Survey:
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
             report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes
+            report.sent = usage.sent
             report.stored_bytes = usage.index_bytes + (copies.stored_bytes if copies else 0)
             report.stored_bytes += member.disk_bytes if member else 0
             report.disk_free_bytes, report.disk_total_bytes = usage.disk_free_bytes, usage.disk_total_bytes

@@ -7,7 +7,11 @@ from pathlib import Path
 
 import psutil
 
+from hedgerow.cluster.calls.traffic import traffic_of
 from hedgerow.cluster.node.protocol import Usage
+from hedgerow.util.tcp import TcpMeter
+
+_tcp = TcpMeter()
 
 
 def measure(data: Path) -> Usage:
@@ -17,7 +21,8 @@ def measure(data: Path) -> Usage:
     cpu_by_role = defaultdict(float, supervisor=own.user + own.system)
     cpu_by_role["exited"] = own.children_user + own.children_system
     rss_bytes, written_bytes = _private_bytes(me), me.io_counters().write_bytes
-    for child in me.children(recursive=True):
+    children = me.children(recursive=True)
+    for child in children:
         with suppress(psutil.Error):
             command, times = child.cmdline(), child.cpu_times()
             role = command[-1] if "hedgerow.cluster.worker" in command else child.name()
@@ -25,7 +30,17 @@ def measure(data: Path) -> Usage:
             rss_bytes += _private_bytes(child)
             written_bytes += child.io_counters().write_bytes
     disk = psutil.disk_usage(str(data))
-    return Usage(dict(cpu_by_role), rss_bytes, written_bytes, _size(data / "index"), disk.free, disk.total)
+    sent = _sent([process.pid for process in (me, *children)])
+    index_bytes = _size(data / "index")
+    return Usage(dict(cpu_by_role), rss_bytes, written_bytes, index_bytes, disk.free, disk.total, sent)
+
+
+def _sent(pids: list[int]) -> dict[str, int]:
+    traffic = [traffic_of(pid) for pid in pids]
+    return _tcp.read(pids)._asdict() | {
+        "sends": sum(each.sends for each in traffic),
+        "round_trips": sum(each.calls for each in traffic),
+    }
 
 
 def _private_bytes(process: psutil.Process) -> int:
