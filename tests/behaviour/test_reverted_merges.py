@@ -40,6 +40,11 @@ def test_the_revert_of_a_merge_that_brought_nothing_refuses_nothing(store, n, fo
     assert store.merge(n.job, n.main).added == 2
 
 
+def test_a_source_of_commits_that_added_nothing_is_refused_like_any_other(store, n, fork):
+    fork(n.idle).import_rows({"id": ["c"], "payload": [b"C"]})
+    assert_refused(store, n.idle, n.main, store.revert(store.merge(n.idle, n.main).id, n.main))
+
+
 def test_a_repaired_source_is_refused_for_as_long_as_the_revert_stands(store, n, job, merge):
     revert = store.revert(merge.id, n.main)
     store.revert(merge.id, n.main)  # It undoes nothing, so reverting it would bring nothing back.

@@ -364,3 +364,10 @@ def test_a_write_that_adds_nothing_gives_no_column_a_type(store, n, main):
     assert main.attach("p", {"id": ["a"], "k": pa.nulls(1, pa.float64())}).added == 0
     assert main.import_rows({"id": ["c"], "payload": [b"C"], "note": pa.nulls(1, pa.int8())}).added == 0
     assert store.snapshot(n.main).schema == schema
+
+
+def test_a_row_that_a_revert_brought_from_elsewhere_is_not_left_out_unseen(store, n, fork):
+    job, _ = fork(n.job), fork(n.other)
+    job.import_rows({"id": ["x"]})
+    store.revert(job.remove(["x"]).id, n.other)
+    assert store.merge(n.other, n.job).suppressed == 1

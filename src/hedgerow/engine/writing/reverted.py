@@ -102,10 +102,12 @@ class _Route:
     revert: StoredCommit
 
     async def brought_work(self) -> bool:
-        """If the merge brought nothing, its revert leaves nothing out."""
-        return not (
+        """If the branch had the source's commit already, a revert of the merge leaves nothing out."""
+        if not (
             self.merge and await self._has_work(await self.engine.commits.version(self.merge.parents[0]))
-        )
+        ):
+            return True
+        return not await _descends(self.engine, self.merge.parents[0], self.merged)
 
     async def is_direct(self, start: Pointer) -> bool:
         """First parents are searched first, so the route that is found is the one by which the work first came."""
@@ -170,11 +172,15 @@ async def _has(engine: Engine, head: Pointer, revert_id: Pointer) -> bool:
     commits, revert = engine.commits, await engine.commits.get(revert_id)
     if revert.segments:
         return await _has_writes(await commits.version(head), revert)
+    return await _descends(engine, head, revert)
+
+
+async def _descends(engine: Engine, head: Pointer, earlier: StoredCommit) -> bool:
     waiting, visited = deque([head]), {head}
     while waiting:
-        if _follows(commit := await commits.get(waiting.popleft()), revert):
+        if _follows(commit := await engine.commits.get(waiting.popleft()), earlier):
             return True
-        if commit.time > revert.time:
+        if commit.time > earlier.time:
             waiting += (unvisited := [parent for parent in commit.parents if parent not in visited])
             visited.update(unvisited)
     return False

@@ -206,6 +206,8 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     if policy in MERGES and ruled.suppressed.any():
         # The target's own row, come back with another branch, was not kept out by this merge.
         is_news = ~ruled.is_ours | (await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0)
+        for i in np.flatnonzero(ruled.suppressed & ~is_news).tolist():  # A revert may have put it again.
+            is_news[i] = not there.cells[i].puts.items() <= here.cells[i].puts.items()
         draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed & is_news))
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)

@@ -118,7 +118,7 @@ async def _land(draft: Draft, intake: Intake, action: str) -> Commit:
 
     def only_names_its_extension(column: str, type: pa.DataType) -> bool:
         """Format 1 dropped extension types, and writing the same values again brings them back."""
-        return draft.target.type(column) == values.bare_type(type)
+        return bool(draft.target.type(column) == values.bare_type(type))
 
     if intake.table.num_rows:
         draft.types = {
