@@ -13,9 +13,12 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [layout-against-keyed-tree](layout-against-keyed-tree.md) | Segments in order of arrival, and no tree keyed by id. | Stands |
 | [masks-and-premises](masks-and-premises.md) | Overlap is masked out, and a stale plan is mended in parts. | Stands |
 | [merge-queue](merge-queue.md) | Merges land through a queue. | Stands. The queue now runs in the journal's leader. |
-| [superseded-names](superseded-names.md) | What was superseded stays superseded. | Stands |
-| [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | Stands |
-| [undo](undo.md) | A removal keeps out what it removed, by content. | Stands |
+| [cells-that-only-grow](cells-that-only-grow.md) | A cell is sets that only grow, and a merge is their union. | Stands |
+| [reverted-merges](reverted-merges.md) | Which merges a reverted merge refuses. | Stands |
+| [partial-corrections](partial-corrections.md) | A replace changes only the columns that it gives, and a result goes with its inputs. | Stands |
+| [superseded-names](superseded-names.md) | What was superseded stays superseded. | In part: an equal write no longer gains a name. |
+| [linked-pasts](linked-pasts.md) | A revision links to its past, and does not copy it. | In part: a replacement is named by its content and what it supersedes. |
+| [undo](undo.md) | A removal keeps out what it removed, by content. | In part: its exceptions ended with cells that only grow. |
 | [subsets](subsets.md) | A subset has seen only what it holds. | Stands |
 | [what-counts-as-merged](what-counts-as-merged.md) | A branch is merged while a living branch holds it. | Stands |
 | [finding-commits](finding-commits.md) | Commits are found by time and short id, with nothing more stored. | Stands |
@@ -64,6 +67,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
 | [collections-that-fell-behind](collections-that-fell-behind.md) | A full collection remembers its survivors. | Stands |
 | [parked-refs](parked-refs.md) | Idle refs move to sorted tables. | Stands. It now spares the journal's memory. |
+| [incarnations](incarnations.md) | Work lands only in the store that it was prepared for, and files that are not ours are left alone. | Stands |
 | [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands |
 
 ## Serving
@@ -79,6 +83,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands |
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
+| [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
 | [enrichment-leases](enrichment-leases.md) | Enrichment leases live in one node's memory. | Stands |
 | [bad-input](bad-input.md) | Bad input is refused before it is expanded. | Stands |
 
@@ -90,7 +95,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [native-page-reads](native-page-reads.md) | Pages are read and checked in one native call. | Stands |
 | [read-cliffs](read-cliffs.md) | Tiny writes and unread columns do not slow a read. | Stands |
 | [bundles](bundles.md) | Scattered values are cached in row order. | Stands |
-| [shared-filters](shared-filters.md) | A filter is evaluated once for all readers. | Stands |
+| [shared-filters](shared-filters.md) | A filter is fitted to its columns, bounded, and evaluated once for all readers. | Stands |
 | [batches](batches.md) | A batch's number names its window. | Stands |
 | [loaders](loaders.md) | A dataset finds its loader among its callers. | Stands |
 | [corpus-import](corpus-import.md) | A corpus is read in two passes, and its segments are cut. | Stands |
@@ -102,6 +107,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | --- | --- | --- |
 | [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands. Its runs were of 0.3.0 and earlier. |
 | [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
+| [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |

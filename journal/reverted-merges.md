@@ -31,3 +31,17 @@ of the usual one-write merge included. That merge does no new work.
 
 **What is left.** A branch forked from the job before its last commit has part of the work, and is not refused. A trunk that got the work by merging down, and
 has not merged the revert down, is searched back to that merge each time it merges up.
+
+## Merges that brought nothing
+
+The two checkers, each written from the laws, pulled this corner three ways.
+
+| rule for the revert of an empty merge | what broke |
+| --- | --- |
+| It refuses whatever descends from the source. | An idle branch sits at a commit of the trunk, so every later fork was refused (law 8). |
+| It refuses only that very commit. | A retry on the source is a new commit, and was let in (law 4). |
+| It refuses nothing if the branch had seen all of the source's segments. | A source whose own commits added nothing was let in, though its merge was reverted. |
+| **It refuses nothing if the source's commit was already in the branch's history.** | Nothing, in 600 random histories of the audit. |
+
+One more wrong guess: that a revert's `segments` are its own. They also list the rows that it brings back, so that the collector keeps them, and a revert whose rows
+were back already seemed to be known to any branch that had those rows. It now lists only rows that really return.
