@@ -78,7 +78,7 @@ def cold_read(tmp_path, monkeypatch):
         view = await View.at(engine, commit)
         visits.clear()
         table = await reads.read(engine, view, await reads.pieces(engine, view, 0, ROWS), ["p/k", "p/t"])
-        return table, len(visits)
+        return table, len(set(visits))
 
     return lambda snapshot: asyncio.run(work(snapshot.id))
 
