@@ -1,7 +1,6 @@
 """Reading the payloads that lie apart from their rows, straight into the array that is returned."""
 
 from collections.abc import Sequence
-from functools import cache
 from typing import TypeAlias
 
 import numpy as np
@@ -52,9 +51,10 @@ async def load(objects: Objects, inline: pa.Array, apart: pa.Array) -> pa.Array:
 
 async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> None:
     if isinstance(objects, Local):
-        place = cache(lambda name: objects.place(name.hex()))
-        placed = tuple((place(each[4]), *each[:4]) for each in wanted)
-        wanted = [wanted[at] for at in await offload(len(room), _pages.fill, room, placed)]
+        places = {name: objects.place(name.hex()) for name in {each[4] for each in wanted}}
+        placed = tuple((places[each[4]], *each[:4]) for each in wanted)
+        if not (wanted := [wanted[at] for at in await offload(len(room), _pages.fill, room, placed)]):
+            return
 
     async def read(run: Sequence[_Wanted]) -> None:
         span = pages_span(run)
