@@ -205,13 +205,15 @@ def test_rows_of_format_2_equal_the_same_rows_by_hash(folder, sent, monkeypatch)
     rows = with_text(clips(40), "helo")
     old, new = folder.create_branch("old"), folder.create_branch("new")
     first = as_format_2(monkeypatch, lambda: old.import_rows(rows, op_id="first"))
+    old.attach("q", table(["c2"], k=[1]))  # The next request starts from a guess of the branch.
     assert old.import_rows(rows, op_id="first") == first and not sent
     new.import_rows(rows)
+    new.attach("q", table(["c2"], k=[1]))
 
     assert folder.snapshot("old").digest() == folder.snapshot("new").digest()
     assert not len(folder.diff("old", "new").read_all())
     assert counts(old.import_rows(rows)) == (0, 40)
-    assert counts(folder.merge("new", "old", dry_run=True)) == (0, 40)
+    assert counts(folder.merge("new", "old", dry_run=True)) == (0, 41)
     as_format_2(monkeypatch, lambda: old.remove(["c0"]))
     assert folder.merge("new", "old").suppressed == 1
     new.attach("p", table(["c1"], k=[1]))

@@ -10,12 +10,12 @@ from hedgerow.engine.data import _pages
 from hedgerow.errors import InvalidInput
 from hedgerow.format import payloads
 from hedgerow.format.segment import pages_span
+from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Local, Objects
 from hedgerow.util.tasks import map_eagerly, offload
 from hedgerow.values.layout import TOO_LARGE
 
-_READS_AT_ONCE = 32
-_RUN_BYTES = payloads.PART_BYTES
+_BATCHES_AT_ONCE = 8
 _MOST_BYTES = 2**31 - 1
 
 _Wanted: TypeAlias = tuple[int, int, int, int, bytes]
@@ -56,17 +56,26 @@ async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> No
         if not (wanted := [wanted[at] for at in await offload(len(room), _pages.fill, room, placed)]):
             return
 
-    async def read(run: Sequence[_Wanted]) -> None:
-        span = pages_span(run)
-        data = memoryview(await objects.get(run[0][4].hex(), span))
-        for start, stop, _, at, _ in run:
-            room[at : at + stop - start] = data[start - span.offset : stop - span.offset]
+    async def read(runs: Sequence[list[_Wanted]]) -> None:
+        found = await get_many(objects, [(run[0][4].hex(), pages_span(run)) for run in runs])
+        for run, data in zip(runs, map(memoryview, found), strict=True):
+            for start, stop, _, at, _ in run:
+                room[at : at + stop - start] = data[start - run[0][0] : stop - run[0][0]]
 
-    runs: list[list[_Wanted]] = []
+    await map_eagerly(read, _batches(wanted), _BATCHES_AT_ONCE)
+
+
+def _batches(wanted: list[_Wanted]) -> list[list[list[_Wanted]]]:
+    """Runs of chunks that lie side by side, in batches of about a part's size."""
+    batches: list[list[list[_Wanted]]] = []
+    room, end = 0, (b"", 0)
     for each in sorted(wanted, key=lambda each: (each[4], each[0])):
-        last = runs[-1] if runs else None
-        if last and (last[-1][4], last[-1][1]) == (each[4], each[0]) and each[1] - last[0][0] <= _RUN_BYTES:
-            last.append(each)
-        else:
-            runs.append([each])
-    await map_eagerly(read, runs, _READS_AT_ONCE)
+        start, stop, _, _, name = each
+        if stop - start > room:
+            batches.append([])
+            room = payloads.PART_BYTES
+        if not batches[-1] or end != (name, start):
+            batches[-1].append([])
+        batches[-1][-1].append(each)
+        room, end = room - (stop - start), (name, stop)
+    return batches

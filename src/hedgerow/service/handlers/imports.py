@@ -10,7 +10,7 @@ from hedgerow.api.access import Permit
 from hedgerow.api.outcomes import Outcome
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.intake import Intake, take_in
-from hedgerow.engine.operations.operation import Attempt, perform
+from hedgerow.engine.operations.operation import Attempt, Unread, perform
 from hedgerow.engine.writing import uploads, writes
 from hedgerow.errors import InvalidInput, OpIdReused, Unauthorized
 from hedgerow.format import keyed_rows, payloads
@@ -101,6 +101,8 @@ async def _import_keyed(
     rows = await offload(size_bytes * 16, uploads.Rows, intake.table, promises, at_hand)
 
     async def keyed(attempt: Attempt) -> Outcome:
+        if attempt.is_guess:
+            raise Unread  # It may be a replay, which needs no upload.
         await writes.begin_import(attempt, request.branch, intake)  # What is refused anyway needs no upload.
         return await _write(attempt, request, intake._replace(table=await rows.placed(attempt)))
 
