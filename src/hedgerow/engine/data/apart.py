@@ -58,9 +58,10 @@ async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> No
 
     async def read(runs: Sequence[list[_Wanted]]) -> None:
         found = await get_many(objects, [(run[0][4].hex(), pages_span(run)) for run in runs])
-        for run, data in zip(runs, map(memoryview, found), strict=True):
+        for run, data in zip(runs, found, strict=True):
+            view = memoryview(data)
             for start, stop, _, at, _ in run:
-                room[at : at + stop - start] = data[start - run[0][0] : stop - run[0][0]]
+                room[at : at + stop - start] = view[start - run[0][0] : stop - run[0][0]]
 
     await map_eagerly(read, _batches(wanted), _BATCHES_AT_ONCE)
 
