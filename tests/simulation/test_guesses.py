@@ -5,11 +5,12 @@ import pytest
 from history import History
 from world import simulate
 
+from hedgerow.api.access import OWNER
 from hedgerow.api.outcomes import Commit, Failure
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.data.lookups import Lookups
-from hedgerow.engine.operations.operation import Attempt
-from hedgerow.errors import OpIdReused
+from hedgerow.engine.operations.operation import Attempt, Intent, perform
+from hedgerow.errors import NotFound, OpIdReused
 from hedgerow.service import messages
 
 
@@ -83,6 +84,15 @@ async def records_a_second_merge_beside_the_first(history, ours, theirs):
     assert b"main" in record and b"other" in record
 
 
+async def replays_in_place_of_any_other_answer(history, ours, theirs):
+    async def fails(_):
+        raise LookupError
+
+    intent = Intent(OWNER.admit(messages.Protect("main", True, op_id="x")), "x", b"")
+    told = await perform(theirs.engine, intent, [], lambda it: it.settle(Failure.of(NotFound("it"))))
+    assert await perform(ours.engine, intent, ["side"], fails) == told
+
+
 async def finds_an_archived_op_id(history, ours, theirs):
     await theirs.request(messages.CreateRef("pin", "pin", "main", op_id="old"))
     while history.world.refs.under("op/old"):
@@ -104,6 +114,7 @@ async def finds_an_archived_op_id(history, ours, theirs):
         finds_the_head_of_now,
         merges_into_the_branch_that_has_the_name_now,
         records_a_second_merge_beside_the_first,
+        replays_in_place_of_any_other_answer,
         finds_an_archived_op_id,
     ],
 )

@@ -49,6 +49,11 @@ class Recall:
         else:
             self._refs.discard(name)
 
+    def share(self, name: str) -> None:
+        """Note that the branch has been changed elsewhere."""
+        if known := self._refs.get(name):
+            self._refs.put(name, (known[0], None), 1)
+
     def guess(self, op_id: str, names: Sequence[str]) -> Guess | None:
         """The refs, if this process has lately written the first of them and has not met the op id."""
         if not self.seconds or self._op_ids.get(op_id):

@@ -215,12 +215,14 @@ async def _attempts(
 async def _attempt_on(
     guess: Guess, engine: Engine, intent: Intent, lease: str, work: Callable[[Attempt], Awaitable[Outcome]]
 ) -> Outcome:
-    """No refusal rests on a guess."""
+    """No refusal, nor any other answer that is not recorded, rests on a guess."""
     archived = engine.lookups.start(engine.read_archive, records.OP + intent.op_id, guess.archived)
     try:
         _require_permit(intent, guess.entries)
         return await work(Attempt(engine, intent, guess.fence, guess.entries, 0, lease, archived=archived))
-    except (*_FINAL_REFUSALS, InvalidInput, Unauthorized, Absent):
+    except Exception as error:
+        if isinstance(error, Stale | Unavailable) and not isinstance(error, Absent):
+            raise
         raise Unread from None
     finally:
         abandon([archived])

@@ -429,6 +429,8 @@ async def propose(
         # A plan that was not made on this branch rests on its premises alone.
         guesses=await attempt.confirmation(None if attempt.may_plan_on(branch) else branch),
     )
+    if source:
+        attempt.engine.recall.share(branch)
     if (commit := await attempt.engine.homes.land(proposal)) is None:
         raise Stale
     return commit
