@@ -52,6 +52,12 @@ async def test_a_flood_of_appends_is_numbered_without_gaps_and_a_closed_epoch_ge
     assert len(parts) < 100 and max(len(part.entries) for part in parts) <= BLOCK
     assert await Log(rig.refs, None, 0).get(expected) == expected
     assert await Log(rig.refs, None, 0, lambda *args: log_entries(rig.refs, *args)).get(expected) == expected
+    rewritten = {records.log_key(part.first + len(part.entries) - 1): encode(part) for part in parts}
+    await rig.refs.commit(
+        {}, rewritten | {records.log_key(2 * BLOCK - 1): encode(LogPart(BLOCK, "an object"))}
+    )
+    assert (await log_entries(rig.refs, 1, 1))[0] == expected[1]
+    assert await log_entries(rig.refs, 2 * BLOCK - 1, 2 * BLOCK) == []
     with pytest.raises(Unavailable, match="restored or replaced"):
         await homes_of(rig.refs, "theirs").append(SEGMENT, fence)
 

@@ -14,8 +14,15 @@ from hedgerow.engine.incarnation import Incarnation, Replaced
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode, log_key
 
-_PART = msgspec.msgpack.Decoder(tuple[int, list[msgspec.Raw] | str])
-"""A `LogPart`."""
+
+class _Part(msgspec.Struct, array_like=True):
+    """How a `LogPart` starts."""
+
+    first: int
+    entries: list[msgspec.Raw] | str
+
+
+_PART = msgspec.msgpack.Decoder(_Part)
 
 
 class SegmentService:
@@ -70,10 +77,10 @@ class SegmentService:
         size_bytes = 0
         stored = self._member.table.scan(log_key(first), log_key(first + 2 * BLOCK), BLOCK)
         for _, (value, _) in stored if self._member.replica.is_voter else ():
-            start, part = _PART.decode(value)
-            if isinstance(part, str) or start > first + len(entries):
+            part = _PART.decode(value)
+            if isinstance(part.entries, str) or (skip := first + len(entries) - part.first) < 0:
                 break
-            entries += part[first + len(entries) - start :]
+            entries += part.entries[skip:]
             if len(entries) >= BLOCK or (size_bytes := size_bytes + len(value)) >= PART_BYTES:
                 break
         reply(encode(entries) if entries or self._member.is_serving else NOT_LEADING)
