@@ -255,7 +255,7 @@ def test_backups_copies_and_subsets_have_the_audio(folder, tmp_path):
 
 @pytest.mark.parametrize("is_lost", [True, False])
 def test_check_finds_a_lost_or_damaged_part(folder, tmp_path, is_lost):
-    folder.create_branch("main").import_rows(clips(4))
+    folder.create_branch("main").import_rows(rows := clips(4))
     part = max((tmp_path / "own" / "objects").glob("0*/*"), key=lambda path: path.stat().st_size)
     data = bytearray(part.read_bytes())
     data[1000] ^= 1
@@ -266,6 +266,8 @@ def test_check_finds_a_lost_or_damaged_part(folder, tmp_path, is_lost):
     ]
     with pytest.raises(Unavailable):
         hedgerow.connect(tmp_path / "own", timeout=0).snapshot("main").get(["c0"])
+    folder.create_branch("again").import_rows(rows)
+    assert scan(folder, "again").equals(rows)
 
 
 def keyed(branch, rows, token):

@@ -1,6 +1,7 @@
 """Checking a store: every object that the refs reach must be there, whole, in all its copies."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from hedgerow.api.outcomes import Checked, Finding
 from hedgerow.collect import deletion, epochs, keys, logparts, mark, parts, sparing
@@ -9,18 +10,20 @@ from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
 from hedgerow.engine.cells import index_audit
 from hedgerow.engine.core import Engine
-from hedgerow.errors import Unavailable
+from hedgerow.errors import HedgerowError, Unavailable
+from hedgerow.format import records
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.segment import Segment
 from hedgerow.storage.audit import Copies, audit
-from hedgerow.storage.objects import Absent, Damaged
+from hedgerow.storage.objects import Absent, Damaged, epoch_of
 
 MAX_FINDINGS = 1000
 _SEGMENTS_AT_ONCE = 64
 
 
 async def check(engine: Engine) -> Checked:
-    """It changes nothing, except that a wrong index is rebuilt, and a cluster repairs damaged copies."""
+    """It changes nothing, except that a wrong index is rebuilt, a cluster repairs damaged copies, and writes stop
+    counting on a part that is lost."""
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
     report = await _Check(engine).run()
     if report.missing and await engine.refs.get(keys.FULL, keys.FULL_REPORT) != collections:
@@ -34,6 +37,7 @@ class _Check:
         self._report = Checked()
         self._mark = mark.Mark(self._read)
         self._kept = Names()
+        self._parts = Names()
         self._seals: dict[int, bytes] = {}
         self._unread: set[str] = set()
         self._is_unreadable = False
@@ -50,9 +54,14 @@ class _Check:
         riding = await self._riding()
         spared = await sparing.spared(engine)
         for epoch in sorted(
-            {*self._kept.epochs(), *self._mark.packs.epochs(), *await engine.objects.epochs()}
+            {
+                *self._kept.epochs(),
+                *self._parts.epochs(),
+                *self._mark.packs.epochs(),
+                *await engine.objects.epochs(),
+            }
         ):
-            names = self._kept.of(epoch) | self._mark.packs.of(epoch)
+            names = self._kept.of(epoch) | self._parts.of(epoch) | self._mark.packs.of(epoch)
             await self._verify(sorted(names), upkeep, riding)
             if epoch < closed and self._is_complete:
                 self._report.orphaned += len(set(await engine.objects.names(epoch)) - names - spared)
@@ -114,7 +123,9 @@ class _Check:
             await parts.unnamed(self._engine, self._mark)
             async for number, segment in logparts.entries(self._engine, 1):
                 if segment and self._mark.holds(number, segment):
-                    self._kept.add(segment.object)
+                    (self._parts if segment.producer == records.PART_PRODUCER else self._kept).add(
+                        segment.object
+                    )
                     if self._seals.pop(number, None) not in (None, segment.seal()):
                         self._is_unreadable = True
                         self._report.damaged += 1
@@ -145,6 +156,9 @@ class _Check:
             found = {name: copies for name, copies in found.items() if name not in replaced}
         self._report.objects += len(found)
         for name, copies in found.items():
+            if not (copies.good or copies.unreachable) and name in self._parts.of(epoch_of(name)):
+                with suppress(HedgerowError):  # The store may be read-only.
+                    await self._engine.refs.commit({}, {records.UNFIT + name: b""})
             if not (copies.good or copies.damaged):
                 self._lose(name, _describe(copies))
             elif copies.damaged:

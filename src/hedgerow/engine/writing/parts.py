@@ -103,15 +103,15 @@ async def _write(
 
 async def _usable(engine: Engine, entries: Mapping[int, Segment]) -> dict[int, Segment]:
     parts = [(number, entry) for number, entry in entries.items() if entry.producer == PART_PRODUCER]
-    usable, step = dict[int, Segment](), max(1, BULK_KEYS // 2)
+    usable, step = dict[int, Segment](), max(1, BULK_KEYS // 3)
     for batch in (parts[start : start + step] for start in range(0, len(parts), step)):
-        notes = (
-            [prefix + entry.object for _, entry in batch] for prefix in (records.CONDEMNED, records.GONE)
+        condemned, unfit, gone = (
+            [prefix + entry.object for _, entry in batch]
+            for prefix in (records.CONDEMNED, records.UNFIT, records.GONE)
         )
-        _, condemned, gone = await engine.read(*notes)
-        usable.update(
-            part for part, *said in zip(batch, condemned, gone, strict=True) if said == [None, None]
-        )
+        _, entered, settled = await engine.read(condemned + unfit, gone)
+        notes = [*entered, *settled]
+        usable.update(part for at, part in enumerate(batch) if notes[at :: len(batch)] == [None] * 3)
     return usable
 
 
