@@ -8,6 +8,7 @@ import resource
 import sys
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 import numpy.ma  # noqa: F401  (pyarrow would import it in the middle of a request)
 import uvloop
@@ -42,6 +43,7 @@ from hedgerow.engine.graph.packs import MOVE_SECONDS
 from hedgerow.engine.identity import Identity, open_store, stamp
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
+from hedgerow.index import histories
 
 _BUNDLERS = 8
 _SMALL_CACHE_BYTES = 128 << 20
@@ -138,6 +140,8 @@ async def run_keeper(
         return {0: 1, 1: 8}.get(Peers.ranked(producer, bundlers).index(me), 0)
 
     await when_available(watcher.check_disk)
+    if not me.index:
+        await asyncio.to_thread(histories.remove_all, Path(me.data, "index"))
     await asyncio.gather(keep(cluster, me, peers), collect())
 
 

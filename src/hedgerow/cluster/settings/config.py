@@ -20,6 +20,8 @@ A stray node of 0.3.0 looks for etcd at the sixth. It must not find an empty one
 ROLES: tuple[Role, ...] = get_args(Role)
 MAX_INDEX_NODES = 32
 """In each zone: one for each slot of the index."""
+_INDEX_NODES = 4
+"""In a zone that marks none. Each write calls that many, and fewer would have to take more than a link's share."""
 DEFAULT_DATA = "/var/lib/hedgerow"
 
 
@@ -172,7 +174,7 @@ def parse(text: str, folder: Path) -> Cluster:
         raise InvalidInput(str(error)) from None
     zones = _zones(file)
     members = _members(file, zones)
-    indexed = _index_holders(file, zones)
+    indexed = _index_holders(file, zones, members)
     nodes = [
         Node(
             name=entry.name or entry.host,
@@ -261,16 +263,23 @@ def _members(file: _File, zones: list[str]) -> set[int]:
     return members
 
 
-def _index_holders(file: _File, zones: list[str]) -> set[int]:
-    """The positions of the nodes that hold the index: in each zone those marked, or else its storage nodes."""
+def _index_holders(file: _File, zones: list[str], members: set[int]) -> set[int]:
+    """The positions of the nodes that hold the index: in each zone those marked, if any.
+
+    A copy can be computed again, so it is enough that one outlasts any minority of zones. The first of the other zones
+    make up that number, each with a few of its storage nodes, and its member last.
+    """
     staying = {position: entry for position, entry in enumerate(file.nodes) if not entry.retire}
+    marked_zones = {zones[position] for position, entry in staying.items() if entry.index}
+    lacking = max(len(set(zones)) // 2 + 1 - len(marked_zones), 0)
     holders: set[int] = set()
-    for zone in set(zones):
-        marked = [position for position, entry in staying.items() if zones[position] == zone and entry.index]
-        storage = [
-            position for position, entry in staying.items() if zones[position] == zone and entry.storage
-        ]
-        holders.update((marked or storage)[:MAX_INDEX_NODES])
+    for zone in [*marked_zones, *sorted(set(zones) - marked_zones)[:lacking]]:
+        own = {position: entry for position, entry in staying.items() if zones[position] == zone}
+        marked = [position for position, entry in own.items() if entry.index]
+        storage = sorted(
+            (position for position, entry in own.items() if entry.storage), key=members.__contains__
+        )
+        holders.update(marked[:MAX_INDEX_NODES] or storage[:_INDEX_NODES])
     return holders
 
 
