@@ -7,6 +7,7 @@ import hedgerow
 from hedgerow.engine.cells import lookup
 from hedgerow.format import _native
 from hedgerow.format.claims import Claims, Matches
+from hedgerow.index import crowds
 from hedgerow.index.shard import Shard
 
 IDS = [f"s{number}" for number in range(100)]
@@ -52,6 +53,30 @@ def test_a_read_spreads_its_matches_to_one_twin_of_many(tmp_path, monkeypatch):
     monkeypatch.setattr(lookup, "_live", counted)
     assert store.snapshot("main").get(IDS, ["p/v"])["p/v"].to_pylist() == [19] * 100
     assert counts == [(100, 100), (2, 2)]
+
+
+def test_reruns_with_other_cuts_merge_from_among_a_crowd(tmp_path, monkeypatch):
+    listed, search = [], crowds.search
+
+    def noted(*args):
+        listed.append(len((found := search(*args)).holders()))
+        return found
+
+    monkeypatch.setattr(crowds, "CROWD", 1)
+    monkeypatch.setattr(crowds, "search", noted)
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("main")
+    jobs = [store.create_branch(f"job{cut}", source="main") for cut in range(8)]
+    for cut, job in enumerate(jobs):
+        ids = [f"s{number}" for number in range(cut * 50, cut * 50 + 1500)]
+        job.import_rows({"id": ids})
+        job.attach("p", {"id": ids, "x": ids})
+    added = [store.merge(f"job{cut}", into="main").added for cut in (7, 2, 5, 0)]
+    assert added == [3000, 500, 0, 200]
+    merged = store.snapshot("main").scan().read_all()
+    assert sorted(merged["id"].to_pylist()) == sorted(f"s{number}" for number in range(1850))
+    assert merged["p/x"].to_pylist() == merged["id"].to_pylist()
+    assert 0 < max(listed) <= 4
 
 
 def test_twins_from_shards_with_different_holders_give_each_match_once():

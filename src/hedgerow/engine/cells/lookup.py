@@ -12,7 +12,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_ids, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, Matches, claim_ids, distinct
 from hedgerow.format.states import LIVE, MASKED, ROWS
 
 
@@ -32,6 +32,19 @@ async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
     if not len(claims.keys) or not version.manifest.last:
         return Matches.unpack(b"")
     return await engine.index.probe(claims, version.manifest.last)
+
+
+async def probe_live(engine: Engine, claims: Claims, *versions: Version, upto: int = 0) -> Matches:
+    """As `probe`, for several versions. Of a crowd of reruns, it only names the segments that are live in none."""
+
+    async def matter(numbers: I64) -> Mask:
+        found: Mask = np.logical_or.reduce([await version.are_live(numbers) for version in versions])
+        return found
+
+    upto = max(upto, *(version.manifest.last for version in versions))
+    return (
+        await engine.index.probe(claims, upto, matter) if len(claims.keys) and upto else Matches.unpack(b"")
+    )
 
 
 async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims]) -> list[Matches]:
@@ -112,12 +125,12 @@ async def confirm(engine: Engine, rows: I64, claims: Claims) -> None:
 async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Claims, list[Found]]:
     """The claims of the ids of these stored rows, and what each version has for them."""
     claims = claim_ids(engine.store.secret, await ids_at(engine, rows))
-    matches = await probe(engine, max(versions, key=lambda version: version.manifest.last), claims)
+    matches = await probe_live(engine, claims, *versions)
     return claims, [await find(version, matches, len(rows)) for version in versions]
 
 
 async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:
-    addresses = await find_rows(version, await probe(engine, version, claims), len(ids))
+    addresses = await find_rows(version, await probe_live(engine, claims, version), len(ids))
     require(ids, addresses)
     return addresses
 
@@ -172,7 +185,7 @@ async def find_runs(
     `with_removals` adds the revisions which say that a key is absent.
     """
     if matches is None:
-        matches = await probe(engine, version, rows.claims(producer))
+        matches = await probe_live(engine, rows.claims(producer), version)
     if not len(matches.queries):
         return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
 

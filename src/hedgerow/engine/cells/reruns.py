@@ -23,6 +23,7 @@ async def of_rows_matter(
     """For the `asked` among the ids that met these matches, given the places in the log of both writes."""
     found = np.zeros(len(asked), bool)
     if len(removals := await _removals(engine, version, ROW_PRODUCER, lookup.met(matches), earlier, later)):
+        found[:] = len(matches.unlisted) > 0
         matches = matches.spread()
         found[matches.queries[np.isin(matches.numbers(), removals)]] = True
     return found[asked]

@@ -312,9 +312,7 @@ class _Planner:
 
     async def _probe(self, claims: Claims) -> Matches:
         """All that these claims meet on either side."""
-        return await lookup.probe(
-            self._engine, max(self._source, self._after, key=lambda v: v.manifest.last), claims
-        )
+        return await lookup.probe_live(self._engine, claims, self._source, self._after)
 
 
 def _bits(rows: I64, chosen: Mask) -> U64:

@@ -46,9 +46,8 @@ async def import_rows(
                 return
             stored = stored._replace(rows=segment.addresses_of(staged.number, staged.segment))
             upto = max(upto, staged.number)
-        await rows.join(
-            draft, rows.Offer(claims, stored, given), policy, await draft.engine.index.probe(claims, upto)
-        )
+        matches = await lookup.probe_live(draft.engine, claims, draft.target, upto=upto)
+        await rows.join(draft, rows.Offer(claims, stored, given), policy, matches)
 
     # One part at a time, so that the rows take their addresses in the order given.
     for part in await offload(table.nbytes, segment.cut, table):
