@@ -12,6 +12,7 @@ from hedgerow.format.claims import POSITION_BITS, SLOTS, Claims, claim_addresses
 from hedgerow.format.segment import CLAIM, MAX_ROWS
 from hedgerow.index import chain as chains
 from hedgerow.index.chain import Link, Sources
+from hedgerow.index.guides import Guide
 from hedgerow.index.run import Damaged, Run
 from hedgerow.index.slots import ALL
 from hedgerow.index.table import Arrival, Memtable
@@ -92,6 +93,11 @@ def test_tables_runs_and_their_merges_agree_with_a_dictionary(tmp_path, seed):
         table = table_of(first, added, slots | int(rng.integers(ALL)))
         pieces.append(write(tmp_path, [table], table.slots) if rng.random() < 0.6 else table)
         first += len(added) + int(rng.choice([0, 0, 2**9, 2**17, 2**33]))  # Wide spans need wide addresses.
+    check(rng, pieces, segments, slots)
+    guide = Guide(slots, int(rng.choice([10, 10_000])))
+    for piece in pieces:
+        if isinstance(piece, Run):
+            guide.add(piece)
     check(rng, pieces, segments, slots)
     check(rng, [write(tmp_path, pieces, slots)], segments, slots)
 

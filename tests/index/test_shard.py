@@ -213,6 +213,34 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
     asyncio.run(main())
 
 
+@pytest.mark.parametrize("held", [slots.ALL, 0x8421F00D])
+def test_a_lasting_shard_guides_probes_and_merges_only_many_runs(tmp_path, monkeypatch, held):
+    monkeypatch.setattr(table, "FULL_CLAIMS", 16)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    log, written, write = ModelLog(0), [], chain.write
+    monkeypatch.setattr(
+        chain, "write", lambda *args, **more: written.append(len(args[0])) or write(*args, **more)
+    )
+
+    async def main():
+        shard, guided = Shard(tmp_path, log, held, is_lasting=True), []
+        for step in range(70):
+            for _ in range(10 * slots.ALL.bit_count() // held.bit_count()):
+                log.append(12)
+            await log.check(shard, len(log.segments)) if step % 5 == 0 else await shard.reach(
+                len(log.segments)
+            )
+            await settled()
+            guided.append(sum(bool(each.lane) for each in shard._runs.values()))
+            if step == 25:  # It makes the guides again, without the run that is damaged.
+                injure(log.random, min(shard._runs))
+                shard = Shard(tmp_path, log, held, is_lasting=True)
+        assert max(guided) >= cover.GUIDED_FAN_IN - 1
+        assert [count for count in written if count > 1] == [cover.GUIDED_FAN_IN]
+
+    asyncio.run(main())
+
+
 def test_twins_add_no_claims_and_are_matched_once(tmp_path, small):
     """That holds after a restart, and when the first is collected, before and after a rebuild."""
     log = ModelLog(0)

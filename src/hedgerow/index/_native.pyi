@@ -1,8 +1,11 @@
 from typing import Any, TypeAlias
 
 _Buffer: TypeAlias = Any
-Source: TypeAlias = tuple[object, int, int, int, int]
-"""A table or a run, its first and last segments, the slots for which it is used, and from which segment."""
+Source: TypeAlias = tuple[object, ...]
+"""A table or a run, its first and last segments, the slots for which it is used, and from which segment.
+
+A run's guide and lane may follow.
+"""
 
 class Damaged(Exception):
     """Its text is the position of the damaged run among the sources."""
@@ -19,6 +22,8 @@ def open_run(
 ) -> tuple[object, int, int, list[tuple[int, int]]]:
     """The run, how many claims it holds, where it ends in the file, and the spans that every probe reads."""
 
+def new_guide(slots: int, claims_a_lane: int, /) -> object: ...
+def fill_lane(guide: object, lane: int, run: object, /) -> None: ...
 def write(chain: tuple[Source, ...], dropped: bytes, seed: int, file: int, paced: bool, /) -> None: ...
 def search(sources: tuple[Source, ...], searches: list[Any], /) -> list[bytes | None]:
     """See `chain.Search`."""

@@ -89,6 +89,7 @@ class Sources:
         self._tables = [(at, piece) for at, piece in enumerate(self._pieces) if isinstance(piece, Memtable)]
         self._native = tuple(
             (piece.native, piece.first, _NO_END if piece is growing else piece.last, slots, floor)
+            + (piece.lane if isinstance(piece, Run) else ())
             for (piece, floor), slots in used.items()
         )
 

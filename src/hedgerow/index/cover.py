@@ -18,6 +18,7 @@ from hedgerow.index.slots import Slots
 from hedgerow.index.table import Memtable
 
 FAN_IN = 4
+GUIDED_FAN_IN = 32
 MOST_SHARED_CLAIMS = 1 << 25
 """A larger merge is made a slot at a time, so that it needs little spare disk and memory."""
 MOST_RUN_CLAIMS = 200_000_000
@@ -85,13 +86,17 @@ class Cover:
                     return piece
         return None
 
-    def next_merge(self) -> Merge | None:
-        """The cheapest for each run that it saves. A large one holds up the others for one slot at most."""
+    def next_merge(self, guided: range = range(0)) -> Merge | None:
+        """The cheapest for each run that it saves. A large one holds up the others for one slot at most.
+
+        Runs with a number of claims that is `guided` cost probes little.
+        """
+        guided = range(*(claims // self._held.bit_count() for claims in (guided.start, guided.stop)))
         due: dict[tuple[Run, ...], Slots] = {}
         for group, links in self.chains.items():
             saved = takewhile(lambda link: isinstance(link.piece, Run), links)
             runs = tuple(link.piece for link in saved if isinstance(link.piece, Run))
-            if runs := runs[due_to_merge(list(map(_density, runs)))]:
+            if runs := runs[due_to_merge(list(map(_density, runs)), guided)]:
                 due[runs] = due.get(runs, 0) | group
         if not due:
             return None
@@ -133,13 +138,17 @@ def redundant(held: Slots, runs: Collection[Run]) -> set[Run]:
     return useless
 
 
-def due_to_merge(sizes: list[int]) -> slice:
+def due_to_merge(sizes: list[int], guided: range = range(0)) -> slice:
     """The first stretch of a chain whose oldest run is small beside the rest. It is empty if there is none."""
     sums = [0, *accumulate(sizes)]
     for start, size in enumerate(sizes):
         stop = bisect(sums, sums[start] + MOST_RUN_CLAIMS) - 1
+        if size < guided.start:
+            stop = next((at for at in range(start, stop) if sizes[at] >= guided.start), stop)
         newer = sums[stop] - sums[start + 1]
-        if size * (FAN_IN - 1) <= newer or (stop - start > FAN_IN and size <= newer):
+        most = FAN_IN + (GUIDED_FAN_IN if guided and size >= guided.stop else 0)
+        is_small = size * (FAN_IN - 1) <= newer or (stop - start > most and size <= newer)
+        if stop - start >= GUIDED_FAN_IN if size in guided else is_small:
             return slice(start, stop)
     return slice(0, 0)
 

@@ -52,6 +52,8 @@ class Run:
         if not roster:
             raise Damaged(path)
         self.roster = roster
+        self.lane: tuple[object, int] | tuple[()] = ()
+        """Its guide and its place there, once it has one."""
 
     def holder(self, signature: bytes) -> int:
         return self.roster.holder(signature)

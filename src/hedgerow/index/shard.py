@@ -19,11 +19,12 @@ from hedgerow.index.chain import Piece, Search, Sources
 from hedgerow.index.checkpoints import Checkpoints
 from hedgerow.index.cover import Cover, Merge
 from hedgerow.index.feed import Feed
+from hedgerow.index.guides import Guides, guided_sizes
 from hedgerow.index.interface import Index
 from hedgerow.index.run import Damaged, Extent, Run
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.table import Arrival, Memtable
-from hedgerow.index.twins import Families, signature
+from hedgerow.index.twins import Families, Signatures, signature
 from hedgerow.index.workshop import Workshop
 from hedgerow.storage import own_files
 from hedgerow.storage.objects import Bytes
@@ -35,6 +36,8 @@ _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
+_REST = 1
+"""A node rests this many times as long as a merge took, since objects and the journal need the same disk."""
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +73,8 @@ class Shard(Index):
         self._runs: dict[Path, Run] = {}
         self._cover = Cover(slots, [])
         self._families = Families()
+        self._signatures = Signatures()
+        self._guides = Guides(slots)
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
@@ -249,11 +254,12 @@ class Shard(Index):
             signed = signature(entry) if entry else b""
             if entry and (stored := claims.get(number)) is not None:
                 arrivals.append(Arrival(stored, entry.claims_ids, signed, entry.object))
+                self._signatures.note(signed)
                 coming.setdefault(signed, number if signed else 0)
                 room -= len(stored) // CLAIM.itemsize
             elif not entry or number in claims:
                 arrivals.append(Arrival())
-            elif holder := coming.get(signed) or self._cover.holder(signed):
+            elif holder := coming.get(signed) or self._holder(signed):
                 arrivals.append(Arrival(holder=holder))
             else:
                 break
@@ -266,17 +272,20 @@ class Shard(Index):
         lacking, coming = {}, set()
         room = _ROUND_CLAIMS
         for number, entry in enumerate(entries, first):
-            if entry and not ((signed := signature(entry)) in coming or self._cover.holder(signed)):
+            if entry and not ((signed := signature(entry)) in coming or self._holder(signed)):
                 lacking[number] = entry
                 coming.add(signed or None)
                 if (room := room - entry.claim_count) < 0:
                     break
         return lacking
 
+    def _holder(self, signed: bytes) -> int:
+        return self._cover.holder(signed) if signed in self._signatures else 0
+
     async def _new_table(self, first: int, slots: Slots) -> Memtable:
         if not self._is_lasting:
             return Memtable(first, slots)
-        return await asyncio.to_thread(Memtable, first, slots, table.room_in(self._cover.size(), first - 1))
+        return await asyncio.to_thread(Memtable, first, slots, table.room_in(self._cover.size()))
 
     def _due_to_save(self) -> Memtable | None:
         still = (each for each in self._cover.closed_tables() if each is not self._filling)
@@ -299,7 +308,9 @@ class Shard(Index):
 
     async def _merge(self) -> None:
         with self._scratch("merge") as scratch:
-            while scratch and (merge := self._cover.next_merge()):
+            guided = guided_sizes() if self._is_lasting else range(0)
+            while scratch and (merge := self._cover.next_merge(guided)):
+                began = monotonic()
                 collected = await self._collected_in(merge)
                 needed = self._cover.needed_after(merge)
                 self._adopt_files(
@@ -308,6 +319,18 @@ class Shard(Index):
                     )
                 )
                 self._families.forget(collected)
+                if self._is_lasting:
+                    await asyncio.sleep((monotonic() - began) * _REST)
+
+    async def _guide(self) -> None:
+        while due := self._guides.assign(self._runs.values()):
+            guide, runs = due
+            for each in runs:
+                try:
+                    await asyncio.to_thread(guide.add, each)
+                except Damaged as damage:
+                    self._drop(damage)
+                self._arrange()
 
     async def _collected_in(self, merge: Merge) -> I64:
         first, last = merge.runs[0].first, merge.runs[-1].last
@@ -339,8 +362,11 @@ class Shard(Index):
         for each in opened:
             self._runs[each.path] = each
             self._families.note(each.roster.twins)
+            self._signatures.note_all(each.roster)
         useless = [self._runs.pop(each.path) for each in cover.redundant(self._slots, self._runs.values())]
         self._arrange()
+        if opened and self._is_lasting:
+            self._start(self._guide)
         for each in useless:
             self._unlink(each.path)  # That is quick while the file is open.
 

@@ -13,8 +13,9 @@ from hedgerow.storage.objects import Bytes
 FULL_CLAIMS = 1 << 20
 FULL_SEGMENTS = 1024
 """A table is full at either size, which bounds what a restart must read again."""
-_LEAST_SCALE, _MOST_SCALE = 4, 16
-_SHARE = 32
+_LEAST_SCALE, MOST_SCALE = 4, 16
+_MOST_SEGMENTS_SCALE = 8
+_SHARE = 4
 
 _spare: deque[tuple[int, object]] = deque(maxlen=1)
 """The memory of a table that is gone. Faulting in fresh memory would cost more than filling it."""
@@ -35,16 +36,11 @@ class Arrival(NamedTuple):
     holder: int = 0
 
 
-def room_in(claims: int, segments: int) -> Room:
-    """For a process that lasts, whose index has this much. Tables grow with it, so that the number of runs does not."""
-
-    def scale(share: int) -> int:
-        return min(1 << max(share.bit_length() - 1, 0), _MOST_SCALE)
-
-    return Room(
-        FULL_CLAIMS * max(scale(claims // _SHARE // FULL_CLAIMS), _LEAST_SCALE),
-        FULL_SEGMENTS * scale(segments // _SHARE // FULL_SEGMENTS),
-    )
+def room_in(claims: int) -> Room:
+    """For a process that lasts, whose index has this many. Tables grow with it, so that there are few runs."""
+    share = max(claims // _SHARE // FULL_CLAIMS, _LEAST_SCALE)
+    scale = min(1 << share.bit_length() - 1, MOST_SCALE)
+    return Room(FULL_CLAIMS * scale, FULL_SEGMENTS * min(scale, _MOST_SEGMENTS_SCALE))
 
 
 class Memtable:

@@ -1,5 +1,6 @@
 """Twins: segments that make the same claims. The index keeps the claims of one, the holder, and the others' numbers."""
 
+import sys
 from bisect import bisect
 from collections.abc import Mapping, Sequence
 from functools import cached_property
@@ -12,6 +13,7 @@ from hedgerow.format.segment import Segment
 
 LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
+_MARKS = 1 << 22
 
 
 def signature(segment: Segment) -> bytes:
@@ -25,7 +27,7 @@ class Roster:
     def __init__(self, holders: I64, twins: I64) -> None:
         """`holders` has the two halves of each one's signature, and its number. `twins` is as in `Matches`."""
         self._holders, self.twins = holders, twins
-        self._halves = holders[0].data
+        self.halves = holders[0].data
 
     @classmethod
     def of(cls, holders: Mapping[bytes, int], twins: Sequence[tuple[int, int]]) -> "Roster":
@@ -58,8 +60,8 @@ class Roster:
     def holder(self, signature: bytes) -> int:
         """The last holder with this signature, or 0."""
         halves = memoryview(signature).cast("q")
-        at = bisect(self._halves, halves[0]) - 1
-        is_found = at >= 0 and self._halves[at] == halves[0] and self._holders[1, at] == halves[1]
+        at = bisect(self.halves, halves[0]) - 1
+        is_found = at >= 0 and self.halves[at] == halves[0] and self._holders[1, at] == halves[1]
         return int(self._holders[2, at]) if is_found else 0
 
     @cached_property
@@ -75,6 +77,26 @@ class Roster:
     @cached_property
     def _numbers(self) -> I64:
         return np.sort(self._holders[2])
+
+
+class Signatures:
+    """A filter of those that any holder has had, which spares most segments a search of every roster."""
+
+    def __init__(self) -> None:
+        self._marks = np.zeros(_MARKS, bool)
+
+    def note(self, signature: bytes) -> None:
+        self._marks[_mark_of(signature)] = True
+
+    def note_all(self, roster: Roster) -> None:
+        self._marks[np.asarray(roster.halves) % _MARKS] = True
+
+    def __contains__(self, signature: bytes) -> bool:
+        return bool(self._marks[_mark_of(signature)])
+
+
+def _mark_of(signature: bytes) -> int:
+    return int.from_bytes(signature[:8], sys.byteorder) % _MARKS
 
 
 class Families:

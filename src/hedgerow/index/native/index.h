@@ -46,6 +46,7 @@ static inline u64 mix(u64 a, u64 b) {
 static inline u64 scaled(u64 fraction, u64 count) { return (__uint128_t)fraction * count >> 64; }
 static inline u64 bit_length(u64 value) { return value ? 64 - __builtin_clzll(value) : 0; }
 static inline u64 low_bits(u64 value, u64 bits) { return value & ((1ULL << bits) - 1); }
+static inline int is_one_bit(u64 detail) { return (detail ^ (detail - 1)) > detail - 1; }
 static inline u64 load(const void *at) { u64 word; memcpy(&word, at, 8); return word; }
 static inline void store(void *at, u64 word) { memcpy(at, &word, 8); }
 
@@ -89,6 +90,7 @@ static inline Claim *keep_match(Claim *out, Claim claim, const Query *query, int
 
 typedef struct Table Table;
 typedef struct Run Run;
+typedef struct Guide Guide;
 
 /* A table or a run, as a link of the chain of some slots. */
 typedef struct {
@@ -97,6 +99,8 @@ typedef struct {
     u64 first, last; /* Its segments. */
     u32 slots;
     u64 floor; /* Claims with a lower address are ignored, because the link before has them. */
+    Guide *guide; /* If it has one. */
+    int lane;
 } Source;
 
 /* The claims of one probe. */
@@ -108,6 +112,7 @@ typedef struct {
 } Asked;
 
 /* table.c */
+void *map_zeros(size_t bytes);
 Table *table_new(u32 capacity_bits);
 void table_free(Table *table);
 void table_clear(Table *table, u32 slots);
@@ -116,6 +121,14 @@ u32 table_part_bits(const Table *table);
 Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new);
 int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *claims);
 int table_probe(const Source *source, const Queries *queries, Buffer *found);
+
+/* guide.c. `route` lists the places of the queries that each lane may have a match for. It gives each lane room for all. */
+#define LANES 16
+Guide *guide_new(u32 slots, u64 claims);
+void guide_free(Guide *guide);
+u32 guide_slots(const Guide *guide);
+int guide_add(Guide *guide, int lane, const Run *run);
+void guide_route(const Guide *guide, const Queries *queries, u32 *places, size_t counts[LANES]);
 
 /* run.c. On DAMAGED, `culprit` is the position of the source. */
 int run_open(int file, u64 first, u64 last, u32 slots, Run **run);

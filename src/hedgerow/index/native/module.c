@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 static PyObject *Damaged;
-static const char TABLE[] = "table", RUN[] = "run";
+static const char TABLE[] = "table", RUN[] = "run", GUIDE[] = "guide";
 
 static int succeeded(int outcome, int culprit) {
     if (outcome == FAILED) errno == ENOMEM ? PyErr_NoMemory() : PyErr_SetFromErrno(PyExc_OSError);
@@ -15,19 +15,25 @@ static int succeeded(int outcome, int culprit) {
 static void free_table(PyObject *capsule) { table_free(PyCapsule_GetPointer(capsule, TABLE)); }
 static void free_run(PyObject *capsule) { run_close(PyCapsule_GetPointer(capsule, RUN)); }
 
+static void free_guide(PyObject *capsule) { guide_free(PyCapsule_GetPointer(capsule, GUIDE)); }
+
+static int as_run(PyObject *capsule, Run **run) { return (*run = PyCapsule_GetPointer(capsule, RUN)) != NULL; }
+static int as_guide(PyObject *capsule, Guide **guide) { return (*guide = PyCapsule_GetPointer(capsule, GUIDE)) != NULL; }
 static int as_table(PyObject *capsule, Table **table) { return (*table = PyCapsule_GetPointer(capsule, TABLE)) != NULL; }
 
-/* The tuple keeps the tables and runs alive. */
+/* The tuple keeps the tables, runs and guides alive. */
 static Source *parse_chain(PyObject *chain) {
     Source *sources = PyMem_Calloc(PyTuple_GET_SIZE(chain) + 1, sizeof(Source));
     if (!sources) return (Source *)PyErr_NoMemory();
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(chain); i++) {
         Source *each = sources + i;
         PyObject *handle;
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(chain, i), "OKKIK", &handle, &each->first, &each->last, &each->slots, &each->floor)
-            || !(PyCapsule_IsValid(handle, RUN) ? !!(each->run = PyCapsule_GetPointer(handle, RUN)) : as_table(handle, &each->table)))
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(chain, i), "OKKIK|O&i", &handle, &each->first, &each->last, &each->slots, &each->floor,
+                              as_guide, &each->guide, &each->lane)
+            || !(PyCapsule_IsValid(handle, RUN) ? as_run(handle, &each->run) : as_table(handle, &each->table)))
             return PyMem_Free(sources), NULL;
-        if (!each->slots || each->slots & ~contents_of(each)->slots)
+        if (!each->slots || each->slots & ~contents_of(each)->slots
+            || (each->guide && ((unsigned)each->lane >= LANES || each->slots & ~guide_slots(each->guide))))
             return PyMem_Free(sources), (Source *)PyErr_Format(PyExc_ValueError, "a source lacks its slots");
         each->floor <<= POSITION_BITS;
     }
@@ -90,6 +96,26 @@ static PyObject *open_run(PyObject *self, PyObject *args) {
     for (int slot = 0; slot < SLOTS; slot++) claims += (u64)run->header.contents.counts[IDS][slot] + run->header.contents.counts[VALUES][slot];
     return Py_BuildValue("NKK[(KK)(KK)]", PyCapsule_New(run, RUN, free_run), claims, run->values.end, run->ids.tags_at,
                          run->ids.entries_at, run->ids.spilled_at, run->values.packed_at);
+}
+
+static PyObject *new_guide(PyObject *self, PyObject *args) {
+    u32 slots;
+    u64 claims;
+    if (!PyArg_ParseTuple(args, "IK", &slots, &claims)) return NULL;
+    Guide *guide = guide_new(slots, claims);
+    return succeeded(guide ? DONE : FAILED, 0) ? PyCapsule_New(guide, GUIDE, free_guide) : NULL;
+}
+
+static PyObject *fill_lane(PyObject *self, PyObject *args) {
+    Guide *guide;
+    Run *run;
+    int lane, outcome;
+    if (!PyArg_ParseTuple(args, "O&iO&", as_guide, &guide, &lane, as_run, &run)) return NULL;
+    if ((unsigned)lane >= LANES) return PyErr_Format(PyExc_ValueError, "there is no such lane");
+    Py_BEGIN_ALLOW_THREADS
+    outcome = guide_add(guide, lane, run);
+    Py_END_ALLOW_THREADS
+    return succeeded(outcome, 0) ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *write_run(PyObject *self, PyObject *args) {
@@ -186,7 +212,8 @@ static PyObject *search(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {{"new_table", new_table, METH_VARARGS}, {"clear", clear, METH_VARARGS},
                                 {"add", add, METH_VARARGS},             {"open_run", open_run, METH_VARARGS},
-                                {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS}, {NULL}};
+                                {"write", write_run, METH_VARARGS},     {"search", search, METH_VARARGS},
+                                {"new_guide", new_guide, METH_VARARGS}, {"fill_lane", fill_lane, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__native(void) {

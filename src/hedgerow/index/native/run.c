@@ -108,17 +108,40 @@ static int source_probe(const Source *source, const Query *sorted, const size_t 
     return outcome;
 }
 
+/* Where the last guide sent each of the queries. */
+typedef struct { const Guide *guide; Buffer places, chosen; size_t counts[LANES]; } Routes;
+
+static int guided_probe(const Source *source, const Queries *all, Routes *routes, Probe *probe) {
+    size_t total = all->end - all->first, starts[SLOTS + 1] = {0};
+    if (routes->guide != source->guide) {
+        if (!reserve(&routes->places, LANES * total * sizeof(u32))) return FAILED;
+        guide_route(routes->guide = source->guide, all, (u32 *)routes->places.bytes, routes->counts);
+    }
+    size_t count = routes->counts[source->lane];
+    const u32 *places = (u32 *)routes->places.bytes + source->lane * total;
+    Query *chosen = reserve(&routes->chosen, count * sizeof(Query));
+    if (!chosen) return FAILED;
+    for (size_t i = 0; i < count; i++) starts[slot_of((chosen[i] = all->first[places[i]]).key) + 1] = i + 1;
+    for (int slot = 0; slot < SLOTS; slot++) starts[slot + 1] = Py_MAX(starts[slot + 1], starts[slot]);
+    return source_probe(source, chosen, starts, all->kind, probe);
+}
+
 int chain_probe(const Source *sources, int count, const Asked *asked, Buffer *found, int *culprit) {
     Query *sorted = malloc((asked->count + 1) * sizeof(Query));
     if (!sorted) return FAILED;
     size_t starts[SLOTS + 1];
     sort_queries(asked, sorted, starts);
+    Queries all = {sorted, sorted + asked->count, asked->kind};
     Probe probe = {found};
+    Routes routes = {0};
     int outcome = DONE;
-    for (int i = 0; outcome == DONE && i < count; i++)
-        if (i != asked->skipped) outcome = source_probe(sources + (*culprit = i), sorted, starts, asked->kind, &probe);
+    for (int i = 0; outcome == DONE && i < count; i++) {
+        const Source *source = sources + (*culprit = i);
+        if (i == asked->skipped) continue;
+        outcome = source->guide ? guided_probe(source, &all, &routes, &probe) : source_probe(source, sorted, starts, all.kind, &probe);
+    }
     int error = errno;
-    free(sorted); free(probe.passes.bytes); free(probe.spills.bytes);
+    free(sorted); free(probe.passes.bytes); free(probe.spills.bytes); free(routes.places.bytes); free(routes.chosen.bytes);
     errno = error;
     return outcome;
 }

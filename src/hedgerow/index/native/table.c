@@ -27,7 +27,7 @@ struct Table {
 };
 
 static inline u64 *head_of(const Table *table, int kind, u64 key) {
-    return table->heads[kind] + (key << SLOT_BITS >> (64 - table->head_bits) & ~(u64)(kind == VALUES));
+    return table->heads[kind] + (key << SLOT_BITS >> (64 - table->head_bits) & (kind == VALUES ? ~1ULL : ~0ULL));
 }
 
 static inline u64 filter_of(u64 key) {
@@ -40,6 +40,15 @@ static inline Claim claim_of(const Source *source, const Cell *cell) {
     return (Claim){cell->key, cell->detail, cell->address + (source->first << POSITION_BITS)};
 }
 
+void *map_zeros(size_t bytes) {
+    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) return NULL;
+#ifdef MADV_HUGEPAGE
+    madvise(memory, bytes, MADV_HUGEPAGE);
+#endif
+    return memory;
+}
+
 /* It takes segments until it has 2 ^ `capacity_bits` claims. Its pages cost nothing until they are used. */
 Table *table_new(u32 capacity_bits) {
     if (capacity_bits < 2 || capacity_bits >= LINK_BITS) return errno = EINVAL, NULL;
@@ -47,11 +56,8 @@ Table *table_new(u32 capacity_bits) {
     size_t heads_bytes = KINDS * sizeof(u64) << (capacity_bits - 1), cells_bytes = (size_t)blocks * BLOCK_CELLS * sizeof(Cell);
     size_t bytes = (heads_bytes + cells_bytes + HUGE_PAGE - 1) / HUGE_PAGE * HUGE_PAGE;
     Table *table = calloc(1, sizeof(Table) + blocks * sizeof(u32));
-    u8 *memory = table ? mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) : MAP_FAILED;
-    if (memory == MAP_FAILED) return free(table), NULL;
-#ifdef MADV_HUGEPAGE
-    madvise(memory, bytes, MADV_HUGEPAGE);
-#endif
+    u8 *memory = table ? map_zeros(bytes) : NULL;
+    if (!memory) return free(table), NULL;
     table->head_bits = capacity_bits - 1; table->capacity = capacity; table->bytes = bytes;
     table->heads[0] = (u64 *)memory; table->heads[1] = (u64 *)(memory + heads_bytes / 2);
     table->cells = (Cell *)(memory + heads_bytes); table->older_blocks = (u32 *)(table + 1);

@@ -41,7 +41,6 @@ void values_lay_out(Run *run) {
 #define KEY_WORDS 3
 #define OTHER_ODD 0xd6e8feb86659fd93
 
-static inline int is_one_bit(u64 detail) { return (detail ^ (detail - 1)) > detail - 1; }
 static inline unsigned turn_of(u64 hash, int word) { return hash >> (58 - 6 * word); }
 static inline u64 turn_left(u64 word, unsigned by) { return word << (by & 63) | word >> (-by & 63); }
 static inline u64 turn_right(u64 word, unsigned by) { return word >> (by & 63) | word << (-by & 63); }
