@@ -215,7 +215,7 @@ def test_shards_that_share_a_folder_restart_and_are_damaged(tmp_path, small, mon
 
 @pytest.mark.parametrize("held", [slots.ALL, 0x8421F00D])
 def test_a_lasting_shard_guides_probes_and_merges_only_many_runs(tmp_path, monkeypatch, held):
-    monkeypatch.setattr(table, "FULL_CLAIMS", 16)
+    monkeypatch.setattr(table, "FULL_CLAIMS", 64)
     monkeypatch.setattr(os, "fsync", lambda _: None)
     log, written, write = ModelLog(0), [], chain.write
     monkeypatch.setattr(
@@ -226,7 +226,7 @@ def test_a_lasting_shard_guides_probes_and_merges_only_many_runs(tmp_path, monke
         shard, guided = Shard(tmp_path, log, held, is_lasting=True), []
         for step in range(70):
             for _ in range(10 * slots.ALL.bit_count() // held.bit_count()):
-                log.append(12)
+                log.append(48)
             await log.check(shard, len(log.segments)) if step % 5 == 0 else await shard.reach(
                 len(log.segments)
             )

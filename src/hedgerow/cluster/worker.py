@@ -159,7 +159,7 @@ async def open_engine(
 
     def index(identity: Identity, _: Log) -> ClusterIndex:
         watcher.opened(identity)
-        return ClusterIndex(cluster, peers, identity.store.name)
+        return ClusterIndex(cluster, me, peers, identity.store.name)
 
     return await when_available(
         partial(Engine.open, refs, objects, cache_bytes, index, homes, partial(log_entries, refs)),

@@ -55,7 +55,8 @@ def test_status_counts_the_bytes_and_the_failures_left(cluster):
     )
     for node in status["nodes"]:
         assert node["up"] and node["stored_bytes"] < 4e6 and node["missing_copies"] == 0
-        assert {"front", "blobs", "index", "home", "keeper", "journal", "etcd"} <= set(node["cpu_by_role"])
+        assert {"front", "blobs", "home", "keeper", "journal", "etcd"} <= set(node["cpu_by_role"])
+        assert ("index" in node["cpu_by_role"]) == (node is not status["nodes"][2])
         assert node["cpu_seconds"] == pytest.approx(sum(node["cpu_by_role"].values()))
     [leader] = [node["name"] for node in status["nodes"] if node["refs_leading"]]
     assert f"{leader} leads the refs" in shown(cluster)

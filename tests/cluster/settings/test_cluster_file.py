@@ -139,3 +139,22 @@ def test_a_list_of_hosts_gives_the_journal_its_own_machine_in_a_large_zone(tmp_p
     assert [node.name for node in made.nodes if not (node.storage or node.index)] == apart
     served = setup.client_url(made.nodes).removeprefix("hedgerow://").split(",")
     assert served == [f"h{n}:7400" for n in range(len(apart), hosts)]
+
+
+@pytest.mark.parametrize(
+    ("hosts", "zones", "marked", "holders"),
+    [
+        (1, 1, [], [0]),
+        (3, 3, [], [0, 1]),
+        (5, 5, [], [0, 1, 2]),
+        (6, 3, [], [0, 1, 3, 4]),
+        (15, 3, [], [3, 4, 6, 7, 9, 10, 12, 13]),
+        (60, 3, [], [3, 4, 6, 7, 9, 10, 12, 13]),
+        (6, 3, [5], [0, 3, 5]),
+        (3, 3, [0, 1, 2], [0, 1, 2]),
+    ],
+)
+def test_a_majority_of_zones_hold_the_index_on_a_few_machines(tmp_path, hosts, zones, marked, holders):
+    nodes = [{"host": f"h{n}", "index": n in marked} for n in range(hosts)]
+    made = setup.create(tmp_path, {}, nodes, zones=zones)
+    assert [n for n, node in enumerate(made.nodes) if node.index] == holders

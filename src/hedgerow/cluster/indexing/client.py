@@ -11,7 +11,7 @@ from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.indexing import protocol
 from hedgerow.cluster.indexing.holders import Ask, Holders
 from hedgerow.cluster.indexing.protocol import Announcement, Found, Part, Probe, Rivals, words_producer
-from hedgerow.cluster.settings.config import Cluster
+from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches, pack_claims, squeeze
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
@@ -23,17 +23,17 @@ _CROWD_HEDGE_SECONDS = 1.5
 
 
 class ClusterIndex(Index):
-    def __init__(self, cluster: Cluster, peers: Peers, incarnation: str) -> None:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, incarnation: str) -> None:
         self._incarnation = incarnation
         self._peers = peers
         self._holders = Holders(peers)
-        self._parts = protocol.parts(cluster)
+        self._parts = protocol.parts(cluster, me.zone)
         self._owners = np.zeros(SLOTS, np.uint8)
         """For each slot, the position of its part."""
         for position, part in enumerate(self._parts):
             self._owners[members(part.slots)] = position
         # An announcement is dropped unless its connection is open.
-        spawn(protocol.POSITION.each(peers, [part.holders[0] for part in self._parts], None))
+        spawn(protocol.POSITION.each(peers, [share.node for share in protocol.shares(cluster)], None))
 
     def copies(self) -> Mapping[str, Index]:
         def alone(zone: str) -> Index:
@@ -54,8 +54,9 @@ class ClusterIndex(Index):
         """Send the claims while the segment is being stored, so that no later write waits for them."""
         for part in self._parts_of(segment):
             squeezed = squeeze(words_producer(segment), data, part.slots)
-            node = self._holders.in_order(part)[0]
-            protocol.ANNOUNCE.tell(self._peers, node, Announcement(segment.object, part.slots, squeezed))
+            protocol.ANNOUNCE.tell(
+                self._peers, part.holders, Announcement(segment.object, part.slots, squeezed)
+            )
 
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
         def in_full(slots: Slots) -> Rivals:
@@ -84,13 +85,12 @@ class ClusterIndex(Index):
         return Matches.join(found)
 
     async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
-        """The standbys have the time."""
+        """Every front sends a part's crowds to the same holder, so that the others stay quick."""
 
         async def ask(asked: tuple[Ask[Probe], I64 | None]) -> Matches:
             (part, request, _), places = asked
             request.among = None if among is None else among.tolist()
-            first, *standbys = self._holders.in_order(part)
-            nodes = self._peers.healthy_first([*standbys, first], "index")
+            nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
             attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
             answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)
             return answer.matches(claims, places)

@@ -1,4 +1,4 @@
-"""A feed that is told what a plain one would fetch. Writers send claims and entries, and shards relay the claims."""
+"""A feed that is told what a plain one would fetch. Writers announce claims, and their questions bring entries."""
 
 import asyncio
 from collections.abc import Mapping, Sequence
@@ -6,7 +6,6 @@ from contextlib import suppress
 from itertools import takewhile
 from typing import TypeAlias
 
-from hedgerow.cluster.indexing.holders import HEDGE_SECONDS
 from hedgerow.cluster.indexing.protocol import Announcement, words_producer
 from hedgerow.engine.data.segment_log import BLOCK
 from hedgerow.format.claims import unsqueeze
@@ -23,9 +22,9 @@ _HEARD_BYTES = 256 << 20
 _PASSED_BYTES = 32 << 20
 _OVERHEAD_BYTES = 500
 _KNOWN_ENTRIES = 16 * BLOCK
-_GRACE_SECONDS = HEDGE_SECONDS + 0.1
-"""A writer whose announcement was lost, or went to a shard that has failed, sends its claims again by then."""
-_IDLE_GRACE_SECONDS = 2
+_GRACE_SECONDS = 0.25
+"""Claims that have not come by then are fetched."""
+_IDLE_GRACE_SECONDS = 1
 """While no question waits. To fetch claims costs many times their bytes, when links are probably full already."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
 _LONGEST_PAUSE_SECONDS = 0.01
@@ -47,14 +46,11 @@ class HearingFeed(Feed):
         self._news = asyncio.Event()
         self._now = asyncio.get_running_loop().time
 
-    def hear(self, announced: Announcement) -> bool:
-        """Returns whether that was news."""
+    def hear(self, announced: Announcement) -> None:
         name, slots, claims = announced.object, announced.slots, announced.claims
-        if slots in (pieces := self._pieces(name)):
-            return False
+        pieces = self._pieces(name)
         _keep(self._passed if self._passed.get(name) else self._heard, name, {**pieces, slots: claims})
         self._news.set()
-        return True
 
     def learn(self, number: int, segment: Segment | None) -> None:
         if self._first <= number < self._first + _KNOWN_ENTRIES and number not in self._known:
@@ -80,14 +76,12 @@ class HearingFeed(Feed):
         if (pause := self._last_round + least - self._now()) > 0:
             await asyncio.sleep(pause)
         self._last_round = self._now()
-        if first not in self._known:
-            for number, entry in enumerate(await super().entries(first, max(upto, self._wanted)), first):
+        upto, count = max(upto, self._wanted), len(self._known_from(first))
+        if not count or (first + count <= upto and count < BLOCK):
+            for number, entry in enumerate(await super().entries(first + count, upto), first + count):
                 self.learn(number, entry)
-        known = takewhile(self._known.__contains__, range(first, first + BLOCK))
-        entries = [self._known[number][0] for number in known]
+        entries = self._known_from(first)
         self.is_live |= not entries
-        if first + len(entries) <= upto:
-            self._last_round = 0
         return entries
 
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
@@ -110,6 +104,10 @@ class HearingFeed(Feed):
                 async with asyncio.timeout(left):
                     await self._news.wait()
         return {}
+
+    def _known_from(self, first: int) -> list[Segment | None]:
+        known = takewhile(self._known.__contains__, range(first, first + BLOCK))
+        return [self._known[number][0] for number in known]
 
     def _patience(self, number: int) -> float:
         """The seconds for which its claims are still awaited."""

@@ -1,4 +1,4 @@
-"""Whom to ask about a part of the index, and when to ask its standby."""
+"""Which of its holders to ask about a part of the index, and when to ask another."""
 
 import asyncio
 from collections.abc import Callable, Sequence
@@ -7,54 +7,61 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
-from hedgerow.cluster.indexing.protocol import PROBE, Frequent, Part, Probe, Question
+from hedgerow.cluster.indexing.protocol import Frequent, Part
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import abandon, spawn
 
-Request = TypeVar("Request", bound=Question)
+Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
-HEDGE_SECONDS = 0.35
-_TRIAL_SECONDS = 3
+_HEDGE_SECONDS = 0.35
+_HALF_LIFE_SECONDS = 1.5
+"""A holder's slowness is forgotten at this pace, so that it is tried again."""
+_MARGIN_SECONDS = 0.01
+"""A later holder must be this much quicker. One that is asked about every segment need not read the log."""
+_FAILURE_SECONDS = 1
 
 
 class Ask(NamedTuple, Generic[Request]):
     part: Part
     request: Request
     in_full: Callable[[], Request] | None = None
-    """The request for a shard that has heard no announcement."""
+    """The request for a shard that may have heard no announcement."""
 
 
 class Holders:
-    """A holder that its standby has beaten is passed over, until it answers a trial quickly."""
+    """Every write waits for one holder of every part, so a slow machine would set the pace of the whole cluster."""
 
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._now = asyncio.get_running_loop().time
-        self._next_trials: dict[str, float] = {}
+        self._waits: dict[str, tuple[float, float]] = {}
+        """By node: about how long its slower answers have taken, and when the last came."""
 
     def in_order(self, part: Part) -> Sequence[Node]:
-        return (
-            sorted(part.holders, key=self._ailments) if any(self._ailments(part.holders[0])) else part.holders
-        )
+        """The one that has lately been quickest comes first."""
+        now, is_suspect = self._now(), self._peers.is_suspect
+        costs = [
+            (is_suspect(node, "index"), self._wait(node, now) + at * _MARGIN_SECONDS, at)
+            for at, node in enumerate(part.holders)
+        ]
+        return [part.holders[at] for *_, at in sorted(costs)]
 
     async def ask(self, method: Frequent[Request, Answer], asks: Sequence[Ask[Request]]) -> list[Answer]:
         """While all goes well, it needs no task and one timer."""
         if not asks:
             return []
-        if self._next_trials:
-            self._try_again(asks)
         began, orders = self._now(), [self.in_order(each.part) for each in asks]
         calls = [
             self._start(method, nodes[0], each.request) for nodes, each in zip(orders, asks, strict=True)
         ]
         try:
-            await asyncio.wait(calls, timeout=HEDGE_SECONDS, return_when=asyncio.FIRST_EXCEPTION)
+            await asyncio.wait(calls, timeout=_HEDGE_SECONDS, return_when=asyncio.FIRST_EXCEPTION)
             if all(call.done() and not call.exception() for call in calls):
                 return [method.answer(call.result()) for call in calls]
-            left = max(began + HEDGE_SECONDS - self._now(), 0)
+            left = max(began + _HEDGE_SECONDS - self._now(), 0)
             races = [spawn(self._race(method, *each, left)) for each in zip(asks, orders, calls, strict=True)]
             try:
                 return await asyncio.gather(*races)
@@ -67,11 +74,12 @@ class Holders:
         self, method: Frequent[Request, Answer], node: Node, request: Request
     ) -> asyncio.Future[bytes]:
         try:
-            return method.start(self._peers, node, request)
+            call = method.start(self._peers, node, request)
         except Unavailable as error:
-            failed: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
-            failed.set_exception(error)
-            return failed
+            call = asyncio.get_running_loop().create_future()
+            call.set_exception(error)
+        call.add_done_callback(partial(self._note, node, self._now()))
+        return call
 
     async def _race(
         self,
@@ -81,39 +89,26 @@ class Holders:
         call: asyncio.Future[bytes],
         seconds_left: float,
     ) -> Answer:
-        async def in_full(node: Node) -> tuple[Node, Answer]:
-            return node, await method.call(self._peers, node, ask.in_full() if ask.in_full else ask.request)
+        async def in_full(node: Node) -> Answer:
+            return await method.call(self._peers, node, ask.in_full() if ask.in_full else ask.request)
 
-        async def first() -> tuple[Node, Answer]:
+        async def first() -> Answer:
             with suppress(Absent):
-                return nodes[0], method.answer(await call)
+                return method.answer(await call)
             return await in_full(nodes[0])
 
-        async def standbys() -> tuple[Node, Answer]:
-            return await first_answer([partial(in_full, node) for node in nodes[1:]], HEDGE_SECONDS)
+        async def others() -> Answer:
+            return await first_answer([partial(in_full, node) for node in nodes[1:]], _HEDGE_SECONDS)
 
-        if call.done() and not call.exception():
-            return method.answer(call.result())
-        winner, answer = await (first_answer([first, standbys], seconds_left) if nodes[1:] else first())
-        if winner is not nodes[0]:
-            self._next_trials.pop(winner.name, None)
-            for node in nodes[: nodes.index(winner)]:
-                self._next_trials[node.name] = self._now() + _TRIAL_SECONDS
-        return answer
+        if len(nodes) == 1 or (call.done() and not call.exception()):
+            return await first()
+        return await first_answer([first, others], seconds_left)
 
-    def _ailments(self, node: Node) -> tuple[bool, bool]:
-        return self._peers.is_suspect(node, "index"), node.name in self._next_trials
+    def _wait(self, node: Node, now: float) -> float:
+        seconds, noted = self._waits.get(node.name, (0.0, now))
+        return float(seconds * 0.5 ** (max(now - noted, 0) / _HALF_LIFE_SECONDS))
 
-    def _try_again(self, asks: Sequence[Ask[Request]]) -> None:
-        async def trial(node: Node, like: Question) -> None:
-            with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(HEDGE_SECONDS / 2):
-                    await PROBE.call(self._peers, node, Probe(like.incarnation, like.slots, like.upto))
-                self._next_trials.pop(node.name, None)
-
-        now = self._now()
-        for part, request, _ in asks:
-            for node in part.holders:
-                if self._next_trials.get(node.name, now) < now:
-                    self._next_trials[node.name] = now + _TRIAL_SECONDS
-                    spawn(trial(node, request))
+    def _note(self, node: Node, began: float, call: asyncio.Future[bytes]) -> None:
+        now, failure = self._now(), None if call.cancelled() else call.exception()
+        seconds = _FAILURE_SECONDS if failure and not isinstance(failure, Absent) else now - began
+        self._waits[node.name] = max(seconds, (3 * self._wait(node, now) + seconds) / 4), now

@@ -1,7 +1,7 @@
 """Which machines hold which slots, and what is sent to them."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -24,7 +24,7 @@ PROBE_CLAIMS = 1 << 16
 
 
 class Part(NamedTuple):
-    """Slots that lie on the same machines, one in each zone that has a copy. The first answers while it is well."""
+    """Slots that lie on the same machines, one in each zone that has a copy. Any of them can answer."""
 
     slots: Slots
     holders: tuple[Node, ...]
@@ -40,12 +40,13 @@ def shares(cluster: Cluster) -> list[Share]:
     return [share for nodes in zones for share in map(Share, nodes, deal(len(nodes)))]
 
 
-def parts(cluster: Cluster) -> list[Part]:
-    """The zones take turns to come first, so that their links are loaded alike."""
+def parts(cluster: Cluster, zone: str) -> list[Part]:
+    """As a zone sees them. Its own holders come first, or else the other zones take turns."""
     dealt, found = shares(cluster), []
     for turn, slots in enumerate(divide(ALL, (share.slots for share in dealt))):
-        holders = tuple(node for node, held in dealt if held & slots)
-        found.append(Part(slots, holders[turn % len(holders) :] + holders[: turn % len(holders)]))
+        holders = [node for node, held in dealt if held & slots]
+        holders = holders[turn % len(holders) :] + holders[: turn % len(holders)]
+        found.append(Part(slots, tuple(sorted(holders, key=lambda node: node.zone != zone))))
     return found
 
 
@@ -132,8 +133,10 @@ class Frequent(Method[Request, Answer]):
     def answer(self, body: bytes) -> Answer:
         return self._answers.decode(body)
 
-    def tell(self, peers: Peers, node: Node, request: Request) -> None:
-        peers.tell(node, self._role, self._name, msgpack.encode(request))
+    def tell(self, peers: Peers, nodes: Iterable[Node], request: Request) -> None:
+        body = msgpack.encode(request)
+        for node in nodes:
+            peers.tell(node, self._role, self._name, body)
 
     def heard_by(self, function: Callable[[Request], None]) -> dict[str, Hint]:
         return {self._name: lambda body: function(self._requests.decode(body))}
@@ -143,8 +146,6 @@ ANNOUNCE = Frequent[Announcement, None]("index", "announce")
 RIVALS = Frequent[Rivals, list[int] | None]("index", "rivals")
 PROBE = Frequent[Probe, Found | None]("index", "probe")
 CROWD = Method[Probe, Found]("index", "crowd")
-RELAY = Method[tuple[int, list[Announcement]], None]("index", "relay")
-"""It comes with the sender's position."""
 POSITION = Method[None, int]("index", "position")
 REBUILD = Method[None, None]("index", "rebuild")
 OFFER = Method[str, list[Extent] | None]("index", "offer")

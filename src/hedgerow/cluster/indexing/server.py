@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Mapping
-from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
@@ -31,7 +30,6 @@ _MAX_LAG = 5000
 _WAIT_SECONDS = 5
 _FOLLOW_SECONDS = 0.1
 _IDLE_SECONDS = 0.25
-_RELAY_SECONDS = 0.02
 _CATCH_UP_SECONDS = 1
 _COPY_SECONDS = 600
 """A shard that loses files copies them at most this often, since the copies may be damaged too."""
@@ -42,21 +40,15 @@ logger = logging.getLogger(__name__)
 
 
 class ShardServer:
-    """It does not know whether it is a standby. Whichever holder hears claims from a writer relays them to the rest."""
-
     def __init__(
         self, cluster: Cluster, me: Node, peers: Peers, history: str, incarnation: str, log: Log
     ) -> None:
-        shares = protocol.shares(cluster)
-        self._slots = next(share.slots for share in shares if share.node == me)
-        self._others = [share for share in shares if share.node != me and share.slots & self._slots]
+        self._slots = next(share.slots for share in protocol.shares(cluster) if share.node == me)
         folder = Path(me.data, "index", history)
-        self._peers = peers
         self._feed = HearingFeed(log, self._slots)
         self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
         self._copier = Copier(cluster, me, peers, self._shard, folder)
-        self._unrelayed: list[Announcement] = []
-        self._furthest = self._furthest_elsewhere = 0
+        self._furthest = self._furthest_asked = 0
         self._may_copy = True
         self._incarnation = incarnation
         histories.remove_all(folder.parent, but=folder.name)
@@ -66,14 +58,13 @@ class ShardServer:
             **protocol.RIVALS.served_by(self._rivals),
             **protocol.PROBE.served_by(self._probe),
             **protocol.CROWD.served_by(self._crowd),
-            **protocol.RELAY.served_by(self._relayed),
             **protocol.POSITION.served_by(self._position),
             **protocol.REBUILD.served_by(self._rebuild),
             **self._copier.handlers(),
         }
 
     def hints(self) -> Mapping[str, Hint]:
-        return protocol.ANNOUNCE.heard_by(self._hear)
+        return protocol.ANNOUNCE.heard_by(self._feed.hear)
 
     async def follow(self) -> None:
         """Keep up with the log between questions, so that the shard can take over from another zone's at once."""
@@ -88,8 +79,8 @@ class ShardServer:
             else:
                 position = self._shard.position
                 has_lost_files = self._furthest - position > _MAX_LAG
-                is_behind = self._furthest_elsewhere - position > _MAX_LAG
-                self._may_copy |= self._furthest_elsewhere > 0 and not is_behind
+                is_behind = self._furthest_asked - position > _MAX_LAG
+                self._may_copy |= self._feed.is_live and not is_behind
                 if (
                     (not warming or has_lost_files or is_behind)
                     and self._may_copy
@@ -104,28 +95,6 @@ class ShardServer:
             elif taken <= 0:
                 await asyncio.sleep(_FOLLOW_SECONDS)
 
-    def _hear(self, announced: Announcement) -> None:
-        if self._feed.hear(announced):
-            if not self._unrelayed:
-                asyncio.get_running_loop().call_later(_RELAY_SECONDS, self._relay)
-            self._unrelayed.append(announced)
-
-    def _relay(self) -> None:
-        async def send(node: Node, announced: list[Announcement]) -> None:
-            with suppress(Unavailable):
-                await protocol.RELAY.call(self._peers, node, (self._shard.position, announced))
-
-        unrelayed, self._unrelayed = self._unrelayed, []
-        for node, slots in self._others:
-            theirs = [each for each in unrelayed if each.slots & slots]
-            if theirs and not self._peers.is_suspect(node, "index"):
-                spawn(send(node, theirs))
-
-    async def _relayed(self, relay: tuple[int, list[Announcement]]) -> None:
-        self._furthest_elsewhere, announced = relay
-        for each in announced:
-            self._feed.hear(each)
-
     async def _position(self, _: None) -> int:
         return self._shard.position
 
@@ -139,7 +108,7 @@ class ShardServer:
         segment = asked.segment
         self._feed.learn(asked.number, segment)
         if asked.claims is not None:
-            self._hear(Announcement(segment.object, asked.slots, asked.claims))
+            self._feed.hear(Announcement(segment.object, asked.slots, asked.claims))
         if (packed := self._feed.heard(segment, asked.slots)) is None:
             raise Absent("it has not heard those claims")
         stored = np.frombuffer(packed, CLAIM)
@@ -168,6 +137,7 @@ class ShardServer:
     async def _reach(self, upto: int) -> None:
         if (lag := upto - self._shard.position) <= 0:
             return
+        self._furthest_asked = max(self._furthest_asked, upto)
         if lag > _MAX_LAG:
             raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
         self._feed.hurry(upto)

@@ -50,7 +50,7 @@ class Network:
             self.following[name].cancel()
 
     def front(self):
-        return ClusterIndex(self.cluster, self, "it")
+        return ClusterIndex(self.cluster, self.cluster.nodes[0], self, "it")
 
     # As `Peers`.
 
@@ -160,12 +160,16 @@ def simulate(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("zones", [(1, 1), (2, 2, 2), (3, 2)])
-def test_a_write_tells_and_asks_one_copy_and_nothing_is_fetched(simulate, zones):
+def test_a_write_asks_one_copy_and_nothing_is_fetched(simulate, zones):
     async def story(network):
         await network.work([network.front(), network.front()])
         await asyncio.sleep(1)
         assert network.fetches == 0
-        assert network.sent["announce"] == network.sent["rivals"] <= 90 * len(network.front()._parts)
+        assert (
+            network.sent["announce"] / len(zones)
+            == network.sent["rivals"]
+            <= 90 * len(network.front()._parts)
+        )
         assert {server._shard.position for server in network.servers.values()} == {90}
 
     simulate(story, zones=zones)
@@ -178,22 +182,25 @@ def test_lost_announcements_are_sent_again_and_not_fetched(simulate):
         assert network.fetches == 0
         assert network.slowest < 0.1
 
-    simulate(story)
+    simulate(story, zones=(2,))
 
 
-@pytest.mark.parametrize("delay", [None, 0.5, 30], ids=["killed", "slowed", "paused"])
-def test_a_standby_takes_over_within_a_second_and_gives_way_again(simulate, delay):
+@pytest.mark.parametrize("delay", [None, 0.2, 0.5, 30], ids=["killed", "slow", "slower", "paused"])
+def test_another_copy_takes_over_and_gives_way_again(simulate, delay):
     async def story(network):
         fronts = [network.front(), network.front()]
         working = asyncio.create_task(network.work(fronts, 30))
         await asyncio.sleep(0.3)
         network.kill("a0") if delay is None else network.delays.update(a0=delay)
+        await asyncio.sleep(0.6)
+        assert network.slowest < 0.5
+        network.slowest = 0
         await working
-        assert network.slowest < 1
+        assert network.slowest < 0.1
         network.delays.clear()
         network.boot("a0")
         for _ in range(2):
-            await asyncio.sleep(4)
+            await asyncio.sleep(8)
             await network.work(fronts, 5)
         assert all(front._holders.in_order(front._parts[0])[0].name == "a0" for front in fronts)
 
@@ -231,7 +238,7 @@ def test_fronts_with_the_old_cluster_file_are_served_while_a_machine_is_added(si
     simulate(story)
 
 
-def test_a_crowd_is_left_to_the_standbys_and_listed_only_where_it_matters(simulate):
+def test_a_crowd_is_listed_only_where_it_matters(simulate):
     async def story(network):
         front = network.front()
         for cut in [*range(20), 3, 19]:  # The last two are twins of earlier ones.
