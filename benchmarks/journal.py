@@ -1,6 +1,6 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes, with TLS, run only their journals, queues and object stores. Each worker repeats four reads, three
+Three local nodes, with TLS, run only their journals, queues and object stores. Each worker repeats a read, three
 commits, an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
 
     python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
@@ -45,33 +45,31 @@ run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "h
 SEGMENT = Segment(
     "0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16)
 )
-OP_RECORD, REF = bytes(150), bytes(130)
+OP_RECORD, REF, PACK = bytes(150), bytes(130), bytes(700)
 
 
 async def cycle(refs, homes):
     name = os.urandom(8).hex()
     branch, trunk, op = records.REF + name, records.REF + "main", records.OP + name
+    epoch, entry, *_ = await refs.get(records.EPOCH, trunk, branch, op, REIGN, records.HEAD_PACK + "main")
+    fence = Fence(1, epoch.revision)
 
-    async def read(step, *keys):
-        epoch, *found = await refs.get(records.EPOCH, *keys, op + step, REIGN)
-        return Fence(1, epoch.revision), found
+    async def swap(step, revision, changes):
+        return await refs.commit(
+            {branch: revision, op + step: 0, **fence.guard()}, {op + step: OP_RECORD, **changes}
+        )
 
-    async def swap(step, revision, value, *keys):
-        fence, _ = await read(step, branch, *keys)
-        number = await homes.append(SEGMENT, fence) if step == "/write" else None
-        guards = {branch: revision, op + step: 0, **fence.guard()}
-        return await refs.commit(guards, {branch: value, op + step: OP_RECORD}), number
-
-    revision, _ = await swap("/branch", 0, REF, trunk)
-    revision, number = await swap("/write", revision, REF)
-    fence, (entry, *_) = await read("/merge", trunk, branch)
+    revision = await swap("/branch", 0, {branch: REF})
+    number = await homes.append(SEGMENT, fence)
+    revision = await swap("/write", revision, {branch: REF, records.PACK + name: PACK})
     ref, change = records.ref_in(entry), Change({number: states.LIVE | states.SEEN | 100}, {"payload": 100})
     plan = Plan(change, Premises({number: 0}), Counts(100))
     proposal = Proposal(
         "main", ref, entry.revision, fence, name + "/merge", bytes(16), "worker", "", datetime.now(UTC),
-        plan, {}, source=ref.head, merged={name: 1},
+        plan, {}, source=ref.head, merged={name: 1}, guesses={branch: revision},
     )  # fmt: skip
-    if not (await homes.land(proposal) and (await swap("/delete", revision, None))[0]):
+    ending = {branch: None, records.MERGED + name: None, records.PACK + name: None}
+    if not (await homes.land(proposal) and await swap("/delete", revision, ending)):
         raise SystemExit("WRONG ANSWER: a cycle was refused")
 
 

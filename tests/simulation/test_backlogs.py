@@ -11,11 +11,12 @@ from hedgerow.engine.landing import queue
 from hedgerow.errors import Unavailable
 
 
-def land_backlog(seed, merges, before_call, settings=()):
+def land_backlog(seed, merges, before_call, settings=(), flights=1):
     """Merge many branches at once through one home, and check all promises."""
 
     async def story(world):
         home = await world.start(is_home=True)
+        world.homes[0].queues.most_flights = flights
         history = History(world, [await world.start()])
         await history.branch("main")
         names = [f"b{number}" for number in range(merges)]
@@ -40,6 +41,21 @@ def test_all_that_gathers_behind_a_slow_swap_lands_in_the_next():
 
     land_backlog(0, 80, slow)
     assert calls.count("commit") == 2
+
+
+@pytest.mark.parametrize("lost", [None, 1, 5])
+def test_swaps_overlap_and_do_so_again_after_one_is_lost(lost):
+    sent = []
+
+    async def in_order(method, *_):
+        if method == "commit":
+            sent.append(asyncio.get_running_loop().time())
+            if len(sent) == lost:
+                raise Unavailable("it was lost")
+            await asyncio.sleep(1 + len(sent) / 100)
+
+    land_backlog(0, 60, in_order, [(queue, "MAX_BATCH", 2)], flights=3)
+    assert sent[-1] - sent[0] < 20 and 29 <= len(sent) <= 36  # One at a time they would take 35 s.
 
 
 @pytest.mark.parametrize("mishap", ["slow", "lost"])

@@ -62,6 +62,7 @@ class Story:
         process = await self.world.start(is_home=True)
         process.engine.commits.packs.move_seconds = self.random.choice([None, 0.01, 2])
         process.engine.recall.seconds = self.random.choice([0, 2, 1000])
+        self.world.homes[-1].queues.most_flights = self.random.choice([1, 3])
         collector = Collector(process.engine, round_seconds=self.random.choice([0.3, 1, 4]))
         self.tasks.append(asyncio.create_task(collector.run(wanted=lambda: self.running and process.alive)))
         return process
@@ -163,11 +164,14 @@ def test_promises_hold_with_one_proposal_in_each_batch(seed, caplog):
     assert_no_surprises(caplog)
 
 
+@pytest.mark.parametrize("flights", [1, 3])
 @pytest.mark.parametrize("loss", [0, 0.02])
-@pytest.mark.parametrize("seed", range(4))
-def test_a_backlog_of_merges_lands_whole(seed, loss):
+@pytest.mark.parametrize("seed", range(SEEDS // 6))
+def test_a_backlog_of_merges_lands_whole(seed, loss, flights):
     async def story(world):
         history = History(world, [await world.start(is_home=True) for _ in range(2)])
+        for home in world.homes:
+            home.queues.most_flights = flights
         await history.branch("main")
         names = [f"b{number}" for number in range(40)]
         for number, name in enumerate(names):

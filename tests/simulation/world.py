@@ -225,14 +225,15 @@ class _Link:
 class _AnyHome:
     """Every call may go to another home, and a failed one is repeated there."""
 
-    def __init__(self, world, local):
+    def __init__(self, process, local):
         self.append = partial(self._call, "append")
-        self._world = world
+        self._process = process
+        self._world = process.world
         self._local = local
 
     async def land(self, proposal):
         """A process that guesses lands on its own branches itself, as a front does."""
-        if self._local.queues._recall.seconds and not (proposal.ref.shared or proposal.source):
+        if self._process.engine.recall.seconds and not (proposal.ref.shared or proposal.source):
             return await self._local.land(proposal)
         return await self._call("land", proposal)
 
@@ -260,7 +261,7 @@ class World:
         def homes(local):
             if is_home:
                 self.homes = [*self.homes[-1:], local]
-            return _AnyHome(self, local)
+            return _AnyHome(process, local)
 
         def index(_, log):
             return Shard(self._folder, Feed(log), checkpointed=False)

@@ -30,6 +30,8 @@ from hedgerow.storage.objects import Objects
 
 _CACHE_BYTES = 64 << 20
 _OPENING_SECONDS = 1.0
+_FLIGHTS = 3
+"""One batch is built while the journal commits two."""
 
 _LAND = Method[tuple[str, Proposal], Commit | None]("home", "land")
 QUEUES = Method[None, dict[str, int]]("home", "queues")
@@ -72,6 +74,7 @@ class QueueHome:
         packs = Packs(refs, objects)
         packs.move_seconds = MOVE_SECONDS
         self._homes = LocalHomes(refs, Commits(packs, _CACHE_BYTES))
+        self._homes.queues.most_flights = _FLIGHTS
         self._opened.set()
 
     def handlers(self) -> Mapping[str, Handler]:

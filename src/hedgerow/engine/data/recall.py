@@ -34,7 +34,8 @@ class Recall:
         self._op_ids: Cache[bool] = Cache(_REMEMBERED)
 
     def saw_epoch(self, fence: Fence, archived: int) -> None:
-        self._epoch = fence, archived, time.monotonic()
+        if not self._epoch or fence >= self._epoch[0]:
+            self._epoch = fence, archived, time.monotonic()
 
     def saw(self, entries: Mapping[str, Entry | None]) -> None:
         for name, entry in entries.items() if self.seconds else ():

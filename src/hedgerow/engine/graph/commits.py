@@ -11,7 +11,7 @@ from hedgerow.errors import NotFound
 from hedgerow.format import masks, pack, tree
 from hedgerow.format.claims import I64
 from hedgerow.format.pack import Base, Inner, LargeMask, Leaf, Node, Pack, Pointer, StoredCommit
-from hedgerow.storage.objects import Bytes, is_intact, object_name
+from hedgerow.storage.objects import NAME_LENGTH, Bytes, is_intact, object_name
 from hedgerow.util.tasks import Cache
 
 _DECODED_BYTES_PER_BYTE = 8
@@ -20,14 +20,19 @@ _DECODED_BYTES_PER_BYTE = 8
 class NewPack(NamedTuple):
     name: str
     data: bytes
-    content: Pack
-
-    def describe(self) -> list[Commit]:
-        return [_describe(pack.pointer(self.name, at), c) for at, c in enumerate(self.content.commits)]
 
 
-def _describe(commit_id: Pointer, c: StoredCommit) -> Commit:
-    first = commit_id, c.parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message
+def describe_all(name: str, commits: list[StoredCommit]) -> list[Commit]:
+    """The commits of a new pack, as they were before it was encoded."""
+
+    def whole(parents: tuple[Pointer, ...]) -> tuple[Pointer, ...]:
+        return tuple(parent if len(parent) > NAME_LENGTH else name + parent for parent in parents)
+
+    return [_describe(pack.pointer(name, at), whole(c.parents), c) for at, c in enumerate(commits)]
+
+
+def _describe(commit_id: Pointer, parents: tuple[Pointer, ...], c: StoredCommit) -> Commit:
+    first = commit_id, parents, c.op_id, c.added, c.unchanged, c.time, c.author, c.message
     return Commit(*first, c.removed, c.suppressed, c.source, c.token)
 
 
@@ -53,7 +58,8 @@ class Commits:
         """Make a pack, on which this process can build before it is stored."""
         data = pack.encode(commits, nodes)
         name = object_name(epoch, data)
-        return NewPack(name, data, self._keep(name, data))
+        self._keep(name, data)
+        return NewPack(name, data)
 
     def offer(self, commit_id: Pointer, data: Bytes) -> None:
         """Take the commit's pack, which came with its ref."""
@@ -67,7 +73,7 @@ class Commits:
     async def write(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> list[Pointer]:
         """Store a pack durably, and return the ids of its commits."""
         await self.store(new := self.prepare(epoch, commits, nodes))
-        return [commit.id for commit in new.describe()]
+        return [pack.pointer(new.name, at) for at in range(len(commits))]
 
     async def get(self, commit_id: Pointer) -> StoredCommit:
         name, position = pack.split(commit_id)
@@ -77,7 +83,8 @@ class Commits:
         return commits[position]
 
     async def describe(self, commit_id: Pointer) -> Commit:
-        return _describe(commit_id, await self.get(commit_id))
+        commit = await self.get(commit_id)
+        return _describe(commit_id, commit.parents, commit)
 
     async def version(self, commit_id: Pointer) -> Version:
         manifest = (await self.get(commit_id)).manifest
@@ -107,10 +114,9 @@ class Commits:
             self._masks.put(pointer, cuts, cuts.nbytes)
         return cuts
 
-    def _keep(self, name: str, data: Bytes) -> Pack:
+    def _keep(self, name: str, data: Bytes) -> None:
         content = pack.decode(name, data)
         self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
-        return content
 
     async def _base(self, pointer: Pointer | None) -> Base:
         node = await self._node(pointer) if pointer else Base()

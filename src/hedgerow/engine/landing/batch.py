@@ -7,7 +7,7 @@ import msgspec
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
-from hedgerow.engine.graph.commits import Commits, NewPack
+from hedgerow.engine.graph.commits import Commits, NewPack, describe_all
 from hedgerow.engine.landing import merge_records
 from hedgerow.engine.landing.rebasing import rebase
 from hedgerow.format import pack, records
@@ -67,6 +67,7 @@ class Batch:
     proposals: list[Proposal]
     commits: dict[int, Commit]
     """By the `id` of their proposals."""
+    first_depth: int
 
 
 async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Proposal]) -> Batch | None:
@@ -74,22 +75,22 @@ async def build(commits: Commits, ref: Ref, revision: int, proposals: list[Propo
     accepted, chain, nodes = await _chain(commits, ref, _agreeing(proposals, revision))
     if not accepted:
         return None
-    epoch = max(epoch_of(ref.head), *(proposal.fence.epoch for proposal in accepted))
+    epoch = max(epoch_of(ref.head), *(max(p.fence.epoch, epoch_of(p.source or ref.head)) for p in accepted))
     new = commits.prepare(epoch, chain, nodes)
-    described = new.describe()
+    described = describe_all(new.name, chain)
     last = described[-1]
     shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
     moved = msgspec.structs.replace(
         ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
     )
-    return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)))
+    return Batch(moved, new, accepted, dict(zip(map(id, accepted), described, strict=True)), chain[0].depth)
 
 
 async def stage(
     commits: Commits, refs: Refs, batch: Batch, is_first_try: bool
 ) -> tuple[dict[str, int], dict[str, bytes]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
-    merges = [(p.merged, c.depth) for p, c in zip(batch.proposals, batch.pack.content.commits, strict=True)]
+    merges = [(p.merged, depth) for depth, p in enumerate(batch.proposals, batch.first_depth)]
     are_new = is_first_try and all(proposal.guesses for proposal in batch.proposals)
     guards, changes = await merge_records.stage(refs, batch.moved.line, merges, are_new)
     changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)

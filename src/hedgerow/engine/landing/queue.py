@@ -7,13 +7,12 @@ from dataclasses import dataclass, field
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.graph.commits import Commits
-from hedgerow.engine.landing.batch import Batch, Proposal, build, stage
+from hedgerow.engine.landing.batch import Proposal
 from hedgerow.engine.landing.reservation import Reservations
+from hedgerow.engine.landing.swaps import Flight, Swaps
 from hedgerow.errors import Unavailable
-from hedgerow.format import records
-from hedgerow.format.records import Ref, ref_in
-from hedgerow.storage.refs import REIGN, Refs, satisfies
-from hedgerow.util.tasks import Cache, spawn
+from hedgerow.storage.refs import Refs
+from hedgerow.util.tasks import spawn
 
 MAX_WAITING = 8192
 MAX_BATCH = 256
@@ -34,6 +33,7 @@ class _Queue:
     reservations: Reservations
     changed: asyncio.Event
     waiting: deque[_Waiting] = field(default_factory=deque)
+    flights: list[Flight] = field(default_factory=list)
 
     def take_batch(self) -> list[_Waiting]:
         """The first proposals that fit one pack, leaving those that a reservation holds back."""
@@ -53,11 +53,11 @@ class _Queue:
 
 class Queues:
     def __init__(self, refs: Refs, commits: Commits, recall: Recall) -> None:
+        self.most_flights = 1
+        """How many of a branch's batches may be on their way at once. More pay only if swaps arrive in order."""
         self._refs = refs
-        self._commits = commits
-        self._recall = recall
+        self._swaps = Swaps(refs, commits, recall)
         self._queues: dict[str, _Queue] = {}
-        self._heads: Cache[tuple[Ref, int]] = Cache(4096)
 
     def lengths(self) -> dict[str, int]:
         return {name: len(queue.waiting) for name, queue in self._queues.items()}
@@ -73,63 +73,44 @@ class Queues:
         waiting = _Waiting(proposal, asyncio.get_running_loop().create_future(), queue.reservations.grants)
         queue.waiting.append(waiting)
         queue.changed.set()
-        if (commit := await asyncio.shield(waiting.answer)) is None:
+        if (commit := await waiting.answer) is None:
             await queue.reservations.turn(proposal)
+            if proposal.reserve_seconds and queue.flights:  # They left before its reservation.
+                await queue.flights[-1].ended.wait()
         return commit
 
     async def _run(self, name: str, queue: _Queue) -> None:
-        while queue.waiting or queue.reservations:
-            if batch := queue.take_batch():
-                await self._answer(name, queue, batch)
+        flights = queue.flights
+        while queue.waiting or queue.reservations or flights:
+            has_room = len(flights) < self.most_flights and all(flight.moved for flight in flights)
+            if has_room and (taken := queue.take_batch()):
+                ahead = flights[-1] if flights else None
+                flights.append(flight := Flight(queue.changed.set))
+                spawn(self._answer(queue, taken, flight, ahead))
             else:
                 queue.changed.clear()
                 await queue.changed.wait()
         del self._queues[name]
 
-    async def _answer(self, name: str, queue: _Queue, taken: list[_Waiting]) -> None:
+    async def _answer(
+        self, queue: _Queue, taken: list[_Waiting], flight: Flight, ahead: Flight | None
+    ) -> None:
+        """An answer is done already if its caller has gone."""
         try:
-            batch = await self._land_all(name, [waiting.proposal for waiting in taken])
+            batch = await self._swaps.land([waiting.proposal for waiting in taken], flight, ahead)
         except Exception as error:
             for waiting in taken:
-                waiting.answer.set_exception(error)
+                if not waiting.answer.done():
+                    waiting.answer.set_exception(error)
             return
+        finally:
+            queue.flights.remove(flight)
+            queue.changed.set()
         for proposal in batch.proposals if batch else ():
             queue.reservations.release(proposal.op_id)
         for waiting in taken:
-            waiting.answer.set_result(commit := batch.commits.get(id(waiting.proposal)) if batch else None)
+            commit = batch.commits.get(id(waiting.proposal)) if batch else None
+            if not waiting.answer.done():
+                waiting.answer.set_result(commit)
             if commit is None:
                 queue.reservations.request(waiting.proposal)
-
-    async def _land_all(self, name: str, proposals: list[Proposal]) -> Batch | None:
-        """Try until the batch lands, or none of it is right any more."""
-        known = [(proposal.ref, proposal.revision) for proposal in proposals]
-        ref, revision = max([*known, self._heads.get(name) or known[0]], key=lambda head: head[1])
-        is_first_try = True
-        while proposals and (batch := await build(self._commits, ref, revision, proposals)):
-            guards, changes = await stage(self._commits, self._refs, batch, is_first_try)
-            is_first_try = False
-            if landed := await self._refs.commit({records.REF + name: revision, **guards}, changes):
-                self._heads.put(name, (batch.moved, landed), 1)
-                self._recall.wrote(name, changes[records.REF + name], landed, batch.moved.shared)
-                self._commits.packs.landed(batch.pack.name, batch.pack.data)
-                return batch
-            # Something that a guard names has changed. Only the proposals that it concerns leave the batch.
-            fence = min(proposal.fence for proposal in proposals)
-            ops = [records.OP + proposal.op_id for proposal in proposals]
-            guessed = [key for proposal in proposals for key in proposal.guesses]
-            current, is_open, reign, *rest = await self._refs.get(
-                records.REF + name, *fence.guard(), REIGN, *ops, *guessed
-            )
-            done, entries = rest[: len(ops)], dict(zip(guessed, rest[len(ops) :], strict=True))
-            if current is None or (found := ref_in(current)) is None:
-                break  # It is deleted or parked. The planners find out which.
-            ref, revision = found, current.revision
-            proposals = [
-                p
-                for p, record in zip(proposals, done, strict=True)
-                if not record
-                and (is_open or p.fence != fence)
-                and (not p.reign or (reign and p.reign == reign.revision))
-                and all(satisfies(entries[key], at) for key, at in p.guesses.items())
-            ]
-        return None
