@@ -31,6 +31,8 @@ class LyingStore(Wrapper):
         if self._lie == "lose a merge" and source.endswith("/job-3"):
             self._inner.create_branch("elsewhere", source=into, exist_ok=True)
             into = "elsewhere"
+        if self._lie == "merge a stale trunk down" and source.endswith("/trunk-0"):
+            source = "bench/base/b-random-32-at-1000"
         try:
             commit = self._inner.merge(source, into=into, op_id=op_id)
         except hedgerow.Conflict as conflict:
@@ -42,6 +44,8 @@ class LyingStore(Wrapper):
             return altered(commit, added=commit.unchanged, unchanged=0)
         if self._lie == "add nothing in a rerun" and commit.added and commit.unchanged:
             return altered(commit, added=0, unchanged=commit.added + commit.unchanged)
+        if self._lie == "add a rerun of the storm" and "/reruns-" in source:
+            return altered(commit, added=1)
         if self._lie == "apply a replay" and op_id in self._answered:
             return altered(commit, id="another")
         if self._lie == "lose replies" and op_id not in self._answered:
@@ -76,7 +80,13 @@ class LyingSnapshot(Wrapper):
     def count(self, column=None):
         return self._inner.count(column) + (self._lie == "miscount a key" and column is not None)
 
-    def scan(self, shard):
+    def get(self, ids, columns=None):
+        table = self._inner.get(ids, columns)
+        if self._lie == "cut a clip short" and table.nbytes > 100_000 * len(table):
+            return _with_value(table, "payload", 0, table["payload"][0].as_py()[:-1])
+        return table
+
+    def scan(self, shard=None):
         table = self._inner.scan(shard=shard).read_all()
         keys = [name for name in table.column_names if "/" in name]
         key = max(keys, key=lambda name: pc.count(table[name]).as_py(), default="duration")

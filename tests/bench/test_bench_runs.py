@@ -1,19 +1,27 @@
 """Whole runs on an embedded store: honest ones pass, and each planted wrong answer is caught."""
 
 import json
+import math
 import os
+import re
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
+import pyarrow as pa
 import pytest
 from lying_store import LyingStore
 
 import hedgerow
+from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
 from hedgerow.bench.settings import BenchError, Settings
+from hedgerow.bench.slow_link import slow_link
+from hedgerow.cluster import local
+from hedgerow.cluster.settings import ports, setup
 
 SMALL = Settings(
     run="r",
@@ -104,6 +112,54 @@ def test_a_wrong_answer_is_caught_on_the_bad_day(tmp_path, lie, complaint):
 def test_the_bad_day_needs_room_for_its_longest_job():
     with pytest.raises(BenchError, match="at least 800 rows"):
         small(mix="bad-day", rows=700)
+
+
+LAB_DAY = small(mix="lab-day", trunks=4, batch_rows=20, processes=2, seconds=2, twist_share=0.05)
+
+
+def test_two_machines_get_through_the_labs_day_over_tls(tmp_path):
+    nodes = [{"name": "a", "host": "localhost", "port": ports.reserve(tmp_path, 1)[0], "data": "a"}]
+    setup.create(tmp_path, {"cores": 2, "tls": True}, nodes)
+    cluster = local.up(tmp_path)
+    try:
+        connect = partial(hedgerow.connect, cluster["url"], cluster["token"], 60, tmp_path / "secrets/ca.pem")
+        settings = msgspec.structs.replace(LAB_DAY, machines=2, processes=1)
+        with ThreadPoolExecutor(2) as pool:
+            report, _ = pool.map(partial(run, connect, settings), range(2))
+        tokens = {commit.token for commit in connect().log("bench/r/trunk-1") if "job" in commit.op_id}
+    finally:
+        local.down(tmp_path)
+    assert (report.problems, len(report.checked), tokens) == ([], 5, {"bench-r-1"})
+    day = report.figures.lab_day
+    assert {kind: each for kind, each in day.neighbours.items() if each.stopped or not each.steps} == {}
+    assert day.neighbours["slow-clip-scans"].bytes_per_second < 10 * 2.5e6 * 1.2
+    assert len(day.teams) == 3 and day.clean.quiet.p99_ms > 0 < day.teams[0].busy.p99_ms
+    assert "  team 3" in render(report)
+
+
+@pytest.mark.parametrize(
+    ("lie", "complaint"),
+    [
+        ("merge a stale trunk down", "earlier crossings that it lacks"),
+        ("add a rerun of the storm", r"reruns-\d+: .*the merge's added"),
+        ("cut a clip short", r"(?s)(?=.*clip-gets-0: )(?=.*clip-imports-0: ).*\['payload'\]"),
+        ("drop a row", "clip-scan.*the rows of a scan"),
+        ("repeat a row", "clip-scan.*the distinct rows"),
+    ],
+)
+def test_a_wrong_answer_is_caught_on_the_labs_day(tmp_path, lie, complaint):
+    report = run(partial(LyingStore, str(tmp_path), lie), LAB_DAY)
+    assert re.search(complaint, "\n".join(report.problems))
+
+
+def test_a_slow_link_is_as_slow_as_asked(shared_cluster):
+    store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
+    table, name = pa.table({"id": ["a"], "payload": [os.urandom(1_000_000)]}), f"slow-{os.getpid()}"
+    with slow_link(store, 4e6, math.inf) as slow:
+        began = time.monotonic()
+        slow.create_branch(name).import_rows(table)
+        assert slow.snapshot(name).get(["a"]) == table
+        assert time.monotonic() - began > 0.4
 
 
 def test_two_machines_share_a_run_over_several_trunks(connect):

@@ -104,12 +104,15 @@ class _Auditor:
 
         if number == 0:
             self._main_line = [commit.id for commit in line]
-        if number in self._settings.small_trunks:
-            merges = self._merges(self._store.log(head, merged=True))
-            for crossing in self._first.crossings:
+        if number in self._settings.crossing_trunks:
+            history = {commit.id: commit for commit in self._store.log(head, merged=True)}
+            merges, crossings = self._merges(history.values()), self._first.crossings
+            for place, crossing in enumerate(crossings):
                 if crossing.into == number:
                     expect("a crossing is in the log", any(c.id == crossing.commit for c in line), True)
                     self._expect_earlier_merges(merges, crossing.source, crossing.asked)
+                    earlier = {each.commit for each in crossings[:place] if each.into == crossing.source}
+                    expect("earlier crossings that it lacks", len(earlier - history.keys()), 0)
         return self._target(name, head, line, merges)
 
     def check_pin(self, pinned: Pinned) -> Target:
@@ -118,7 +121,7 @@ class _Auditor:
         line = self._line(snapshot.id)
         past = self._main_line[len(self._main_line) - len(line) :]
         expect("its log is the trunk's past", [commit.id for commit in line] == past, True)
-        merges = self._merges(line)
+        merges = self._merges(self._store.log(snapshot.id, merged=True) if self._settings.teams else line)
         self._expect_earlier_merges(merges, 0, pinned.asked)
         later = self._first_cycles[self._first_cycles["due"] > pinned.answered]
         expect("later jobs that it holds", _some_jobs(merges.keys() & _keys(later)), [])

@@ -17,6 +17,7 @@ from hedgerow.bench.plan import Kind, Plan
 from hedgerow.bench.records import CYCLE, Journal, Outcome
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import Fate, Twist, Version
+from hedgerow.bench.teams import as_team, token_name
 from hedgerow.errors import Conflict, HedgerowError, Unavailable
 
 T = TypeVar("T")
@@ -45,6 +46,12 @@ class Session:
         """Until the driver gives up on whatever is unfinished."""
         return self.plan.settings.window[1] + self.plan.settings.grace_seconds - self.now()
 
+    def store_of(self, trunk: int) -> Store:
+        return as_team(self.store, self.plan.settings, trunk)
+
+    def note_step(self, kind: str, began: float, size: int = 0) -> None:
+        self.journal.steps.setdefault(kind, []).append((began, self.now(), size))
+
     def call(self, call: Callable[[], T]) -> T:
         return persist(call, self.seconds_left())
 
@@ -71,7 +78,9 @@ class Cycle:
         self.name = session.plan.settings.name(f"job-{job}-{number}" if number else f"job-{job}")
         self.done = False
         """Set once it has gone as far as its script asks, with no wrong answer."""
-        self.trunk = session.plan.settings.trunk(session.plan.trunk[job])
+        trunk = int(session.plan.trunk[job])
+        self.trunk, self.store = session.plan.settings.trunk(trunk), session.store_of(trunk)
+        self.token = token_name(session.store, session.plan.settings, trunk)
         self.branch: Branch | None = None
         """Set while the branch exists."""
         self.record = np.zeros((), CYCLE)
@@ -80,7 +89,7 @@ class Cycle:
         self.record["due"] = start + session.plan.settings.wait
 
     def open(self) -> None:
-        store = self.session.store
+        store = self.store
         self.branch = self._step(
             "branch", lambda: store.create_branch(self.name, source=self.trunk, op_id=f"{self.name}/branch")
         )
@@ -125,7 +134,8 @@ class Cycle:
 
     def delete(self, force: bool) -> None:
         op_id = f"{self.name}/{'discard' if force else 'delete'}"
-        self.session.store.delete_branch(self.name, force=force, op_id=op_id)
+        store = self.session.store if force else self.store  # Only an administrator may force.
+        store.delete_branch(self.name, force=force, op_id=op_id)
         self.branch = None
 
     def _step(self, step: str, call: Callable[[], T]) -> T:
@@ -144,7 +154,7 @@ class Cycle:
 
     def _merge(self) -> Commit | Conflict:
         try:
-            return self.session.store.merge(self.name, into=self.trunk, op_id=f"{self.name}/merge")
+            return self.store.merge(self.name, into=self.trunk, op_id=f"{self.name}/merge")
         except Conflict as conflict:
             return conflict
 
@@ -154,6 +164,8 @@ class Cycle:
             rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
         expect("the merge's op id", merged.op_id, f"{self.name}/merge")
         expect("the merge's parents after the first", list(merged.parents[1:]), [written.id])
+        if self.token:
+            expect("the merge's token", merged.token, self.token)
 
     def _check_refusal(self, rules: Rules, conflict: Conflict, table: pa.Table) -> None:
         if not rules.rivals(self.number):

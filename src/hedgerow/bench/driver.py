@@ -14,6 +14,7 @@ import numpy as np
 from hedgerow import Store
 from hedgerow.bench.cycle import Cycle, Session
 from hedgerow.bench.data import seed_of
+from hedgerow.bench.neighbours import be_neighbours
 from hedgerow.bench.plan import plan_of
 from hedgerow.bench.pool import tick
 from hedgerow.bench.records import Crossing, Journal, NodeUsage, Outcome, Pinned
@@ -31,8 +32,11 @@ LATE_READING_SHARE = 0.02
 def drive(store: Store, settings: Settings, number: int, start: float) -> Journal:
     """Runs the jobs of driver `number` from the Unix time `start`."""
     session = Session(store, plan_of(settings), time.monotonic() + start - time.time())
+    if number >= settings.drivers:
+        be_neighbours(session, number)
+        return session.journal
     driver = _Driver(session, number)
-    chores = [_watch_self, *([_watch_nodes, _pin, _cross] if number == 0 else [])]
+    chores = [_watch_self, _connect_teams, *([_watch_nodes, _pin, _cross] if number == 0 else [])]
     with ThreadPoolExecutor(len(chores)) as pool:
         running = [pool.submit(chore, session) for chore in chores]
         if settings.saturate:
@@ -218,14 +222,27 @@ def _pin(session: Session) -> None:
 
 
 def _cross(session: Session) -> None:
-    """Merges the small trunks into each other, in every direction."""
+    """Merges trunks into each other: each team's up and down in turn, or else in every direction."""
     settings = session.plan.settings
-    pairs = list(itertools.permutations(settings.small_trunks, 2))
-    session.sleep_until(settings.wait)
+    pairs = list(itertools.permutations(settings.crossing_trunks, 2))
+    turns = itertools.cycle([pair for team in settings.teams for pair in ((team, 0), (0, team))])
+    begin, interval = settings.wait, CROSSING_INTERVAL_SECONDS
+    if settings.teams:
+        begin, interval = settings.window[0], min(interval, settings.seconds / (2 * len(settings.teams)))
+    session.sleep_until(begin)
     while pairs and (asked := session.now()) < settings.window[1]:
         op_id = settings.name(f"crossing-{asked:.3f}")
-        source, into = pairs[int(seed_of(op_id)) % len(pairs)]
-        merge = partial(session.store.merge, settings.trunk(source), into=settings.trunk(into), op_id=op_id)
+        source, into = next(turns, None) or pairs[int(seed_of(op_id)) % len(pairs)]
+        store = session.store_of(source or into)
+        merge = partial(store.merge, settings.trunk(source), into=settings.trunk(into), op_id=op_id)
         with session.checking(op_id):
             session.journal.crossings.append(Crossing(source, into, session.call(merge).id, asked))
-        session.sleep_until(asked + CROSSING_INTERVAL_SECONDS)
+            session.note_step("merges-down" if into else "merges-up", asked)
+        session.sleep_until(asked + interval)
+
+
+def _connect_teams(session: Session) -> None:
+    """Or else the quiet figures would hold a handshake for each team and process."""
+    for team in session.plan.settings.teams:
+        with session.checking(f"team {team}"):
+            session.store_of(team).snapshot(session.plan.settings.trunk(team))

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import numpy.typing as npt
 
+from hedgerow.bench.neighbours import NEIGHBOURS
 from hedgerow.bench.plan import Kind, plan_of
 from hedgerow.bench.records import STEPS, Cycles, Journal, NodeUsage, Outcome, cycles_of
 from hedgerow.bench.scripts import Twist, Version
@@ -62,6 +63,30 @@ class Costs(msgspec.Struct, frozen=True):
     server: Server | None
 
 
+class Beside(msgspec.Struct, frozen=True):
+    """The whole cycle, alone and beside the neighbours."""
+
+    quiet: Delays
+    busy: Delays
+    busy_cycles: int
+
+
+class Neighbour(msgspec.Struct, frozen=True):
+    """A step is an import, a scan's batch, a `get`, a rerun or a merge."""
+
+    steps: int
+    step: Delays
+    bytes_per_second: float
+    stopped: int
+    """The workers that a silent store or a wrong answer stopped."""
+
+
+class LabDay(msgspec.Struct, frozen=True):
+    clean: Beside
+    teams: list[Beside]
+    neighbours: dict[str, Neighbour]
+
+
 class Figures(msgspec.Struct, frozen=True):
     whole: Period
     first_fifth: Period
@@ -78,6 +103,7 @@ class Figures(msgspec.Struct, frozen=True):
     counts: dict[str, int]
     """These include the warm-up."""
     answers_each_second: list[int]
+    lab_day: LabDay | None
 
 
 def measure(settings: Settings, journals: list[Journal]) -> Figures:
@@ -116,11 +142,33 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
             for kind in Kind
             if len(chosen := measured["cycle"][plan.kind[measured["job"]] == kind])
         },
-        costs=_costs(journals, answered),
+        costs=_costs(journals[: settings.drivers], answered),
         counts={name: int(count) for name, count in counts.items()},
         answers_each_second=np.bincount(
             (answered["answered"] - begin).astype(int), minlength=int(settings.seconds)
         ).tolist(),
+        lab_day=_lab_day(settings, journals, cycles) if settings.teams else None,
+    )
+
+
+def _lab_day(settings: Settings, journals: list[Journal], cycles: Cycles) -> LabDay:
+    def beside(chosen: Cycles) -> Beside:
+        quiet, busy = (_due(chosen, *each)["cycle"] for each in (settings.first_window, settings.window))
+        return Beside(_delays(quiet), _delays(busy), len(busy))
+
+    def neighbour(kind: str) -> Neighbour:
+        steps = [step for journal in journals for step in journal.steps.get(kind, [])]
+        began, ended, sizes = np.reshape(steps, (-1, 3)).T
+        rate = float(sizes[ended < settings.window[1]].sum()) / settings.seconds
+        return Neighbour(
+            len(steps), _delays(ended - began), rate, sum(j.stopped.count(kind) for j in journals)
+        )
+
+    trunks = plan_of(settings).trunk[cycles["job"]]
+    return LabDay(
+        clean=beside(cycles[~cycles["overlaps"]]),
+        teams=[beside(cycles[trunks == team]) for team in settings.teams],
+        neighbours={kind: neighbour(kind) for kind in ("merges-up", "merges-down", *NEIGHBOURS)},
     )
 
 

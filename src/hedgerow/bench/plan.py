@@ -85,7 +85,8 @@ class Plan:
         rate = saturating_rate if settings.saturate else settings.rate
         self.size = math.ceil(rate * settings.window[1])
         self.kind = self._draw("kind", _KIND_WEIGHTS.get(settings.mix, _MIXED_KINDS))
-        self.trunk = self._draw("trunk", _zipf(settings.trunks))
+        trunks = settings.teams or range(settings.trunks)
+        self.trunk = trunks.start + self._draw("trunk", _zipf(len(trunks)))
         self.twist = self._draw("twist", _twist_weights(settings))
         self.kind = np.where(self.twist == Twist.REPLACES, self._draw("key", (0, 1, 1)), self.kind)
         self.cycles = _CYCLES[self.twist]

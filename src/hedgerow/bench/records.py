@@ -84,6 +84,10 @@ class Journal(msgspec.Struct):
     problems: list[str] = []
     abandoned: int = 0
     """The branches that were written, and by their script never merged. They are not cycles."""
+    steps: dict[str, list[tuple[float, float, int]]] = {}
+    """For each kind of neighbour, when each step began and ended, and its bytes."""
+    stopped: list[str] = []
+    """The kind of each neighbour that a silent store or a wrong answer stopped."""
 
     def complain(self, problem: str) -> None:
         if len(self.problems) < MOST_PROBLEMS:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hedgerow.bench.figures import Costs, Delays, Figures, Period
+from hedgerow.bench.figures import Costs, Delays, Figures, LabDay, Period
 from hedgerow.bench.settings import Settings
 
 
@@ -18,10 +18,14 @@ class Report(msgspec.Struct, frozen=True):
 
 
 def headline(figures: Figures) -> str:
-    whole = figures.whole
+    whole, beside = figures.whole, ""
+    if day := figures.lab_day:
+        beside = (
+            f", clean cycle p99 {day.clean.busy.p99_ms:.0f} ms against {day.clean.quiet.p99_ms:.0f} quiet"
+        )
     return (
         f"{'OVERLOADED: ' if figures.overloaded else ''}{whole.cycles_per_second:.1f} cycles/s, "
-        f"merge p99 {whole.merge.p99_ms:.0f} ms, cycle p99 {whole.cycle.p99_ms:.0f} ms"
+        f"merge p99 {whole.merge.p99_ms:.0f} ms, cycle p99 {whole.cycle.p99_ms:.0f} ms{beside}"
     )
 
 
@@ -49,6 +53,7 @@ def render(report: Report) -> str:
         f"{settings.batch_rows:,} samples a cycle, mix {settings.mix}, trunks {settings.trunks}",
         f"{'delays, ms':<22}{'p50':>9}{'p99':>9}{'max':>9}",
         *(_delay_line(name, each) for name, each in delays.items()),
+        *(_lab_lines(figures.lab_day) if figures.lab_day else []),
         f"first fifth  {_period(figures.first_fifth)}",
         f"last fifth   {_period(figures.last_fifth)}",
         f"longest gap  {figures.longest_gap_ms:,.0f} ms between answers",
@@ -64,6 +69,23 @@ def render(report: Report) -> str:
 
 def _delay_line(name: str, delays: Delays) -> str:
     return f"{name:<22}{delays.p50_ms:>9,.1f}{delays.p99_ms:>9,.1f}{delays.max_ms:>9,.1f}"
+
+
+def _lab_lines(day: LabDay) -> list[str]:
+    lines = [
+        _delay_line("clean cycle, quiet", day.clean.quiet),
+        _delay_line("clean cycle, busy", day.clean.busy),
+    ]
+    for number, team in enumerate(day.teams, 1):
+        quiet = f"  {team.busy_cycles:,} cycles; quiet p99 {team.quiet.p99_ms:,.1f}"
+        lines.append(_delay_line(f"  team {number}", team.busy) + quiet)
+    for kind, each in day.neighbours.items():
+        rate = f", {each.bytes_per_second / 1e6:,.1f} MB/s" if each.bytes_per_second else ""
+        stopped = f", {each.stopped} STOPPED" if each.stopped else ""
+        lines.append(
+            _delay_line(kind.replace("-", " "), each.step) + f"  {each.steps:,} steps{rate}{stopped}"
+        )
+    return lines
 
 
 def _period(period: Period) -> str:

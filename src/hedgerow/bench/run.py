@@ -14,12 +14,14 @@ from hedgerow.bench import load
 from hedgerow.bench.audit import Audit, audit_history, audit_scans
 from hedgerow.bench.driver import drive
 from hedgerow.bench.figures import Figures, measure
+from hedgerow.bench.neighbours import pin_clips
 from hedgerow.bench.oracle import Finding, oracle_of, scan_shard
 from hedgerow.bench.pool import Processes, say, start_processes
 from hedgerow.bench.records import MOST_PROBLEMS, Journal
 from hedgerow.bench.rendezvous import Rendezvous
 from hedgerow.bench.report import Report, headline
 from hedgerow.bench.settings import BenchError, Settings
+from hedgerow.bench.teams import make_tokens
 
 
 def run(connect: Callable[[], Store], settings: Settings, machine: int = 0) -> Report:
@@ -80,6 +82,9 @@ class _Member:
 
         def choose_start(_: list[None]) -> float:
             load.make_trunks(self.store, settings)
+            if settings.teams:
+                make_tokens(self.store, settings)
+                pin_clips(self.store, settings)
             return time.time() + 0.3 + 5 * self.rendezvous.poll_seconds
 
         def review(parts: list[list[Journal]]) -> tuple[Figures, Audit]:
@@ -89,7 +94,10 @@ class _Member:
             return figures, audit_history(self.store, settings, journals)
 
         start = self.rendezvous.agree("start", None, choose_start, (None, float))
-        say(f"Warming up for {settings.window[0]:.0f} s, then measuring for {settings.seconds:g} s")
+        phases = ", quiet and then busy" if settings.teams else ""
+        say(
+            f"Warming up for {settings.first_window[0]:.0f} s, then measuring for {settings.seconds:g} s{phases}"
+        )
         first = self.machine * settings.processes
         journals = self.processes.run(
             "cycles", drive, [(first + n, start) for n in range(settings.processes)]

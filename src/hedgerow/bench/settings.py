@@ -7,9 +7,10 @@ import msgspec
 from hedgerow.bench.data import Ids
 from hedgerow.bench.scripts import MOST_BATCHES
 
-Mix: TypeAlias = Literal["all", "imports", "contiguous", "scattered", "bad-day"]
+Mix: TypeAlias = Literal["all", "imports", "contiguous", "scattered", "bad-day", "lab-day"]
 
 SATURATING_WARM_UP_SECONDS = 2.0
+LAB_TEAMS = 30
 
 
 class BenchError(Exception):
@@ -47,6 +48,13 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
             raise BenchError("a cycle's payloads must come to less than 2 GiB: lower the batch rows")
         if self.blocks < self.job_batches:
             raise BenchError(f"mix {self.mix} needs at least {self.job_batches * self.batch_rows:,} rows")
+        if self.mix == "lab-day" and min(self.trunks, self.machines * self.processes) < 2:
+            raise BenchError("mix lab-day needs at least two trunks and two processes")
+
+    @property
+    def teams(self) -> range:
+        """On the lab's day, the trunks that get the cycles. They merge up into trunk 0, and it down into them."""
+        return range(1, self.trunks) if self.mix == "lab-day" else range(0)
 
     @property
     def job_batches(self) -> int:
@@ -60,7 +68,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def drivers(self) -> int:
-        """The processes of all machines."""
+        """The processes of all machines that run cycles.
+
+        On the lab's day, the later half are the neighbours: whole machines if there are several.
+        """
+        if self.teams:
+            return self.machines // 2 * self.processes or self.processes // 2
         return self.machines * self.processes
 
     @property
@@ -69,12 +82,18 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         return 0.0 if self.saturate else self.open_branches / self.rate
 
     @property
-    def window(self) -> tuple[float, float]:
-        """When the measured cycles are due to write, in seconds from the start.
+    def first_window(self) -> tuple[float, float]:
+        """When the first measured cycles are due to write, in seconds from the start.
 
         They branch after a warm-up of one wait, so the trunk moves throughout their own wait.
         """
         begin = SATURATING_WARM_UP_SECONDS if self.saturate else 2 * self.wait
+        return begin, begin + self.seconds
+
+    @property
+    def window(self) -> tuple[float, float]:
+        """That of the main figures. On the lab's day the first is quiet, and this follows it after a gap."""
+        begin = self.first_window[0] + (1.1 * self.seconds if self.teams else 0)
         return begin, begin + self.seconds
 
     @property
@@ -86,8 +105,10 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
         return f"{self.base_branch}-at-{self.rows}"
 
     @property
-    def small_trunks(self) -> range:
-        """The trunks that merge into each other: the quieter half, if that is two or more."""
+    def crossing_trunks(self) -> range:
+        """Those that merge into each other: all on the lab's day, or else the quieter half, if two or more."""
+        if self.teams:
+            return range(self.trunks)
         return range(self.trunks // 2, self.trunks) if self.trunks > 2 else range(0)
 
     def name(self, suffix: str) -> str:

@@ -18,7 +18,7 @@ from hedgerow.bench.data import Ids
 from hedgerow.bench.pool import run_apart
 from hedgerow.bench.report import render
 from hedgerow.bench.run import load_only, run
-from hedgerow.bench.settings import BenchError, Mix, Settings
+from hedgerow.bench.settings import LAB_TEAMS, BenchError, Mix, Settings
 from hedgerow.cli.failure import EXIT_FAILED
 from hedgerow.cli.options import Callback, json_option, read_token, token_file_option
 from hedgerow.cli.output import echo_json, safe
@@ -70,9 +70,16 @@ def _parse_name(_: click.Context, __: click.Parameter, name: str | None) -> str 
     help="Find the peak: this many workers run cycles back to back, at no set rate.",
 )
 @_setting(
-    "mix", click.Choice(get_args(Mix)), "The kinds of write. On the bad day, half of the cycles overlap."
+    "mix",
+    click.Choice(get_args(Mix)),
+    "The kinds of write. On the bad day, half of the cycles overlap. "
+    "The lab's day has teams, audio, readers and reruns, after as long a quiet phase.",
 )
-@_setting("trunks", click.IntRange(1, 1000), "Trunks, of very uneven traffic.")
+@click.option(
+    "--trunks",
+    type=click.IntRange(1, 1000),
+    help=f"Trunks, of very uneven traffic. Default: 1, or on the lab's day {LAB_TEAMS + 1}.",
+)
 @_setting("ids", click.Choice(get_args(Ids)), "Random hex, hex in the order of import, or file paths.")
 @click.option("--ordered-ids", is_flag=True, help="The same as --ids ordered.")
 @_setting("payload-bytes", click.IntRange(0), "The size of each payload.")
@@ -117,6 +124,7 @@ def bench(
         raise click.UsageError("--machine needs --store and --run")
     if ordered_ids:
         options["ids"] = "ordered"
+    options["trunks"] = options["trunks"] or (LAB_TEAMS + 1 if options["mix"] == "lab-day" else 1)
     name = name or secrets.token_hex(4)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a cluster started here is stopped
     try:
