@@ -1,8 +1,10 @@
-"""What every request has: the type of its answer, and what it asks of its caller. `access` rules on that."""
+"""What every request has: the type of its answer, its cost, and what it asks of its caller. `access` rules on that."""
 
 from typing import Annotated, Any, ClassVar, Generic, Literal, TypeAlias, TypeVar
 
 import msgspec
+
+from hedgerow.api.costs import Cost
 
 T = TypeVar("T")
 Access: TypeAlias = Literal["read", "write", "admin"]
@@ -13,6 +15,18 @@ Position: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=True):
     answer: ClassVar[Any] = None
     """`T`, for decoding."""
+    cost: ClassVar[Cost]
+    """Each request declares its own."""
+
+    @property
+    def own_cost(self) -> Cost:
+        """That of this very request, if its fields can make it a different kind of work."""
+        return self.cost
+
+    @property
+    def answer_bytes(self) -> int:
+        """About the size of its answer, if that is large and known beforehand."""
+        return 0
 
     @property
     def access(self) -> Access:

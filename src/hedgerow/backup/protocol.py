@@ -6,6 +6,7 @@ from typing import Annotated, Any, TypeAlias, TypeVar
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.request import Access, Request
 from hedgerow.errors import InvalidInput
 from hedgerow.storage.objects import NAME, Bytes
@@ -28,17 +29,20 @@ class ReadRefs(Transfer[dict[str, bytes]], frozen=True):
     """The whole ref store at one instant, but for its tokens."""
 
     answer = dict[str, bytes]
+    cost = Cost("listing", NAMES_BYTES)
 
 
 class ReadObject(Transfer[None], frozen=True):
     """The answer has no data if the object is absent or damaged."""
 
+    cost = Cost("scan", NAMES_BYTES)
     name: ObjectName
 
 
 class HoldEpochs(Transfer[None], frozen=True):
     """Renews, or gives up, a lease on every open epoch."""
 
+    cost = Cost("heartbeat", NAMES_BYTES)
     lease: Nonce
     is_held: bool
 
@@ -47,21 +51,25 @@ class BeginRestore(Transfer[bool], frozen=True):
     """Takes an empty store out of service, or takes over its restore. False if it holds just this cut already."""
 
     answer = bool
+    cost = Cost("ref", LISTS_BYTES)
     nonce: Nonce
     cut: bytes
 
 
 class FindLacking(Transfer[list[str]], frozen=True):
     answer = list[str]
+    cost = Cost("listing", NAMES_BYTES)
     names: Annotated[list[ObjectName], msgspec.Meta(max_length=4096)]
 
 
 class RestoreObject(Transfer[None], frozen=True):
+    cost = Cost("upload", DATA_BYTES)
     nonce: Nonce
     name: ObjectName
 
 
 class RestoreRefs(Transfer[None], frozen=True):
+    cost = Cost("upload", LISTS_BYTES)
     nonce: Nonce
     changes: dict[str, bytes | None]
 
@@ -69,6 +77,7 @@ class RestoreRefs(Transfer[None], frozen=True):
 class FinishRestore(Transfer[None], frozen=True):
     """Writes the records that were kept for last, and returns the store to service."""
 
+    cost = Cost("ref", LISTS_BYTES)
     nonce: Nonce
     cut: bytes
     store: bytes

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 from blake3 import blake3
 
+from hedgerow.api.costs import LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.request import Access, Position, Request
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
@@ -138,6 +139,7 @@ class Sync(Request[Reply], frozen=True):
     """A worker's heartbeat. It lists every lease, so that a new coordinator can learn them."""
 
     answer = Reply
+    cost = Cost("heartbeat", LISTS_BYTES)
     job: Job
     worker: str
     start: Scope
@@ -176,10 +178,12 @@ class RunInfo(msgspec.Struct, frozen=True):
 
 class ListRuns(Request[list[RunInfo]], frozen=True):
     answer = list[RunInfo]
+    cost = Cost("listing", NAMES_BYTES)
 
 
 class GetScope(Request[Scope], frozen=True):
     answer = Scope
+    cost = Cost("ref", LISTS_BYTES)
     trunk: str
     producer: str
     keys: tuple[str, ...]
@@ -192,6 +196,7 @@ class FindGaps(Request[int], frozen=True):
     """
 
     answer = int
+    cost = Cost("scan", LISTS_BYTES)
     job: Job
     survey: Survey
     columns: list[str]
@@ -206,6 +211,7 @@ class ReadGaps(Request[int], frozen=True):
     """
 
     answer = int
+    cost = Cost("scan", LISTS_BYTES)
     job: Job
     samples: Samples
     columns: list[str]

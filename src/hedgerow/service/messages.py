@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
 
+from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.outcomes import Checked, Collected, Commit, Failure, Outcome, RefInfo, RefKind
 from hedgerow.api.request import Access, IfProtected, Position, Request
 
@@ -32,12 +33,17 @@ class Operation(Request[Outcome], frozen=True, kw_only=True):
 
 
 class CreateRef(Operation, frozen=True):
+    cost = Cost("ref", LISTS_BYTES)
     kind: RefKind
     name: str
     source: str | None
     exist_ok: bool = False
     where: bytes = b""
     """For a pin of some rows, as in `filters.steps`."""
+
+    @property
+    def own_cost(self) -> Cost:
+        return Cost("question", LISTS_BYTES) if self.where else self.cost
 
     @property
     def target(self) -> str:
@@ -49,6 +55,7 @@ class CreateRef(Operation, frozen=True):
 
 
 class DeleteBranch(Operation, frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     name: str
     force: bool
     head: str | None = None
@@ -66,10 +73,12 @@ class DeleteBranches(Request[list[Outcome]], frozen=True):
     """Many deletes at once. It asks for no access, since each is admitted, and decided, as if it came alone."""
 
     answer = list[Outcome]
+    cost = Cost("ref", LISTS_BYTES)
     deletes: Annotated[list[DeleteBranch], msgspec.Meta(max_length=MAX_DELETES)]
 
 
 class Protect(Operation, frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     name: str
     is_protected: bool
 
@@ -87,6 +96,7 @@ class Protect(Operation, frozen=True):
 
 
 class ImportRows(Operation, frozen=True):
+    cost = Cost("write", DATA_BYTES)
     branch: str
     replace: bool = False
     are_whole: bool = False
@@ -98,6 +108,7 @@ class ImportRows(Operation, frozen=True):
 
 
 class Attach(Operation, frozen=True):
+    cost = Cost("write", DATA_BYTES)
     branch: str
     producer: str
     policy: Literal["attach", "replace", "fill"]
@@ -117,6 +128,7 @@ class Attach(Operation, frozen=True):
 
 
 class Merge(Operation, frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     source: str
     into: str
     policy: Literal["merge", "into", "source"]
@@ -131,6 +143,7 @@ class Merge(Operation, frozen=True):
 
 
 class Remove(Operation, frozen=True):
+    cost = Cost("write", DATA_BYTES)
     branch: str
 
     @property
@@ -139,6 +152,7 @@ class Remove(Operation, frozen=True):
 
 
 class Detach(Operation, frozen=True):
+    cost = Cost("write", DATA_BYTES)
     branch: str
     producer: str
     keys: list[str] | None
@@ -151,6 +165,7 @@ class Detach(Operation, frozen=True):
 
 
 class Revert(Operation, frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     commit: str
     branch: str
 
@@ -165,6 +180,7 @@ class Revert(Operation, frozen=True):
 
 class TryMerge(Request[Commit], frozen=True):
     answer = Commit
+    cost = Cost("ref", NAMES_BYTES)
     source: str
     into: str
     policy: Literal["merge", "into", "source"]
@@ -184,11 +200,13 @@ class TryMerge(Request[Commit], frozen=True):
 
 class GetResult(Request[Outcome | None], frozen=True):
     answer = Outcome | None
+    cost = Cost("ref", NAMES_BYTES)
     op_id: str
 
 
 class GetRef(Request[RefKind | None], frozen=True):
     answer = RefKind | None
+    cost = Cost("ref", NAMES_BYTES)
     name: str
 
 
@@ -196,6 +214,7 @@ class ListRefs(Request[list[RefInfo]], frozen=True):
     """The next page of refs. An empty page is the end."""
 
     answer = list[RefInfo]
+    cost = Cost("listing", NAMES_BYTES)
     after: str
     with_state: bool
 
@@ -209,6 +228,7 @@ class Description(msgspec.Struct, frozen=True):
 
 class Describe(Request[Description], frozen=True):
     answer = Description
+    cost = Cost("ref", NAMES_BYTES)
     ref: str
 
 
@@ -216,12 +236,14 @@ class FindCommit(Request[str | None], frozen=True):
     """The newest commit along the ref's first parents that is no later than `at`."""
 
     answer = str | None
+    cost = Cost("listing", NAMES_BYTES)
     ref: str
     at: Annotated[datetime, msgspec.Meta(tz=True)]
 
 
 class ListSampleCommits(Request[list[Commit]], frozen=True):
     answer = list[Commit]
+    cost = Cost("listing", NAMES_BYTES)
     ref: str
     id: str
     merged: bool
@@ -235,6 +257,7 @@ class LogPage(msgspec.Struct, frozen=True):
 
 class ListCommits(Request[LogPage], frozen=True):
     answer = LogPage
+    cost = Cost("listing", LISTS_BYTES)
     frontier: list[str]
     limit: int
     merged: bool
@@ -244,11 +267,13 @@ class ListWaypoints(Request[list[tuple[str, int]]], frozen=True):
     """The commit, then some that lie far apart along its first parents, each with how many lie behind it."""
 
     answer = list[tuple[str, int]]
+    cost = Cost("listing", NAMES_BYTES)
     commit: str
 
 
 class ListPieces(Request[list[Piece]], frozen=True):
     answer = list[Piece]
+    cost = Cost("listing", LISTS_BYTES)
     commit: str
     start: Position
     stop: Position
@@ -258,16 +283,22 @@ class ListPieces(Request[list[Piece]], frozen=True):
 
 class Read(Request[list[Sparse] | None], frozen=True):
     answer = list[Sparse] | None
+    cost = Cost("scan", LISTS_BYTES)
     commit: str
     pieces: list[Piece]
     columns: list[str]
     thin: bool = False
     """Whether columns that are mostly null may come in the answer, rather than in its table."""
 
+    @property
+    def answer_bytes(self) -> int:
+        return sum(piece[3] for piece in self.pieces)
+
 
 class Get(Request[None], frozen=True):
     """The rows of the "id"s in the data. A large answer holds only the first of them."""
 
+    cost = Cost("lookup", DATA_BYTES)
     commit: str
     columns: list[str]
 
@@ -276,12 +307,14 @@ class Take(Request[list[Sparse] | None], frozen=True):
     """Like `Get`, by "position" in the scan order."""
 
     answer = list[Sparse] | None
+    cost = Cost("lookup", DATA_BYTES)
     commit: str
     columns: list[str]
     thin: bool = False
 
 
 class MissingIn(Request[None], frozen=True):
+    cost = Cost("scan", LISTS_BYTES)
     commit: str
     producer: str
     key: str
@@ -290,6 +323,7 @@ class MissingIn(Request[None], frozen=True):
 
 class CountMissing(Request[int], frozen=True):
     answer = int
+    cost = Cost("scan", LISTS_BYTES)
     commit: str
     producer: str
     key: str
@@ -300,6 +334,7 @@ class SampleMissing(Request[list[Piece]], frozen=True):
     """Those of the pieces in which one of a few rows lacks the key."""
 
     answer = list[Piece]
+    cost = Cost("scan", LISTS_BYTES)
     commit: str
     producer: str
     key: str
@@ -307,6 +342,7 @@ class SampleMissing(Request[list[Piece]], frozen=True):
 
 
 class MissingAmong(Request[None], frozen=True):
+    cost = Cost("lookup", DATA_BYTES)
     commit: str
     producer: str
     key: str
@@ -314,16 +350,19 @@ class MissingAmong(Request[None], frozen=True):
 
 class Status(Request[dict[str, Any]], frozen=True):
     answer = dict[str, Any]
+    cost = Cost("heartbeat", NAMES_BYTES)
 
 
 class GetEpoch(Request[int], frozen=True):
     answer = int
+    cost = Cost("ref", NAMES_BYTES)
 
 
 class Collect(Request[Collected | Failure | None], frozen=True):
     """Wants a full collection that starts after this epoch has begun. The answer is None while it runs."""
 
     answer = Collected | Failure | None
+    cost = Cost("heartbeat", NAMES_BYTES)
     after: int
 
     @property
@@ -335,6 +374,7 @@ class AcceptRefs(Request[str], frozen=True):
     """Gives up the objects that the refs do not know. The answer says why they had been kept, if they were."""
 
     answer = str
+    cost = Cost("ref", NAMES_BYTES)
 
     @property
     def access(self) -> Access:
@@ -345,4 +385,5 @@ class Check(Request[Checked | Failure | None], frozen=True):
     """The answer is None while the check of this name runs."""
 
     answer = Checked | Failure | None
+    cost = Cost("heartbeat", NAMES_BYTES)
     name: str

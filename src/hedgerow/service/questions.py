@@ -4,6 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, Cost
 from hedgerow.api.request import Position, Request
 from hedgerow.filters.bits import SPAN_ROWS
 
@@ -43,12 +44,14 @@ class Tally(Request[dict[int, int]], frozen=True):
     """The tallies of these parts, and of all others that are known."""
 
     answer = dict[int, int]
+    cost = Cost("question", LISTS_BYTES)
     question: Question
     parts: _Parts
 
 
 class GetParts(Request[list[bytes]], frozen=True):
     answer = list[bytes]
+    cost = Cost("question", LISTS_BYTES)
     question: Question
     parts: _Parts
 
@@ -56,6 +59,7 @@ class GetParts(Request[list[bytes]], frozen=True):
 class Sift(Request[None], frozen=True):
     """Those of the rows from `start` whose bits are set, or no table if that is no better than a `Take` of them."""
 
+    cost = Cost("scan", LISTS_BYTES)
     commit: str
     start: Position
     bits: Annotated[bytes, msgspec.Meta(max_length=SPAN_ROWS // 8)]
@@ -65,4 +69,5 @@ class Sift(Request[None], frozen=True):
 class Locate(Request[None], frozen=True):
     """The ascending "position"s of those of the "id"s in the data that the commit has."""
 
+    cost = Cost("lookup", DATA_BYTES)
     commit: str

@@ -27,6 +27,8 @@ def handler(function: H) -> H:
     It returns the answer, a table, or a tuple of the two.
     """
     hints = get_type_hints(function)
+    if "cost" not in vars(hints["request"]):
+        raise TypeError(f"{hints['request'].__name__} must declare its class and the bound on its cost")
     REQUESTS[hints["request"].__name__] = hints["request"]
     _handlers[hints["request"]] = function, frozenset(hints) - {"return"}
     return function

@@ -7,6 +7,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from hedgerow.api.access import Caller
+from hedgerow.api.costs import NAMES_BYTES, Cost
 from hedgerow.api.request import Access, Request
 from hedgerow.format.records import TOKEN
 
@@ -47,10 +48,12 @@ class GetTokenRevision(_ForAdmins[int], frozen=True):
     """Where a name stands. A change applies only there, so a copy of it that comes late does nothing."""
 
     answer = int
+    cost = Cost("ref", NAMES_BYTES)
     name: str
 
 
 class CreateToken(_ForAdmins[None], frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     name: str
     revision: int
     digest: bytes
@@ -61,9 +64,11 @@ class CreateToken(_ForAdmins[None], frozen=True):
 
 
 class RevokeToken(_ForAdmins[None], frozen=True):
+    cost = Cost("ref", NAMES_BYTES)
     name: str
     revision: int
 
 
 class ListTokens(_ForAdmins[list[Token]], frozen=True):
     answer = list[Token]
+    cost = Cost("ref", NAMES_BYTES)

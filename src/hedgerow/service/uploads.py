@@ -4,6 +4,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from hedgerow.api.costs import DATA_BYTES, LISTS_BYTES, NAMES_BYTES, Cost
 from hedgerow.api.outcomes import Outcome
 from hedgerow.api.request import Access, Request
 from hedgerow.format.keyed_rows import Promise
@@ -30,11 +31,14 @@ class _ForBranch(Request[str], frozen=True):
 class HoldUpload(_ForBranch, frozen=True):
     """Begins an upload, or says that it still moves."""
 
+    cost = Cost("heartbeat", NAMES_BYTES)
     upload: UploadId
 
 
 class PutPart(_ForBranch, frozen=True):
     """Its data is one column of chunks."""
+
+    cost = Cost("upload", LISTS_BYTES)
 
 
 class Lacking(msgspec.Struct, frozen=True, array_like=True, tag="lacking"):
@@ -45,6 +49,7 @@ class ImportKeyed(ImportRows, frozen=True, kw_only=True):
     """An import in the form of `format.keyed_rows`. It is the same request as one with all the bytes."""
 
     answer = Outcome | Lacking
+    cost = Cost("write", DATA_BYTES)
     upload: UploadId
     promises: dict[bytes, Promise]
     former_digests: tuple[str, str] | None = None

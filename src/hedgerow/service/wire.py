@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.errors import InvalidInput
 from hedgerow.service import light_columns
@@ -19,7 +20,6 @@ PATH = f"/v{PROTOCOL}/"
 LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 _LENGTH_BYTES = 4
-_MAX_MESSAGE_BYTES = 32 << 20
 _LARGE_BUFFER_BYTES = 128 << 10
 
 
@@ -41,11 +41,6 @@ def encode_request(message: Any, table: pa.Table | None) -> bytes | memoryview:
     )
     parts = head, bytes(-len(head) % 8), light_columns.START, length, divided.light
     return _with_table(b"".join(parts), divided.rest)
-
-
-def room_for(size_bytes: int) -> int:
-    """About the most that a request of this size takes once it is decoded."""
-    return max(size_bytes, light_columns.room_for(size_bytes))
 
 
 def _counted(part: bytes) -> bytes:
@@ -96,8 +91,8 @@ def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Tab
 def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
     """`decode`, but it refuses a body that would take far more memory than its own size."""
     message, stream = _divide(body)
-    if len(message) > _MAX_MESSAGE_BYTES:
-        raise InvalidInput(f"apart from its Arrow data, a request may have {_MAX_MESSAGE_BYTES:,} bytes")
+    if len(message) > LISTS_BYTES:
+        raise InvalidInput(f"apart from its Arrow data, a request may have {LISTS_BYTES:,} bytes")
     light = None
     if stream[: len(light_columns.START)] == light_columns.START:
         light, stream = _divide(stream[len(light_columns.START) :])

@@ -10,7 +10,7 @@ import pytest
 import uvloop
 
 from hedgerow.cluster.front import exchanges
-from hedgerow.cluster.front.admission import Gate
+from hedgerow.cluster.front.admission import Gate, Place
 from hedgerow.errors import Unavailable
 
 
@@ -117,13 +117,17 @@ async def test_a_load_balancers_check_gets_no_body_and_is_closed():
 @pytest.mark.parametrize("is_admitted", [False, True])
 @on_uvloop
 async def test_a_cancelled_wait_leaves_the_gate_free(is_admitted):
-    gate = Gate(2)
-    with await gate.enter(2):
-        waits = [asyncio.create_task(gate.enter(2)) for _ in range(2)]
-        await asyncio.sleep(0)
-        if not is_admitted:
-            waits[0].cancel()
+    gate = Gate(1, 2)
+    first, *places, last = [Place(gate, "", 2) for _ in range(4)]
+    assert gate.admit_now(first)
+    waits = [asyncio.create_task(gate.admit(place)) for place in places]
+    await asyncio.sleep(0)
+    if not is_admitted:
+        waits[0].cancel()
+    first.leave()
     waits[0].cancel()
-    with await waits[1]:
-        assert gate.waiting == 0
-    await gate.enter(2)
+    places[0].leave()
+    await waits[1]
+    assert gate.waiting == 0
+    places[1].leave()
+    assert gate.admit_now(last)

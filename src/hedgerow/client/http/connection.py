@@ -29,6 +29,7 @@ class Connection:
         self.reusable = True
         self.silence_seconds = silence_seconds
         self._tls = tls
+        self._deadline = self._allowed_seconds = 0.0
         self._dial()
 
     def _dial(self) -> None:
@@ -50,7 +51,10 @@ class Connection:
     def post(
         self, path: str, token: str, body: bytes | memoryview, deadline: float
     ) -> tuple[int, memoryview]:
-        """The status and the body of the answer. The deadline is in `time.monotonic` seconds."""
+        """The status and the body of the answer. The deadline is in `time.monotonic` seconds.
+
+        It starts again whenever the node says that more of the request has come, and no answer that moves is cut off.
+        """
         head = (
             f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
@@ -58,20 +62,21 @@ class Connection:
         if self._is_sent_on:
             self._dial()
         began = time.monotonic()
-        self._set_timeout(began, deadline)
+        self._deadline, self._allowed_seconds = deadline, deadline - began
+        self._set_timeout(began)
         if len(body) <= _JOINED_BYTES:
             self._socket.sendall(head + body)
         else:
             self._cork(True)
             self._socket.sendall(head)
-            self._upload(memoryview(body), deadline)
+            self._upload(memoryview(body))
             self._cork(False)
         while not (answer := self._final_head()):
-            _check(deadline)
+            self._check()
             if time.monotonic() - began > self.silence_seconds:
-                self._set_timeout(began, deadline)
+                self._set_timeout(began)
             self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
-        content = self._body(answer)
+        content = self._body(answer, began)
         if not answer.keeps_alive:
             # A front that served the request is sending us on to another of its node, which is known to be well.
             self._is_sent_on = self.reusable = answer.status == HTTPStatus.OK
@@ -84,14 +89,14 @@ class Connection:
             with suppress(OSError):  # The node may have refused the upload, and hung up.
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
-    def _set_timeout(self, began: float, deadline: float) -> None:
+    def _set_timeout(self, began: float) -> None:
         now = time.monotonic()
         timeout = max(self.silence_seconds, min(now - began, wire.LONGEST_SILENCE_SECONDS))
-        self._socket.settimeout(max(0.01, min(timeout, deadline - now)))
+        self._socket.settimeout(max(0.01, min(timeout, self._deadline - now)))
 
-    def _upload(self, unsent: memoryview, deadline: float) -> None:
+    def _upload(self, unsent: memoryview) -> None:
         while len(unsent):
-            _check(deadline)
+            self._check()
             try:
                 unsent = unsent[self._socket.send(unsent[:_SEND_BYTES]) :]
                 if len(unsent):
@@ -107,14 +112,26 @@ class Connection:
     def _final_head(self) -> Head | None:
         while (head := Head.starting(self._input)) and head.is_interim:
             self._input = self._input[head.size :]
+            if head.status == HTTPStatus.PROCESSING:
+                self._restart_deadline()
         return head
 
-    def _body(self, head: Head) -> memoryview:
+    def _restart_deadline(self) -> None:
+        self._deadline = time.monotonic() + self._allowed_seconds
+
+    def _check(self) -> None:
+        if time.monotonic() >= self._deadline:
+            raise TimeoutError("it did not answer")
+
+    def _body(self, head: Head, began: float) -> memoryview:
         if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
             raise ForeignReply(head.status)
         body = wire.allocate(head.body_size)
         start, self._input = self._input[head.size : head.size + len(body)], b""
         body[: len(start)], at = start, len(start)
+        if at < len(body):
+            self._restart_deadline()
+            self._set_timeout(began)
         while at < len(body):
             at += _nonempty(self._socket.recv_into(body[at:]))
         return body
@@ -138,8 +155,3 @@ def _nonempty(received: T) -> T:
     if not received:
         raise ConnectionError("it closed the connection")
     return received
-
-
-def _check(deadline: float) -> None:
-    if time.monotonic() >= deadline:
-        raise TimeoutError("it did not answer")

@@ -1,59 +1,94 @@
-"""Admission: under overload, requests wait their turn unread, rather than all slowing down together."""
+"""Admission: under overload, requests wait their turn unread, rather than all slowing down together.
+
+Each class of requests has a gate of its own, so none waits behind another. At a gate, tokens take turns.
+"""
 
 import asyncio
 from collections import deque
 
+from hedgerow.api.costs import RequestClass
+
+_MIB = 1 << 20
+SIZES: dict[RequestClass, tuple[int, int]] = {
+    "heartbeat": (8192, 256 * _MIB),
+    "ref": (512, 128 * _MIB),
+    "write": (64, 128 * _MIB),
+    "upload": (16, 128 * _MIB),
+    "lookup": (32, 128 * _MIB),
+    "listing": (32, 128 * _MIB),
+    "scan": (8, 384 * _MIB),
+    "question": (256, 128 * _MIB),
+}
+"""How many requests of each class a front works on at once, and the memory that they may take."""
+
 
 class Gate:
-    """A first-come semaphore with weights. A request heavier than the whole gate passes alone."""
+    """A semaphore of bytes. The token that holds the least goes next, and its own requests go in order."""
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._used = 0
-        self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+    def __init__(self, seats: int, capacity_bytes: int) -> None:
+        self.capacity_bytes = capacity_bytes
+        self._least = capacity_bytes // seats
+        self._most = capacity_bytes * 3 // 4
+        """However large a request is, it leaves some room to the others."""
+        self._free = capacity_bytes
+        self._held: dict[str, int] = {}
+        self._waiting: dict[str, deque[tuple[Place, asyncio.Future[None]]]] = {}
 
     @property
     def waiting(self) -> int:
-        return len(self._waiting)
+        return sum(map(len, self._waiting.values()))
 
-    async def enter(self, weight: int = 1) -> "Place":
-        weight = min(weight, self._capacity)
-        if not self._waiting and self._used + weight <= self._capacity:
-            self._used += weight
-            return Place(self, weight)
+    def weight(self, size_bytes: int) -> int:
+        return self._least if size_bytes < self._least else min(size_bytes, self._most)
+
+    def admit_now(self, place: "Place") -> bool:
+        if self._waiting or place.weight > self._free:
+            return False
+        self.charge(place, place.weight)
+        return True
+
+    async def admit(self, place: "Place", is_back: bool = False) -> None:
+        """One that has had its turn, and is back, comes first among its token's."""
         turn = asyncio.get_running_loop().create_future()
-        self._waiting.append((weight, turn))
-        try:
-            await turn
-        except asyncio.CancelledError:
-            self.leave(0 if turn.cancelled() else weight)
-            raise
-        return Place(self, weight)
+        queue = self._waiting.setdefault(place.token, deque())
+        (queue.appendleft if is_back else queue.append)((place, turn))
+        self.admit_waiting()
+        await turn
 
-    def leave(self, weight: int) -> None:
-        self._used -= weight
-        self._admit()
+    def charge(self, place: "Place", held: int) -> None:
+        change, place.held = held - place.held, held
+        self._free -= change
+        if total := self._held.pop(place.token, 0) + change:
+            self._held[place.token] = total
 
-    def _admit(self) -> None:
+    def admit_waiting(self) -> None:
         while self._waiting:
-            weight, turn = self._waiting[0]
+            token = min(self._waiting, key=lambda each: self._held.get(each, 0))
+            place, turn = (queue := self._waiting[token])[0]
             if not turn.cancelled():
-                if self._used + weight > self._capacity:
+                if place.weight > self._free:
                     return
-                self._used += weight
+                self.charge(place, place.weight)
                 turn.set_result(None)
-            self._waiting.popleft()
+            queue.popleft()
+            del self._waiting[token]
+            if queue:  # Of the tokens that hold as much, it is now the last.
+                self._waiting[token] = queue
 
 
 class Place:
-    """It is given up at the end of a `with` block."""
+    """One request's place at a gate. Whoever makes it must `leave` it in the end, even if its wait was cancelled."""
 
-    def __init__(self, gate: Gate, weight: int) -> None:
-        self._gate = gate
-        self._weight = weight
+    __slots__ = ("gate", "held", "token", "weight")
 
-    def __enter__(self) -> None:
-        pass
+    def __init__(self, gate: Gate, token: str, weight: int) -> None:
+        self.gate, self.token, self.weight = gate, token, weight
+        self.held = 0
 
-    def __exit__(self, *_: object) -> None:
-        self._gate.leave(self._weight)
+    def keep(self, size_bytes: int) -> None:
+        """Hold just this much from now on, which is already in use, and so is not waited for."""
+        self.gate.charge(self, size_bytes)
+        self.gate.admit_waiting()
+
+    def leave(self) -> None:
+        self.keep(0)

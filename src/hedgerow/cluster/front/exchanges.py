@@ -4,6 +4,9 @@ A general server copies a body twice and builds a dozen objects for a request, w
 """
 
 import asyncio
+import fcntl
+import termios
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from http import HTTPStatus
 from time import monotonic
@@ -23,7 +26,7 @@ IDLE_SECONDS = 600
 _LINGER_SECONDS = 10
 """A refused upload is read and dropped for this long. Closing at once could destroy the refusal on its way."""
 _HEAD_BYTES = 16 << 10
-_SEND_BYTES = 4 << 20
+_SEND_BYTES = 1 << 20
 _END = b"\r\n\r\n"
 _STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
 
@@ -63,14 +66,21 @@ class Head:
 
 
 class Exchange(asyncio.BufferedProtocol):
-    """A connection. `answer` is called for each request, may `read` its body, and must `send` once."""
+    """A connection. `answer` is called for each request, may read its body, and must send one answer."""
 
     head: Head
     _transport: asyncio.Transport
+    _task: asyncio.Task[None]
 
     def __init__(self, answer: Callable[["Exchange"], Awaitable[None]]) -> None:
         self.received_bytes = 0
         """Of the current request's body."""
+        self.moved_bytes = 0
+        """Of all the large bodies so far, in either direction."""
+        self.stops_if_lost = False
+        """While it is set, `answer` is cancelled if the client goes."""
+        self._shown_bytes = 0
+        self._is_interrupted = False
         self._answer = answer
         self._loop = asyncio.get_running_loop()
         self._held = b""
@@ -88,29 +98,49 @@ class Exchange(asyncio.BufferedProtocol):
         return not (self._is_lost or self._transport.is_closing())
 
     async def read(self) -> Bytes:
-        size = self.received_bytes = self._unread_bytes
+        if (size := self._unread_bytes) > len(self._held):
+            await self.fill(body := wire.allocate(size))
+            return body
         start, self._held = self._held[:size], self._held[size:]
-        if len(start) == size:
-            self._unread_bytes = 0
-            return start
-        body = wire.allocate(size)
-        body[: len(start)], self._unfilled = start, body[len(start) :]
+        self.received_bytes, self._unread_bytes = size, 0
+        return start
+
+    async def fill(self, room: memoryview) -> int:
+        """Read on in the body. Returns how many bytes came: all, unless it was interrupted."""
+        start, self._held = self._held[: len(room)], self._held[len(room) :]
+        room[: len(start)], self._unfilled, self._is_interrupted = start, room[len(start) :], False
         try:
-            while self._unfilled:
+            while self._unfilled and not self._is_interrupted:
                 if not await self._wait(STALLED_UPLOAD_SECONDS):
-                    self.received_bytes -= len(self._unfilled)
                     raise Unavailable("the request stalled or was cut short")
         finally:
-            self._unfilled = None
-        self._unread_bytes = 0
-        return body
+            count, self._unfilled = len(room) - len(self._unfilled), None
+            self.received_bytes += count
+            self._unread_bytes -= count
+        return count
+
+    def interrupt(self) -> None:
+        """Make the `fill` or `write` that is waiting return."""
+        self._is_interrupted = True
+        self._wake()
+
+    def abort(self) -> None:
+        self._transport.abort()
 
     def show_life(self) -> None:
+        """The sign is 102 if more of the request has come since the last, which tells a client that it moves."""
         if self.is_open and not self._is_full:
-            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            has_moved, self._shown_bytes = self.moved_bytes > self._shown_bytes, self.moved_bytes
+            status = HTTPStatus.PROCESSING if has_moved else HTTPStatus.CONTINUE
+            self._transport.write(_STATUS_LINES[status] + b"\r\n")
 
     async def send(self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = "") -> None:
-        """A large body is not joined, which would copy it. A client that stops reading is hung up on."""
+        await self.write(self.begin_answer(status, parts, content_type))
+
+    def begin_answer(
+        self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = ""
+    ) -> deque[Bytes]:
+        """The pieces to `write`. A large body is not joined, which would copy it."""
         if self._unread_bytes <= len(self._held):
             self._held, self._unread_bytes = self._held[self._unread_bytes :], 0
         size = sum(map(len, parts))
@@ -128,19 +158,37 @@ class Exchange(asyncio.BufferedProtocol):
             pieces += (
                 view[at : at + _SEND_BYTES] for view in views for at in range(0, len(view), _SEND_BYTES)
             )
-        for piece in pieces:
-            if self.is_open:
-                self._transport.write(piece)
-            while self._is_full:
-                if not await self._wait(STALLED_ANSWER_SECONDS):
-                    return self._transport.abort()
+        return deque(pieces)
+
+    async def write(self, pieces: deque[Bytes]) -> None:
+        """Take and send all the pieces, unless it is interrupted. A client that stops reading is hung up on."""
+        self._is_interrupted, queued = False, None
+        while self.is_open and not self._is_interrupted:
+            if not self._is_full:
+                if not pieces:
+                    return
+                self.moved_bytes += len(pieces[0])
+                self._transport.write(pieces.popleft())
+                queued = None
+            elif not await self._wait(STALLED_ANSWER_SECONDS / 2) and self.is_open:
+                before, queued = queued, self._queued()
+                if queued == before:
+                    self.abort()
+        if not self.is_open:
+            pieces.clear()
+
+    def _queued(self) -> bytes:
+        """What the kernel has yet to send. It wakes a writer only once megabytes have gone."""
+        return fcntl.ioctl(self._transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        spawn(self._serve())
+        self._task = spawn(self._serve())
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._is_lost = True
+        if self.stops_if_lost:
+            self._task.cancel()
         self._wake()
 
     def pause_writing(self) -> None:
@@ -155,6 +203,7 @@ class Exchange(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         if self._unfilled:
+            self.moved_bytes += nbytes
             self._unfilled, self._deadline = self._unfilled[nbytes:], monotonic() + self._timeout_seconds
             if not self._unfilled:
                 self._wake()
@@ -192,6 +241,7 @@ class Exchange(asyncio.BufferedProtocol):
             self.head = Head(b"")
         is_endless = self.head.is_chunked or not self.head.path
         self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else self.head.size or 0
+        self._shown_bytes = self.moved_bytes
         if not self.head.path:
             await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
         return bool(self.head.path)

@@ -4,30 +4,30 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
-from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
 from importlib.metadata import version
 from time import monotonic
-from typing import Any, TypeAlias
+from typing import Any
 
 from prometheus_client import CONTENT_TYPE_LATEST
 
 import hedgerow.service.handlers  # noqa: F401
-from hedgerow.api import limits
-from hedgerow.api.access import Caller
+from hedgerow.api.costs import RequestClass
 from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.front.access import Tokens
-from hedgerow.cluster.front.admission import Gate, Place
+from hedgerow.cluster.front.admission import SIZES, Gate, Place
 from hedgerow.cluster.front.clock import Clock
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
 from hedgerow.cluster.front.listener import Acceptor
 from hedgerow.cluster.front.metrics import FrontMetrics
+from hedgerow.cluster.front.slow_log import SlowLog, Visit
+from hedgerow.cluster.front.transfers import Transfers
 from hedgerow.cluster.home.enrich import ClusterCoordinator
 from hedgerow.cluster.node.loads import Loads
 from hedgerow.cluster.node.status import Survey
@@ -35,29 +35,22 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
-from hedgerow.enrich import protocol
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
-from hedgerow.service import changes, messages, wire
+from hedgerow.service import messages, wire
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
+from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import offload, spawn
 
-_HELD_BYTES = 128 << 20
-_UNSENT_BYTES = 512 << 20
 _SMALL_BYTES = 16 << 10
-_WRITES_AT_ONCE = 12
-_READS_AT_ONCE = 8
-_LOOKUPS_AT_ONCE = 32
-_OTHERS_AT_ONCE = 256
-_HEARTBEATS_AT_ONCE = 8192
+"""A body up to this is read before its request is admitted."""
+_STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
+"""Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
 _LIFE_SECONDS = 0.25
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
 _PLAIN_PATHS = "/alive", "/health", "/metrics"
-
-_Answer: TypeAlias = tuple[list[bytes | memoryview], Place | None]
-"""Its parts, and the room that it holds until it is sent."""
 
 logger = logging.getLogger(__name__)
 
@@ -79,26 +72,10 @@ class Front:
         self._working: dict[Exchange, tuple[float, float]] = {}
         """Each request in progress, when it came, and when its client last heard from us."""
         self._is_showing_life = False
-        self._memory = Gate(_HELD_BYTES)
-        self._unsent = Gate(_UNSENT_BYTES)
-        # Each kind of work has its own gate, so that merges never wait behind uploads or scans.
-        writes, reads, lookups = Gate(_WRITES_AT_ONCE), Gate(_READS_AT_ONCE), Gate(_LOOKUPS_AT_ONCE)
-        self._gates: dict[type, Gate] = {
-            messages.ImportRows: writes,
-            messages.Attach: writes,
-            messages.Read: reads,
-            messages.Take: reads,
-            messages.MissingIn: reads,
-            protocol.FindGaps: reads,
-            protocol.ReadGaps: reads,
-            messages.Get: lookups,
-            messages.MissingAmong: lookups,
-            changes.Compare: lookups,
-            protocol.Sync: Gate(_HEARTBEATS_AT_ONCE),
-        }
-        self._others = Gate(_OTHERS_AT_ONCE)
-        gates = self._memory, writes, reads, lookups, self._others
-        self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in gates))
+        self._gates = {name: Gate(*size) for name, size in SIZES.items()}
+        self._transfers = Transfers(me.data)
+        self._slow = SlowLog()
+        self._metrics = FrontMetrics(me, peers, lambda: sum(gate.waiting for gate in self._gates.values()))
         self._gathering = Gathering(Loads())
         self._clock = Clock.of(cluster, peers)
         self._tokens = Tokens(self._secrets.admin_token, lambda: self._ready().refs, self._clock.now_against)
@@ -107,6 +84,7 @@ class Front:
         tls = self._secrets.server_context() if self._cluster.tls else None
         Acceptor(partial(Exchange, self._answer), self._me.listen_host(), self._me.ports["front"], tls)
         spawn(self._metrics.report_forever())
+        spawn(self._slow.watch_forever())
 
     def start(self, engine: Engine) -> None:
         self.engine = replace(engine, now=self._clock.now)
@@ -139,17 +117,33 @@ class Front:
         self._is_showing_life = False
 
     async def _answer(self, http: Exchange) -> None:
-        began, name = monotonic(), http.head.path.removeprefix(wire.PATH)
+        name = http.head.path.removeprefix(wire.PATH)
+        visit = Visit(
+            name if name in REQUESTS or name == messages.Status.__name__ else "other", self._me.name
+        )
+        self._slow.running.add(visit)
+        outcome = "its client had gone"
         try:
-            if name in _PLAIN_PATHS:
-                return await self._answer_plainly(http)
+            outcome = await self._answer_or_refuse(http, visit)
+        finally:
+            if visit.place:
+                visit.place.leave()
+            self._slow.end(visit, outcome)
+
+    async def _answer_or_refuse(self, http: Exchange, visit: Visit) -> str:
+        name, began = visit.name, visit.began
+        try:
+            if http.head.path in _PLAIN_PATHS:
+                await self._answer_plainly(http)
+                return "ok"
             self._working[http] = began, began
             if not self._is_showing_life:
                 self._is_showing_life = True
                 spawn(self._show_life())
             try:
-                parts, room = await self._serve(http, name)
+                parts = await self._serve(http, visit)
             finally:
+                http.stops_if_lost = False
                 del self._working[http]
         except HedgerowError as error:
             failure = error
@@ -157,16 +151,26 @@ class Front:
             logger.exception("%s failed", http.head.path)
             failure = HedgerowError(f"{self._me.name} failed with {error!r}; its log has more")
         else:
-            with room or nullcontext():
-                sizes = http.received_bytes, sum(map(len, parts))
-                self._metrics.count(name, "ok", monotonic() - began, *sizes)
-                is_write = issubclass(REQUESTS.get(name, object), messages.Operation)
-                http.head.keeps_alive &= self._gathering.keeps(http, is_write, *sizes)
-                return await http.send(HTTPStatus.OK, parts)
+            ready, size = monotonic(), sum(map(len, parts))
+            self._metrics.count(name, "ok", ready - began, http.received_bytes, size)
+            is_write = issubclass(REQUESTS.get(name, object), messages.Operation)
+            http.head.keeps_alive &= self._gathering.keeps(http, is_write, http.received_bytes, size)
+            if visit.place and size > JOINED_BYTES:
+                await self._transfers.send(http, visit.place, parts)
+                visit.waited("sending", ready)
+            else:
+                await self._send(http, visit, HTTPStatus.OK, parts)
+            return "ok"
         refusal = Failure.of(failure)
-        known = name if name in REQUESTS else "other"
-        self._metrics.count(known, refusal.error, monotonic() - began, http.received_bytes, 0)
-        await http.send(_status(failure), [wire.encode(refusal, None)])
+        self._metrics.count(name, refusal.error, monotonic() - began, http.received_bytes, 0)
+        await self._send(http, visit, _status(failure), [wire.encode(refusal, None)])
+        return refusal.error
+
+    async def _send(self, http: Exchange, visit: Visit, status: HTTPStatus, parts: list[Bytes]) -> None:
+        if place := visit.place:
+            visit.place = None
+            place.leave()
+        await http.send(status, parts)
 
     async def _answer_plainly(self, http: Exchange) -> None:
         status, text = HTTPStatus.OK, "alive"
@@ -179,7 +183,7 @@ class Front:
             text = "serving"
         await http.send(status, [text.encode()], "text/plain; charset=utf-8")
 
-    async def _serve(self, http: Exchange, name: str) -> _Answer:
+    async def _serve(self, http: Exchange, visit: Visit) -> list[Bytes]:
         path, size = http.head.path, http.head.size
         if not path.startswith(wire.PATH) and re.match(r"/v\d+/", path):
             raise InvalidInput(
@@ -187,37 +191,58 @@ class Front:
                 "install the same one"
             )
         caller = await self._tokens.caller(http.head.authorization.removeprefix("Bearer "))
+        visit.token = caller.token
         if path == _STATUS_PATH:
-            return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)], None
-        kind = REQUESTS.get(name)
+            return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)]
+        kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
             raise wire.no_such_request(path)
-        if issubclass(kind, messages.Operation):
+        if is_operation := issubclass(kind, messages.Operation):
             caller.require("write")  # Before an upload is read.
-        if size > limits.MAX_WRITE_BYTES:
-            raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {size:,}")
-        if size <= _SMALL_BYTES:
-            return await self._run(http, kind, size, caller)
-        with await self._memory.enter(wire.room_for(size)):
-            return await self._run(http, kind, size, caller)
+        if size > kind.cost.most_bytes:
+            raise InvalidInput(f"a request may have {kind.cost.most_bytes:,} bytes, not {size:,}")
+        request, data = await offload(
+            size, wire.decode_request, await self._receive(http, visit, kind, size), kind
+        )
+        # Data may stand for far more than its size, as a dictionary's does.
+        size = max(size, await weigh(data)) if data and is_operation else size
+        request_class, cost_bytes = request.own_cost.of(size, len(data) if data else 0)
+        http.stops_if_lost = request_class in _STOPPED and not is_operation
+        await self._admit(http, visit, request_class, cost_bytes + request.answer_bytes)
+        caller_waits.set(lambda: http.is_open)
+        answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
+        size = table.get_total_buffer_size() if table else 0
+        return list(await offload(size // 8, wire.encode_parts, answer, table))
 
-    async def _run(self, http: Exchange, kind: type[Request[Any]], size: int, caller: Caller) -> _Answer:
-        request, data = await offload(size, wire.decode_request, await http.read(), kind)
-        # Data that will grow, as a dictionary's does, counts as several writes.
-        growth = max(0, await weigh(data) - size) if data and isinstance(request, messages.Operation) else 0
-        with await self._gates.get(kind, self._others).enter(1 + growth * _WRITES_AT_ONCE // _HELD_BYTES):
-            if not http.is_open:
-                raise Unavailable("the client has stopped waiting")
-            caller_waits.set(lambda: http.is_open)
-            answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
-            size = table.get_total_buffer_size() if table else 0
-            # Inside the gate, so that no more answers are made while these wait.
-            room = await self._unsent.enter(size) if size > JOINED_BYTES else None
-        try:
-            return await offload(size // 8, wire.encode_parts, answer, table), room
-        except BaseException:
-            with room or nullcontext():
-                raise
+    async def _receive(self, http: Exchange, visit: Visit, kind: type[Request[Any]], size: int) -> Bytes:
+        if size <= _SMALL_BYTES:
+            return await http.read()
+        place = await self._admit(http, visit, *kind.cost.of(size))
+        began = monotonic()
+        body = await self._transfers.receive(http, place, size)
+        visit.waited("receiving", began)
+        return body
+
+    async def _admit(
+        self, http: Exchange, visit: Visit, request_class: RequestClass, cost_bytes: int
+    ) -> Place:
+        """A request that was admitted to be read is admitted again, if it then proves to need more."""
+        gate, former = self._gates[request_class], visit.place
+        weight = gate.weight(cost_bytes)
+        if former and former.gate is gate and weight <= 2 * former.weight:
+            former.keep(weight)
+            place = former
+        else:
+            place = visit.place = Place(gate, visit.token, weight)
+            if former:
+                former.leave()
+            if not gate.admit_now(place):
+                began = monotonic()
+                await gate.admit(place, is_back=bool(former and former.gate is gate))
+                visit.waited(f"gate of {request_class}s", began)
+        if not http.is_open:
+            raise Unavailable("the client has stopped waiting")
+        return place
 
     def _ready(self) -> Engine:
         if self.engine is None:

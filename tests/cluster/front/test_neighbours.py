@@ -1,0 +1,293 @@
+"""No request keeps others waiting: not by its class, its token's crowd, its client's link, or its client's leaving."""
+
+import asyncio
+import logging
+import random
+import socket
+import time
+from contextlib import asynccontextmanager
+from functools import partial, wraps
+from types import SimpleNamespace
+from typing import get_args
+
+import pyarrow as pa
+import pytest
+import uvloop
+
+from hedgerow.api import limits
+from hedgerow.api.access import Caller
+from hedgerow.api.costs import RequestClass
+from hedgerow.api.request import Request
+from hedgerow.client.http.connection import Connection
+from hedgerow.client.uploads import as_part
+from hedgerow.cluster.front import exchanges, server, slow_log, transfers
+from hedgerow.cluster.front.admission import SIZES, Gate, Place
+from hedgerow.cluster.settings import secrets
+from hedgerow.service import messages, questions, registry, uploads, wire
+
+MIB = 1 << 20
+READ = messages.Read("commit", [], ["id"])
+ROWS = pa.table({"payload": [random.Random(0).randbytes(12 * MIB)]})
+PART = as_part([memoryview(random.Random(1).randbytes(MIB))])
+
+
+def on_uvloop(test):
+    return wraps(test)(lambda **given: uvloop.run(asyncio.wait_for(test(**given), 60)))
+
+
+async def until(condition):
+    while not condition():
+        await asyncio.sleep(0.005)
+
+
+class Lab:
+    """A real front, whose handlers are the test's. Any token is valid."""
+
+    def __init__(self, front, port):
+        self.front, self.port, self.sockets = front, port, []
+        self.started, self.stopped, self.may_end = [], [], asyncio.Event()
+
+    async def serve(self, engine, coordinator, caller, request, data):
+        self.started.append((caller.token, request, data))
+        if caller.token.startswith("stuck"):
+            try:
+                await self.may_end.wait()
+            except asyncio.CancelledError:
+                self.stopped.append(request)
+                raise
+        return None, ROWS if request == READ else None
+
+    async def ask(self, token, request, data=None, withheld=0):
+        """Returns the socket, and the end of the request that was not sent."""
+        body = bytes(wire.encode_request(request, data))
+        head = f"POST {wire.PATH}{type(request).__name__} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n"
+        text = f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+        self.sockets.append(client := socket.create_connection(("127.0.0.1", self.port)))
+        client.setblocking(False)
+        await asyncio.get_running_loop().sock_sendall(client, text[: len(text) - withheld])
+        return client, text[len(text) - withheld :]
+
+    async def answer(self, client):
+        self.sockets.remove(client)
+        reader, writer = await asyncio.open_connection(sock=client)
+        while (head := await reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 1"):
+            pass
+        body = await reader.readexactly(int(head.partition(b"Content-Length: ")[2].split()[0]))
+        writer.close()
+        return int(head.split()[1]), wire.decode(body, object)[1]
+
+    async def call(self, token, request, data=None):
+        return await self.answer((await self.ask(token, request, data))[0])
+
+    def is_idle(self):
+        return not any(gate._held or gate.waiting for gate in self.front._gates.values())
+
+
+@pytest.fixture
+def lab(tmp_path, monkeypatch):
+    async def caller(token):
+        return Caller(token, "admin")
+
+    @asynccontextmanager
+    async def start(**sizes):
+        secrets.create(tmp_path / "secrets", ["127.0.0.1"])
+        monkeypatch.setattr(server, "SIZES", SIZES | sizes)
+        monkeypatch.setattr(transfers, "_LEFT_FREE_BYTES", 0)
+        for name in "Survey", "ClusterCoordinator", "Loads":
+            monkeypatch.setattr(server, name, lambda *_: None)
+        cluster = SimpleNamespace(secrets=tmp_path / "secrets", nodes=[])
+        me, reach = SimpleNamespace(name="node", data=str(tmp_path)), SimpleNamespace(is_lost=bool)
+        front = server.Front(cluster, me, None, reach)
+        front.engine, front._tokens = object(), SimpleNamespace(caller=caller)
+        listener = await asyncio.get_running_loop().create_server(
+            partial(exchanges.Exchange, front._answer), "127.0.0.1", 0
+        )
+        made = Lab(front, listener.sockets[0].getsockname()[1])
+        monkeypatch.setattr(server, "serve", made.serve)
+        try:
+            yield made
+        finally:
+            listener.close()
+            made.may_end.set()
+            for each in made.sockets:
+                each.close()
+        await until(lambda: made.is_idle() and not front._transfers._spooled_bytes)
+
+    return start
+
+
+@pytest.mark.parametrize(
+    "kind", [*registry.REQUESTS.values(), messages.Status], ids=lambda kind: kind.__name__
+)
+def test_every_request_declares_its_class_and_a_bound_on_its_cost(kind):
+    request_class, most_bytes = vars(kind)["cost"]
+    assert request_class in SIZES
+    assert 0 < most_bytes <= limits.MAX_WRITE_BYTES
+
+
+def test_every_class_has_a_gate():
+    assert set(SIZES) == set(get_args(RequestClass))
+
+
+@pytest.mark.parametrize("base", [Request, messages.GetEpoch])
+def test_a_request_without_a_cost_of_its_own_gets_no_handler(base):
+    class Costless(base, frozen=True):
+        pass
+
+    async def serve(request: Costless): ...
+
+    with pytest.raises(TypeError, match="must declare its class"):
+        registry.handler(serve)
+
+
+@on_uvloop
+async def test_tokens_take_turns_and_the_one_that_holds_least_goes_first():
+    gate, order = Gate(2, 2), []
+
+    async def visit(token):
+        await gate.admit(place := Place(gate, token, 1))
+        order.append(token)
+        await asyncio.sleep(0)
+        place.leave()
+
+    assert gate.admit_now(Place(gate, "c", 1))
+    await asyncio.gather(*map(visit, "aaaaccbbb"))
+    assert "".join(order) == "aabababcc"
+
+
+def test_the_largest_request_leaves_room_for_others():
+    gate = Gate(*SIZES["upload"])
+    huge, other, part = (Place(gate, "", gate.weight(size)) for size in (1 << 40, 1 << 40, 12 * MIB))
+    assert [gate.admit_now(place) for place in (huge, other, part)] == [True, False, True]
+
+
+@pytest.mark.parametrize(
+    "heavy, data, quick, its_data",
+    [
+        (questions.Sift("c", 0, b"", ["id"]), None, messages.Merge("a", "b", "merge", op_id="1"), None),
+        (messages.CreateRef("pin", "p", "a", where=b"x", op_id="1"), None, messages.Describe("a"), None),
+        (messages.Get("c", []), pa.table({"id": ["a"] * 99}), messages.Get("c", []), pa.table({"id": ["a"]})),
+        (uploads.PutPart("b"), PART, messages.ImportRows("b", op_id="1"), PART),
+        (messages.ImportRows("b", op_id="1"), ROWS, messages.ImportRows("b", op_id="2"), PART),
+    ],
+)
+@on_uvloop
+async def test_quick_requests_do_not_wait_behind_heavy_ones(lab, heavy, data, quick, its_data):
+    async with lab(**dict.fromkeys(SIZES, (1, 64 * MIB))) as lab:
+        await lab.ask("stuck", heavy, data)
+        await until(lambda: lab.started)
+        assert (await lab.call("a", quick, its_data))[0] == 200
+
+
+@on_uvloop
+async def test_a_request_over_its_bound_is_refused_unread(lab):
+    async with lab() as lab:
+        client, _ = await lab.ask("a", messages.GetRef("n" * 2 * MIB), withheld=2 * MIB)
+        assert (await lab.answer(client))[0] == 400
+        assert not lab.started
+
+
+@on_uvloop
+async def test_readers_that_stall_hold_nothing_and_get_their_whole_answers(lab):
+    async with lab(scan=(2, 24 * MIB)) as lab:
+        stalled = [(await lab.ask("a", READ))[0] for _ in range(5)]
+        await until(lambda: len(lab.started) == 5 and lab.is_idle())
+        assert await lab.call("a", READ) == (200, ROWS)
+        assert [await lab.answer(client) for client in stalled[1:]] == [(200, ROWS)] * 4
+
+
+@on_uvloop
+async def test_uploads_that_stall_hold_nothing_and_arrive_whole(lab):
+    async with lab(upload=(2, 6 * MIB)) as lab:
+        stalled = [await lab.ask("a", uploads.PutPart("b"), PART, withheld=MIB - 999 * n) for n in range(5)]
+        await until(lambda: lab.front._transfers._spooled_bytes > 5 * MIB and lab.is_idle())
+        assert (await lab.call("a", uploads.PutPart("b"), PART))[0] == 200
+        for client, rest in stalled[1:]:
+            await asyncio.get_running_loop().sock_sendall(client, rest)
+            assert (await lab.answer(client))[0] == 200
+        assert [data for *_, data in lab.started] == [PART] * 5
+
+
+@on_uvloop
+async def test_with_no_room_on_the_disk_slow_clients_are_served_from_memory(lab, monkeypatch):
+    async with lab(scan=(2, 24 * MIB), upload=(2, 6 * MIB)) as lab:
+        monkeypatch.setattr(transfers, "_LEFT_FREE_BYTES", 1 << 60)
+        reader, _ = await lab.ask("a", READ)
+        writer, rest = await lab.ask("a", uploads.PutPart("b"), PART, withheld=MIB // 2)
+        await until(lambda: lab.started and not lab.front._transfers._moving)
+        await asyncio.get_running_loop().sock_sendall(writer, rest)
+        assert [await lab.answer(writer), await lab.answer(reader)] == [(200, None), (200, ROWS)]
+        assert lab.started[-1][2] == PART
+
+
+@on_uvloop
+async def test_a_read_stops_when_its_client_goes_and_a_write_goes_on(lab):
+    async with lab(scan=(1, MIB)) as lab:
+        for request in messages.Merge("a", "b", "merge", op_id="1"), READ, READ:
+            await lab.ask("stuck", request)
+        await until(lambda: lab.front._gates["scan"].waiting)
+        for client in reversed(lab.sockets):
+            client.close()
+        await until(lambda: len(lab.front._working) == 1)
+        assert set(map(type, lab.stopped)) == {messages.Read}
+        assert [visit.name for visit in lab.front._slow.running] == ["Merge"]
+
+
+@on_uvloop
+async def test_slow_requests_are_logged_with_where_they_waited_but_not_each_one(lab, monkeypatch, caplog):
+    monkeypatch.setattr(slow_log, "SLOW_SECONDS", 0.05)
+    monkeypatch.setattr(slow_log, "STUCK_SECONDS", 0.1)
+    caplog.set_level(logging.INFO, slow_log.__name__)
+    async with lab(ref=(1, MIB)) as lab:
+        watching = asyncio.create_task(lab.front._slow.watch_forever())
+        await lab.ask("stuck", messages.Describe("a"))
+        await until(lambda: lab.started)
+        calls = asyncio.gather(*(lab.call("team", messages.GetEpoch()) for _ in range(5)))
+        await until(lambda: len(caplog.messages) == 2)
+        lab.may_end.set()
+        await calls
+        watching.cancel()
+    assert len(caplog.messages) == 4
+    assert any("Describe of stuck" in line and "> Lab.serve:" in line for line in caplog.messages)
+    assert "GetEpoch of team" in caplog.messages[-1]
+    assert "ok. It waited for: front gate of refs" in caplog.messages[-1]
+
+
+class Trickle:
+    """A socket on a slow link."""
+
+    def __init__(self, real):
+        self._real = real
+
+    def __getattr__(self, name):
+        return getattr(self._real, name)
+
+    def send(self, data):
+        time.sleep(0.02)
+        return self._real.send(data[: MIB // 100])
+
+    def recv_into(self, room):
+        time.sleep(0.02)
+        return self._real.recv_into(room[: MIB // 8])
+
+
+@pytest.mark.parametrize("sent, data", [(uploads.PutPart("b"), PART), (READ, None)])
+@on_uvloop
+async def test_a_transfer_that_moves_outlasts_every_deadline(lab, monkeypatch, sent, data):
+    monkeypatch.setattr(server, "_LIFE_SECONDS", 0.02)
+    for limit in "STALLED_UPLOAD_SECONDS", "STALLED_ANSWER_SECONDS":
+        monkeypatch.setattr(exchanges, limit, 1)
+
+    def post(token):
+        connection = Connection(("127.0.0.1", lab.port), None, 1.5)
+        lab.sockets.append(connection)
+        connection._socket = Trickle(connection._socket)
+        body = wire.encode_request(sent, data)
+        return connection.post(wire.PATH + type(sent).__name__, token, body, time.monotonic() + 0.8)[0]
+
+    async with lab() as lab:
+        moving, stuck = await asyncio.gather(
+            asyncio.to_thread(post, "a"), asyncio.to_thread(post, "stuck"), return_exceptions=True
+        )
+    assert moving == 200
+    assert isinstance(stuck, TimeoutError)
