@@ -233,3 +233,40 @@ async def test_a_request_learns_where_it_waited(rig):
     await rig.peers.call(a, "blobs", "work", b"")
     assert re.search(r"blobs work \S+ s in 1 \(longest \S+ s, on a\)", str(mine))
     assert re.search(r"blobs quick \S+ s in 2", str(mine))
+
+
+@with_rig
+async def test_calls_wait_for_the_beat_only_while_earlier_ones_are_unanswered(rig):
+    served, release = [], asyncio.Event()
+
+    async def work(body):
+        served.append(body[:5])
+        if body == b"stuck":
+            await release.wait()
+        return body
+
+    rig.describe("a")
+    await rig.start(keeper=False, work=work)
+    for beat_seconds in 1000, 0.05:
+        link = Link(
+            rig.cluster.node("a"), "blobs", Secrets(rig.cluster.secrets).peer_secret, None, beat_seconds
+        )
+        for _ in range(3):
+            await link.call("work", b"alone")
+        served.clear()
+        release.clear()
+        calls = [link.call("work", b"stuck")]
+        await eventually(lambda: asyncio.sleep(0, served))
+        if beat_seconds < 1:
+            assert await link.call("work", b"beat") == b"beat"
+        else:
+            for body in b"one", b"two":
+                calls.append(link.call("work", body))
+                await asyncio.sleep(0.02)
+            assert served == [b"stuck"]
+            await link.call("work", b"large" * 10_000)
+            assert served == [b"stuck", b"one", b"two", b"large"]
+            calls.append(link.call("work", b"last"))
+        release.set()
+        await asyncio.gather(*calls)
+        await link.close()

@@ -19,6 +19,8 @@ T = TypeVar("T")
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
+BEAT_SECONDS = 0.008
+"""All fronts call the one leader and its queues, to which a packet costs several times what a call does."""
 _BEHIND_SECONDS = 0.1
 _SLOW_SHARE = 0.1
 _SLOW_BURST = 100.0
@@ -34,7 +36,8 @@ class Peers:
 
     ranked = staticmethod(ranked)
 
-    def __init__(self, cluster: Cluster, me: Node) -> None:
+    def __init__(self, cluster: Cluster, me: Node, is_front: bool = False) -> None:
+        self._is_front = is_front
         secrets = Secrets(Path(cluster.secrets))
         self._me = me
         self._secret = secrets.peer_secret
@@ -104,7 +107,8 @@ class Peers:
         key = node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
-            link = self._links[key] = Link(node, role, self._secret, self._tls)
+            beat_seconds = BEAT_SECONDS if self._is_front and role in ("journal", "home") else 0
+            link = self._links[key] = Link(node, role, self._secret, self._tls, beat_seconds)
         return link
 
 
