@@ -65,7 +65,7 @@ class Link:
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
         self._suspect_since = self._recovered_at = 0.0
         self._recovery_seconds = HOME_RECOVERY_SECONDS if role == "home" else 0
-        self._watchdog: asyncio.Task[None] | None = None
+        self._watchdog: asyncio.TimerHandle | None = None
 
     @property
     def is_recovering(self) -> bool:
@@ -93,7 +93,7 @@ class Link:
             self._unsent[number] = method.encode(), body
             self._ping()
         if self._watchdog is None:
-            self._watchdog = loop.create_task(self._watch())
+            self._watch(now)
         return reply
 
     def longest_wait(self) -> float:
@@ -110,12 +110,13 @@ class Link:
             self._connection.send(Kind.TELL, 0, method.encode(), body)
 
     async def close(self) -> None:
-        tasks = [task for task in (self._watchdog, self._connecting) if task]
-        for task in tasks:
-            task.cancel()
+        self._rest()
+        if connecting := self._connecting:
+            connecting.cancel()
         self._fail_all("was not waited for: this process is stopping")
         self._disconnect()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        if connecting:
+            await asyncio.wait([connecting])
 
     def hear(self) -> None:
         self._heard = now = monotonic()
@@ -129,6 +130,8 @@ class Link:
         reply = self._end(number)
         if self._connection and self._connection.held_calls >= max(len(self._calls), 1):
             self._connection.flush_soon()
+        if not self._is_watched():
+            self._rest()
         if reply.done():
             return
         if kind == Kind.ANSWER:
@@ -183,7 +186,7 @@ class Link:
             self.suspect, self._suspect_since = True, monotonic()
         self._fail_all(reason, kind)
         if self._watchdog is None:
-            self._watchdog = asyncio.create_task(self._watch())
+            self._watch(monotonic())
 
     def _fail_all(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         self._unsent.clear()
@@ -191,36 +194,45 @@ class Link:
             if not reply.done():
                 reply.set_exception(kind(f"{self._label}: {reason}"))
 
-    async def _watch(self) -> None:
-        silence = unanswered = 0.0
-        try:
-            while self._calls or self.suspect or monotonic() < self._watch_until:
-                before = monotonic()
-                await asyncio.sleep(TICK_SECONDS)
-                now = monotonic()
-                for number, (start, *_) in list(islice(self._calls.items(), 8)):
-                    if now - start > CALL_SECONDS:
-                        self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
-                # A home has been under watch all along, so a new call does not start the count afresh.
-                starts = (start for start, *_ in self._calls.values())
-                oldest = 0 if before < self._watch_until else next(starts, now)
-                if not self.suspect and max(oldest, self._heard) > before:
-                    silence = unanswered = 0.0
-                    continue
-                # A late tick means that our own loop stalled, which is not the peer's fault.
-                step = TICK_SECONDS if now - before < 2 * TICK_SECONDS else TICK_SECONDS / 4
-                silence, unanswered = silence + step, unanswered + step
-                if unanswered >= QUIET_SECONDS + PING_SECONDS:
-                    unanswered = 0.0
-                    self.give_up("does not answer")
-                if silence >= RECONNECT_SECONDS and self._connection:
-                    silence = 0.0
-                    self.give_up("does not answer")
-                    self._disconnect()
-                if self.suspect or silence >= QUIET_SECONDS:
-                    self._ping()
-        finally:
+    def _is_watched(self) -> bool:
+        return bool(self._calls or self.suspect or monotonic() < self._watch_until)
+
+    def _watch(self, now: float, silence: float = 0, unanswered: float = 0) -> None:
+        loop = asyncio.get_running_loop()
+        self._watchdog = loop.call_later(TICK_SECONDS, self._tick, now, silence, unanswered)
+
+    def _rest(self) -> None:
+        """Waking an idle process for a tick costs as much as the call did."""
+        if self._watchdog:
+            self._watchdog.cancel()
             self._watchdog = None
+
+    def _tick(self, before: float, silence: float, unanswered: float) -> None:
+        now = monotonic()
+        for number, (start, *_) in list(islice(self._calls.items(), 8)):
+            if now - start > CALL_SECONDS:
+                self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
+        # A home has been under watch all along, so a new call does not start the count afresh.
+        starts = (start for start, *_ in self._calls.values())
+        oldest = 0 if before < self._watch_until else next(starts, now)
+        if not self.suspect and max(oldest, self._heard) > before:
+            silence = unanswered = 0.0
+        else:
+            # A late tick means that our own loop stalled, which is not the peer's fault.
+            step = TICK_SECONDS if now - before < 2 * TICK_SECONDS else TICK_SECONDS / 4
+            silence, unanswered = silence + step, unanswered + step
+            if unanswered >= QUIET_SECONDS + PING_SECONDS:
+                unanswered = 0.0
+                self.give_up("does not answer")
+            if silence >= RECONNECT_SECONDS and self._connection:
+                silence = 0.0
+                self.give_up("does not answer")
+                self._disconnect()
+            if self.suspect or silence >= QUIET_SECONDS:
+                self._ping()
+        self._rest()
+        if self._is_watched():
+            self._watch(now, silence, unanswered)
 
 
 class _Connection(Framed):
