@@ -2,11 +2,13 @@
 
 import socket
 
+import pytest
 from replica_rig import with_rig
 
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
 
 
 async def position(_):
@@ -42,4 +44,17 @@ async def test_both_ends_probe_an_idle_connection(rig):
         connection = end.transport.get_extra_info("socket")
         assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 10
+    await listener.close()
+
+
+@with_rig
+async def test_a_fault_in_a_prompt_or_a_hint_ends_no_other_call(rig):
+    node, listener = await index_node(rig)
+    listener.prompts[b"broken"] = listener.hints[b"broken"] = lambda *_: {}["why"]
+    await rig.peers.call(node, "index", "position", b"")
+    rig.peers.tell(node, "index", "broken", b"")
+    broken, sound = (rig.peers.start(node, "index", method, b"") for method in ("broken", "position"))
+    with pytest.raises(Unavailable, match="broken failed: KeyError"):
+        await broken
+    assert await sound == b"7"
     await listener.close()

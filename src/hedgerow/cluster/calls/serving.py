@@ -88,18 +88,24 @@ class _Caller(Framed):
                 return self.abort()
             self._stranger.cancel()
             self._stranger, self.max_body_bytes = None, Framed.max_body_bytes
-        if kind == Kind.CALL and (prompt := self._listener.prompts.get(method)):
-            prompt(body, partial(self._reply, number))
-        elif kind == Kind.CALL:
-            spawn(self._answer(number, method, body))
-        elif kind != Kind.TELL:
-            self.send(Kind.ALIVE)
-        elif hint := self._listener.hints.get(method):
-            hint(body)
+        try:
+            if kind == Kind.CALL and (prompt := self._listener.prompts.get(method)):
+                prompt(body, partial(self._reply, number))
+            elif kind == Kind.CALL:
+                spawn(self._answer(number, method, body))
+            elif kind != Kind.TELL:
+                self.send(Kind.ALIVE)
+            elif hint := self._listener.hints.get(method):
+                hint(body)
+        except Exception as error:  # Otherwise it would end the connection, and all the other calls on it.
+            failure = _failure(method, error)
+            if kind == Kind.CALL:
+                self._reply(number, failure)
 
     def _reply(self, number: int, answer: Body | Unavailable) -> None:
         if isinstance(answer, Unavailable):
-            self.send(Kind.UNAVAILABLE, number, body=str(answer).encode())
+            kind = Kind.ABSENT if isinstance(answer, Absent) else Kind.UNAVAILABLE
+            self.send(kind, number, body=str(answer).encode())
         else:
             self.send(Kind.ANSWER, number, body=answer)
 
@@ -113,14 +119,17 @@ class _Caller(Framed):
             if method not in listener.handlers:
                 raise Unavailable(f"there is no method {method!r}")
             self.send(Kind.ANSWER, number, body=await listener.handlers[method](body))
-        except Unavailable as error:
-            kind = Kind.ABSENT if isinstance(error, Absent) else Kind.UNAVAILABLE
-            self.send(kind, number, body=str(error).encode())
         except Exception as error:
-            logger.exception("%s failed", method.decode())
-            self.send(Kind.UNAVAILABLE, number, body=f"{method.decode()} failed: {error!r}".encode())
+            self._reply(number, _failure(method, error))
         finally:
             listener.held_bytes -= len(body)
+
+
+def _failure(method: bytes, error: Exception) -> Unavailable:
+    if isinstance(error, Unavailable):
+        return error
+    logger.error("%s failed", method.decode(), exc_info=error)
+    return Unavailable(f"{method.decode()} failed: {error!r}")
 
 
 async def serve(
