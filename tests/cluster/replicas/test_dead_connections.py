@@ -3,6 +3,7 @@
 import socket
 
 import pytest
+from msgspec import msgpack
 from replica_rig import with_rig
 
 from hedgerow.cluster.calls.serving import serve
@@ -12,7 +13,7 @@ from hedgerow.errors import Unavailable
 
 
 async def position(_):
-    return b"7"
+    return msgpack.encode(7)
 
 
 async def index_node(rig):
@@ -56,5 +57,5 @@ async def test_a_fault_in_a_prompt_or_a_hint_ends_no_other_call(rig):
     broken, sound = (rig.peers.start(node, "index", method, b"") for method in ("broken", "position"))
     with pytest.raises(Unavailable, match="broken failed: KeyError"):
         await broken
-    assert await sound == b"7"
+    assert await sound == msgpack.encode(7)
     await listener.close()
