@@ -27,6 +27,11 @@ RESTART_SECONDS = 1.0
 LEAST_PATIENCE_SECONDS = 0.1
 PATIENCE_RATIO = 5
 """A spare is sent a copy when an owner takes this many times as long as is usual."""
+HASTY_SHARE = 0.03
+HASTY_BURST_BYTES = 2 << 20
+"""Such copies are at most this share of the bytes, since on busy disks they only add to the wait."""
+MOST_PATIENCE_SECONDS = 0.5
+"""After this, or after the usual patience if that is longer, a spare is sent a copy regardless."""
 
 _Copy: TypeAlias = asyncio.Future[Any]
 
@@ -38,12 +43,15 @@ class Writer:
         self._me = me
         self._disk = disk
         self._peers = peers
+        self.hasty_bytes: float = HASTY_BURST_BYTES
+        """How many more may go to spares before `MOST_PATIENCE_SECONDS`."""
         self._backlog_bytes: Counter[str] = Counter()
         self._stragglers: defaultdict[str, dict[_Copy, float]] = defaultdict(dict)
         """For each node, the copies that their puts no longer wait for, and since when."""
 
     async def put(self, name: str, data: Bytes) -> None:
         began = monotonic()
+        self.hasty_bytes = min(self.hasty_bytes + HASTY_SHARE * len(data), HASTY_BURST_BYTES)
         holders = await _Put(self, name, bytes(data)).run()  # Stragglers outlive the caller's buffer.
         if monotonic() - began >= RESTART_SECONDS:
             # A node that lost its copy before the last one was stored may have caught up without finding any.
@@ -115,11 +123,12 @@ class _Put:
         self._failed: list[Node] = []
         self._holders: list[Node] = []
         self._errors: list[str] = []
+        self._timer: asyncio.TimerHandle | None = None
         self._ended: asyncio.Future[list[Node]] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> list[Node]:
         """The nodes of a majority of zones that took the object."""
-        writer, size_bytes, timer = self._writer, len(self._data), None
+        writer, size_bytes = self._writer, len(self._data)
         owners = self._placement.owners(self._name)
         for node in owners:
             if writer.lags(node):
@@ -129,16 +138,16 @@ class _Put:
         if self._placement.has_spares:
             expected = partial(writer.load.expected_seconds, size_bytes=size_bytes)
             patience = max(LEAST_PATIENCE_SECONDS, PATIENCE_RATIO * writer.load.usual_seconds(size_bytes))
-            self._slow = {node for node in owners if expected(node) > patience}
+            self._doubt([node for node in self._running.values() if expected(node) > patience])
             self._untried += self._placement.spares(self._name)
             self._untried.sort(key=lambda node: (writer.lags(node), expected(node)))
-            timer = asyncio.get_running_loop().call_later(patience, self._lose_patience)
+            self._wait(patience, is_hasty=patience < MOST_PATIENCE_SECONDS)
         try:
             self._top_up()
             return await self._ended
         finally:
-            if timer:
-                timer.cancel()
+            if self._timer:
+                self._timer.cancel()
             for copy, node in self._running.items():
                 writer.leave(copy, node, size_bytes)
 
@@ -149,10 +158,24 @@ class _Put:
         self._running[copy] = node
         copy.add_done_callback(self._note)
 
-    def _lose_patience(self) -> None:
-        if not self._ended.done():
-            self._slow.update(self._running.values())
+    def _wait(self, seconds: float, is_hasty: bool) -> None:
+        def lose_patience() -> None:
+            if self._ended.done():
+                return
+            if is_hasty:
+                self._doubt(list(self._running.values()))
+                self._wait(MOST_PATIENCE_SECONDS - seconds, is_hasty=False)
+            else:
+                self._slow.update(self._running.values())
             self._top_up()
+
+        self._timer = asyncio.get_running_loop().call_later(seconds, lose_patience)
+
+    def _doubt(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            if node not in self._slow and self._writer.hasty_bytes > 0:
+                self._writer.hasty_bytes -= len(self._data)
+                self._slow.add(node)
 
     def _top_up(self) -> None:
         """The last resorts are the machines that lag, and then the others in the zones of those that failed."""
