@@ -193,6 +193,8 @@ PLANTED = {
 
 @pytest.mark.parametrize("fault", PLANTED)
 def test_a_planted_fault_is_caught(fault):
+    # Among five machines a writer always has a copy of its own, from which the victim is repaired.
+    layout = LAYOUTS[2] if "slow put" in fault else FIVE
     with pytest.raises(Broken):
         for seed in range(40):
-            simulate(seed, FIVE, storm, [PLANTED[fault]])
+            simulate(seed, layout, storm, [PLANTED[fault]])

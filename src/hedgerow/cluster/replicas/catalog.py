@@ -14,10 +14,13 @@ from numpy.typing import NDArray
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, FeedWriter, Names, epochs_of, pack, slots_of, unpack
 from hedgerow.storage import own_files
-from hedgerow.storage.objects import EPOCH, epoch_prefix
+from hedgerow.storage.object_logs.listing import LOG
+from hedgerow.storage.objects import EPOCH, NAME, epoch_prefix
+from hedgerow.util.tasks import Cache
 
-CACHED_EPOCHS = 8
-WEIGHED_AT_ONCE = 20_000
+CACHED_BYTES = 64 << 20
+_ARRAY_BYTES = 300
+WEIGHED_AT_ONCE = 5_000
 SETTLED_SECONDS = 2
 """A file's times are coarse: until they are this old, a second change could leave them as they were."""
 
@@ -33,10 +36,9 @@ class Catalog:
         self._disk = disk
         self._owned_slots = owned_slots
         self._stamps: dict[int, list[tuple[int, int]] | None] = {}
-        self._log_bytes: dict[int, int] = {}
-        self._weighed: dict[int, tuple[int, int]] = {}
-        """For each epoch, how many of the names in its file have been weighed, and their bytes."""
-        self._cache: dict[int, Names] = {}
+        self._bytes: dict[int, int] = {}
+        self._unweighed: set[int] = set()
+        self._cache = Cache[Names](CACHED_BYTES)
         self._folder = disk.catalog
         own_files.remove(self._folder, EPOCH)
         self._folder.mkdir(parents=True, exist_ok=True)
@@ -52,35 +54,34 @@ class Catalog:
             if stamp is None or stamp != self._stamps.get(epoch):
                 self._scan_epoch(epoch)
                 self._stamps[epoch] = stamp
+                self._unweighed.add(epoch)
         if self._feed.length > 2 * sum(self.counts.values()) + 10_000:
             self._feed = FeedWriter(self._disk, map(self._listed, sorted(self.counts)))
         self._feed.end_scan()
 
     def names(self, epoch: int) -> Names:
         """An epoch's names, sorted."""
-        names = self._cache.pop(epoch, None)
-        if names is None:
+        if (names := self._cache.get(epoch)) is None:
             names = np.fromfile(self._file(epoch), RECORD) if epoch in self.counts else np.empty(0, RECORD)
             names.sort(kind="stable")
-        self._cache[epoch] = names
-        if len(self._cache) > CACHED_EPOCHS:
-            del self._cache[next(iter(self._cache))]
+            self._remember(epoch, names)
         return names
 
     def weigh(self) -> int:
-        """The bytes of the copies. A file is weighed once, so after a start the total takes some calls to add up."""
+        """The bytes of the copies. After a start, the total takes some calls to add up."""
         room = WEIGHED_AT_ONCE
-        for epoch, count in self.counts.items():
-            done, size_bytes = self._weighed.get(epoch, (0, 0))
-            if batch := min(room, count - done):
-                for name in unpack(
-                    np.fromfile(self._file(epoch), RECORD, batch, offset=done * RECORD.itemsize)
-                ):
+        while self._unweighed and room > 0:
+            epoch, sizes = self._unweighed.pop(), []
+            with suppress(FileNotFoundError), os.scandir(self._disk.objects.epoch_folder(epoch)) as files:
+                for file in files:
                     with suppress(FileNotFoundError):
-                        size_bytes += os.stat(self._disk.objects.file(name)).st_size
-                self._weighed[epoch] = done + batch, size_bytes
-                room -= batch
-        return sum(size_bytes for _, size_bytes in self._weighed.values()) + sum(self._log_bytes.values())
+                        if file.name == LOG:
+                            sizes.append(file.stat().st_blocks * 512)
+                        elif NAME.fullmatch(file.name):
+                            sizes.append(file.stat().st_size)
+            self._bytes[epoch] = sum(sizes)
+            room -= 1 + len(sizes)
+        return sum(self._bytes.values())
 
     def misplaced(self, epoch: int) -> list[str]:
         return unpack(self._not_owned(self.names(epoch)))
@@ -128,7 +129,7 @@ class Catalog:
     def _forget(self, epoch: int, gone: Names) -> None:
         kept = _without(self.names(epoch), np.sort(gone))
         self._file(epoch).write_bytes(kept.tobytes())
-        self._weighed.pop(epoch, None)
+        self._unweighed.add(epoch)
         self._record(epoch, kept)
 
     def _add(self, epoch: int, new: Names) -> None:
@@ -141,23 +142,24 @@ class Catalog:
             self._stamps[epoch] = None
 
     def _record(self, epoch: int, names: Names) -> None:
-        self._cache[epoch] = names
+        self._remember(epoch, names)
         self.counts[epoch] = len(names)
         self.misplaced_counts[epoch] = len(self._not_owned(names))
         if not len(names):
             del self.counts[epoch], self.misplaced_counts[epoch]
             self._file(epoch).unlink()
 
+    def _remember(self, epoch: int, names: Names) -> None:
+        self._cache.put(epoch, names, min(names.nbytes + _ARRAY_BYTES, CACHED_BYTES))
+
     def _not_owned(self, names: Names) -> Names:
         return names[~self._owned_slots[slots_of(names)]]
 
     def _stamp(self, epoch: int) -> list[tuple[int, int]] | None:
         found = []
-        self._log_bytes.pop(epoch, None)
         with suppress(FileNotFoundError):
-            found.append(os.stat(self._disk.objects.epoch_folder(epoch)))
-            found.append(log := os.stat(self._disk.objects.log_file(epoch)))
-            self._log_bytes[epoch] = log.st_blocks * 512
+            found.append(os.stat(folder := self._disk.objects.epoch_folder(epoch)))
+            found.append(os.stat(f"{folder}/{LOG}"))
         settled = found and all(abs(time.time() - each.st_ctime) > SETTLED_SECONDS for each in found)
         return [(each.st_ino, each.st_ctime_ns) for each in found] if settled else None
 

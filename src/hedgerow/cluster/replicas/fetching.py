@@ -1,9 +1,12 @@
 """Brings copies from other nodes in batches, each copy once, however many of them offer it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from typing import TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.feed import Names, pack
 from hedgerow.cluster.replicas.messages import INSPECT
 from hedgerow.cluster.replicas.reading import READS_A_CALL, Reader
 from hedgerow.cluster.settings.config import Node
@@ -11,15 +14,18 @@ from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import map_limited
 
 BATCHES_AT_ONCE = 8
-BATCHES_A_SOURCE = 3
+BATCHES_A_SOURCE = 2
 LEAST_BATCH = 16
+
+FindLacking: TypeAlias = Callable[[Names], Awaitable[list[str]]]
 
 
 class Fetcher:
-    def __init__(self, reader: Reader, disk: Disk, peers: Peers) -> None:
+    def __init__(self, reader: Reader, disk: Disk, peers: Peers, find_lacking: FindLacking) -> None:
         self._reader = reader
         self._disk = disk
         self._peers = peers
+        self._find_lacking = find_lacking
         self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
         self._taken: dict[str, asyncio.Event] = {}
         """The names that some batch is fetching, and its end."""
@@ -32,8 +38,7 @@ class Fetcher:
                 ours, ended = [name for name in names if name not in self._taken], asyncio.Event()
                 self._taken.update(dict.fromkeys(ours, ended))
                 try:
-                    here = await asyncio.to_thread(self._disk.objects.holding, ours)
-                    await self._copy(node, [name for name in ours if name not in here])
+                    await self._copy(node, sorted(await self._find_lacking(pack(ours))))
                     lacking.difference_update(ours)
                 finally:
                     for name in ours:

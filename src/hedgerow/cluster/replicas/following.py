@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -10,7 +9,7 @@ import numpy as np
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import RECORD, Names, pack, slots_of
-from hedgerow.cluster.replicas.fetching import Fetcher
+from hedgerow.cluster.replicas.fetching import Fetcher, FindLacking
 from hedgerow.cluster.replicas.messages import FEED, FeedRequest
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
@@ -38,6 +37,7 @@ class Source:
     position: int = 0
     layout: str | None = ""
     """Its layout when last asked; None if it did not answer."""
+    is_whole: bool = False
     lacking: set[str] = field(default_factory=set)
     scans_when_first_seen: dict[bool, int] = field(default_factory=dict)
     """Its count of scans when, in this pass, we first saw it whole (True) and not whole (False)."""
@@ -58,7 +58,7 @@ class Follower:
         me: Node,
         disk: Disk,
         peers: Peers,
-        find_lacking: Callable[[Names], Awaitable[list[str]]],
+        find_lacking: FindLacking,
     ) -> None:
         self.sources = [Source(node) for node in placement.nodes if node.name != me.name]
         self.waiting_for: list[str] = []
@@ -67,11 +67,14 @@ class Follower:
         self._disk = disk
         self._peers = peers
         self._find_lacking = find_lacking
-        self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers)
+        self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers, find_lacking)
         self._slots, self._spare_slots = placement.slots(me), placement.spare_slots(me)
         self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / POLLS_A_SECOND / 5)
         self._is_whole = False
         self._pass = 0
+
+    def is_anyone_catching_up(self) -> bool:
+        return any(source.layout is not None and not source.is_whole for source in self.sources)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -153,7 +156,7 @@ class Follower:
             source.layout = None
             source.lacking.clear()
             raise
-        source.layout = page.layout
+        source.layout, source.is_whole = page.layout, page.whole
         if page.feed_id != source.feed_id:
             source.feed_id, source.position, source.drained_at_scans = page.feed_id, 0, -1
             source.scans_when_first_seen.clear()

@@ -107,7 +107,11 @@ class Keeper:
         while True:
             lacking = set().union(*(source.lacking for source in self._follower.sources))
             cpu_seconds = await self._in_thread(scan, lacking, self._follower.waiting_for)
-            await asyncio.sleep(SCAN_SECONDS + min(cpu_seconds / SCAN_CPU_SHARE, LONGEST_SCAN_REST_SECONDS))
+            await asyncio.sleep(SCAN_SECONDS + cpu_seconds)
+            # A node that is catching up waits for our scans.
+            rest_until = monotonic() + min(cpu_seconds / SCAN_CPU_SHARE, LONGEST_SCAN_REST_SECONDS)
+            while (left := rest_until - monotonic()) > 0 and not self._follower.is_anyone_catching_up():
+                await asyncio.sleep(min(left, SCAN_SECONDS))
 
     async def _mend(self) -> None:
         """Replace the copies that a reader, the scrub or a follower noted."""

@@ -25,6 +25,8 @@ LONGEST_QUIET_TAIL = 4
 QUIET_SECONDS = 1
 LOCK_SECONDS = 10
 
+_ENTRIES_A_FIND = 400
+"""One `find` takes about as long as sifting this many entries."""
 _INDEX = "index"
 _DRAFT = "index.new"
 _FIELDS = struct.Struct("<Q8sQQ8s")
@@ -71,6 +73,19 @@ class Listing:
         """The records of an object, from the part of the index where its hash belongs. Damage can mislead it."""
         parts = self._entries_around(digest), self.view.tail, self._unsettled
         return [record for part in parts for record in self._in(part, digest)]
+
+    def find_many(self, digests: Collection[bytes]) -> dict[bytes, list[Record]]:
+        """`find` for each, leaving out those that have no record."""
+        if len(digests) * _ENTRIES_A_FIND < self.view.indexed + len(self.view.tail) // _ENTRY.size:
+            return {digest: records for digest in digests if (records := self.find(digest))}
+        entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
+        starts = np.frombuffer(b"".join(digest[:8] for digest in digests), "<u8")
+        likely = entries[np.isin(entries.view("<u8")[:: _ENTRY.size // 8], starts)]
+        found: dict[bytes, list[Record]] = {}
+        for record in map(Record._make, likely.tolist()):
+            if record.digest in digests and record.end <= self.log.size:
+                found.setdefault(record.digest, []).append(record)
+        return found
 
     def search(self, digest: bytes) -> list[Record]:
         """`find`, for certain, at the cost of reading the whole index."""

@@ -37,6 +37,7 @@ BYTES_A_READ = 2 << 20
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
 
+_LOOKS_A_LISTING = 64
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
 T = TypeVar("T")
@@ -99,14 +100,16 @@ class LoggedObjects(FolderObjects):
 
     def holding(self, names: Iterable[str]) -> set[str]:
         """Those of these for which `holds` is true."""
-
-        def logged(group: list[str], listing: Listing) -> list[str]:
-            return [name for name in group if listing.find(hash_of(name))]
-
         held: set[str] = set()
-        for epoch, each in groupby(sorted(names), epoch_of):
-            held.update(self._with_log(epoch, partial(logged, group := list(each))) or ())
-            held.update(name for name in group if name not in held and FolderObjects.holds(self, name))
+        for epoch, group in groupby(sorted(names), epoch_of):
+            hashes = {hash_of(name): name for name in group}
+            logged = self._with_log(epoch, partial(Listing.find_many, digests=hashes)) or {}
+            rest = {name for digest, name in hashes.items() if digest not in logged}
+            held.update(hashes[digest] for digest in logged)
+            if len(rest) > _LOOKS_A_LISTING:
+                held |= rest.intersection(super().list_names(epoch))
+            else:
+                held.update(filter(super().holds, rest))
         return held
 
     def log_file(self, epoch: int) -> str:
@@ -236,10 +239,11 @@ class LoggedObjects(FolderObjects):
 
         def read(group: list[_Read], listing: Listing | None) -> bool:
             nonlocal room
+            logged = listing.find_many({hash_of(name) for name, _, _ in group}) if listing else {}
             for name, offset, length in group:
                 if room <= 0:
                     break
-                found, data = listing.find(hash_of(name)) if listing else [], None
+                found, data = logged.get(hash_of(name), []), None
                 with suppress(Unavailable):
                     if listing and len(found) == 1:
                         data = listing.log.read_object(found[0], offset, length)
