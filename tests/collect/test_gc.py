@@ -19,6 +19,8 @@ from stored_packs import riding
 
 import hedgerow
 from hedgerow.cli import main
+from hedgerow.collect import ledger
+from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import NAME
 
 
@@ -59,6 +61,20 @@ def test_gc_frees_what_no_ref_holds_and_keeps_a_pin_on_a_deleted_branch(store, n
     assert (report.missing, report.damaged, report.findings) == (0, 0, [])
 
 
+def test_gc_frees_a_full_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(ledger, "_INLINE_BYTES", 0)  # As in a busy store, ledgers are then objects.
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("main").import_rows(rows("kept"))
+    junk = store.create_branch("junk", "main")
+    for number in range(5):
+        junk.import_rows(rows(f"junk{number}"))
+    monkeypatch.setattr(FolderObjects, "room", lambda self: -1)
+    store.delete_branch("junk", force=True)
+
+    assert store.gc().segments == 5
+    assert ids(store.snapshot("main")) == ["kept"]
+
+
 def test_writes_and_merges_land_beside_a_loop_of_collections(store, n):
     store.create_branch(n.main)
     done = threading.Event()
@@ -87,6 +103,7 @@ KILLED_COLLECTION = """
 import itertools, os, signal, sys
 import hedgerow
 from hedgerow.collect import routine
+from hedgerow.collect import ledger
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.sqlite import SqliteRefs
 

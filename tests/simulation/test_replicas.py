@@ -16,6 +16,7 @@ SEEDS = int(os.environ.get("HEDGEROW_SEEDS", 2))
 FIVE = "a b c d e"
 LAYOUTS = ["a b c", FIVE, "a1 a2 b1 b2 c1 c2", "a1 a2 b c d1 d2 e"]
 LOSSES = ["old", "empty", "cut log"]
+FAULTS = ["pause", "cut", "crash", "save", "stall", "outage", *LOSSES]
 
 
 class Broken(AssertionError):
@@ -25,7 +26,8 @@ class Broken(AssertionError):
 class Storm:
     """Any machines may stop or be cut off. Only a minority of zones have lost data and are not yet whole again."""
 
-    def __init__(self, world):
+    def __init__(self, world, faults=FAULTS):
+        self.faults = faults
         self.world, self.random = world, world.random
         self.machines = list(world.machines.values())
         self.acknowledged = {}
@@ -38,7 +40,8 @@ class Storm:
         world = self.world
         await world.start()
         world.loss = 0.01
-        chores = [asyncio.create_task(self.repeat(*each)) for each in [(self.use, 0.25), (self.strike, 3)]]
+        calm = self.random.choice([2, 4, 12])
+        chores = [asyncio.create_task(self.repeat(*each)) for each in [(self.use, 0.25), (self.strike, calm)]]
         for _ in range(seconds * 4):
             await asyncio.sleep(0.25)
             self.check()
@@ -82,7 +85,7 @@ class Storm:
 
     def strike(self, machine):
         until = self.world.loop.now + self.random.choice([0.3, 2, 8, 15])
-        fault = self.random.choice(["pause", "cut", "crash", "save", "stall", "outage", *LOSSES])
+        fault = self.random.choice(self.faults)
         if fault == "pause":
             machine.paused_until = until
         elif fault == "cut":
@@ -183,18 +186,24 @@ async def all_of_them(self, names):
 
 
 PLANTED = {
-    "a spare does not fetch what it may have lost": (following.Follower, "_fetch_spares", yes),
-    "a node is whole without catching up": (following.Follower, "_is_caught_up", lambda self: True),
-    "a copy is dropped before its owners have it": (keeper.Keeper, "_taken", all_of_them),
-    "two zones of five acknowledge": (placement, "majority", lambda zones: 2),
-    "a slow put is not confirmed": (writing.Writer, "_confirm", yes),
+    "a spare does not fetch what it lost": (FIVE, ["outage"], (following.Follower, "_fetch_spares", yes)),
+    "a node is whole without catching up": (
+        LAYOUTS[0],
+        ["outage"],
+        (following.Follower, "_is_caught_up", lambda _: True),
+    ),
+    "a copy is dropped too soon": (FIVE, FAULTS, (keeper.Keeper, "_taken", all_of_them)),
+    "two zones of five acknowledge": (FIVE, FAULTS, (placement, "majority", lambda zones: 2)),
+    "a slow put is not confirmed": (LAYOUTS[2], ["stall"], (writing.Writer, "_confirm", yes)),
 }
 
 
 @pytest.mark.parametrize("fault", PLANTED)
 def test_a_planted_fault_is_caught(fault):
-    # Among five machines a writer always has a copy of its own, from which the victim is repaired.
-    layout = LAYOUTS[2] if "slow put" in fault else FIVE
-    with pytest.raises(Broken):
-        for seed in range(40):
-            simulate(seed, layout, storm, [PLANTED[fault]])
+    layout, faults, planted = PLANTED[fault]
+    for seed in range(40):
+        try:
+            simulate(seed, layout, lambda world: Storm(world, faults).run(), [planted])
+        except Broken:
+            return simulate(seed, layout, lambda world: Storm(world, faults).run())
+    pytest.fail("no seed caught it")

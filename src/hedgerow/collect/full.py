@@ -24,6 +24,7 @@ from hedgerow.format import records
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.objects import epoch_of
 from hedgerow.storage.refs import BULK_KEYS, Entry, prefix_end
+from hedgerow.storage.reserve import using_reserve
 from hedgerow.util.tasks import map_limited
 
 DUE_BRANCHES = 1000
@@ -100,7 +101,8 @@ class _Collection:
             alive.hold(0)
             if withdraw:
                 await self._withdraw()
-            return await self._collect()
+            with using_reserve():
+                return await self._collect()
 
     async def _withdraw(self) -> None:
         async for page in keys.pages(self._refs, records.CONDEMNED):

@@ -9,9 +9,11 @@ import errno
 import fcntl
 import os
 import re
+import shutil
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from contextvars import copy_context
 from functools import cache
 from pathlib import Path
 from typing import TypeVar
@@ -36,11 +38,9 @@ from hedgerow.storage.objects import (
     matches,
     prefix_of,
 )
+from hedgerow.storage.reserve import reserve_bytes, reserve_is_open
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.threads import Pool
-
-RESERVE_BYTES = 1 << 30
-"""The free space (or a tenth of a small disk) that objects leave for the ref store and the index."""
 
 INLINE_READ_BYTES = 1 << 20
 """A read up to this size is made on the event loop if the page cache has it: a thread would cost more."""
@@ -160,7 +160,7 @@ class FolderObjects(Local):
     def room(self) -> int:
         """How many more bytes of objects the disk takes."""
         disk = os.statvfs(self._root)
-        return disk.f_bavail * disk.f_frsize - min(RESERVE_BYTES, disk.f_blocks * disk.f_frsize // 10)
+        return disk.f_bavail * disk.f_frsize - reserve_bytes(disk.f_blocks * disk.f_frsize)
 
     def tidy(self) -> None:
         """Remove the unfinished files of crashed writers."""
@@ -172,7 +172,8 @@ class FolderObjects(Local):
 
     async def _in_thread(self, purpose: str, work: Callable[[], T]) -> T:
         try:
-            return await asyncio.get_running_loop().run_in_executor(_threads(os.getpid(), purpose), work)
+            threads = _threads(os.getpid(), purpose)
+            return await asyncio.get_running_loop().run_in_executor(threads, copy_context().run, work)
         except OSError as error:
             raise Unavailable(f"cannot {purpose} objects in {self._root}: {error.strerror}") from error
 
@@ -195,7 +196,8 @@ class FolderObjects(Local):
         self._prepared_epoch = epoch
 
     def _check_room(self, size: int) -> None:
-        if self.room() < size:
+        extra = reserve_bytes(shutil.disk_usage(self._root).total) // 2 if reserve_is_open() else 0
+        if self.room() + extra < size:
             raise OSError(errno.ENOSPC, "the disk is full")
 
     def _write_file(self, name: str, data: Bytes) -> None:

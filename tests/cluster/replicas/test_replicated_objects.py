@@ -6,10 +6,12 @@ from replica_rig import eventually, with_rig
 from hedgerow.cluster.replicas import open_objects, reading, writing
 from hedgerow.errors import Unavailable
 from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.object_logs import objects as logged
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import Absent, Span, object_name
+from hedgerow.storage.reserve import RESERVE_BYTES, using_reserve
 
 NEVER_STORED = object_name(1, b"never stored")
 
@@ -132,3 +134,23 @@ async def test_many_reads_take_a_call_to_each_machine_and_pass_over_bad_copies(r
         assert await get_many(objects, wanted) == expected
         with pytest.raises(Unavailable):
             await get_many(objects, [*wanted, (NEVER_STORED, None)])
+
+
+@pytest.mark.usefixtures("either_layout")
+@with_rig
+async def test_full_disks_take_only_the_puts_that_may_use_the_reserve(rig, monkeypatch):
+    monkeypatch.setattr(FolderObjects, "room", lambda self: -1)
+    rig.describe("a b c")
+    await rig.start(keeper=False)
+    objects = rig.objects_on("a")
+
+    async def put(data, uses_reserve):
+        with using_reserve(uses_reserve):
+            await objects.put(object_name(1, data), data)
+
+    puts = [put(bytes([number]), number % 2) for number in range(8)]
+    outcomes = await asyncio.gather(*puts, return_exceptions=True)
+    assert [type(outcome) for outcome in outcomes] == [Unavailable, type(None)] * 4
+    monkeypatch.setattr(FolderObjects, "room", lambda self: -RESERVE_BYTES // 2)
+    with pytest.raises(Unavailable, match="full"):
+        await put(b"more", True)

@@ -14,6 +14,7 @@ from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Bytes, Damaged, passes
+from hedgerow.storage.reserve import using_reserve
 
 
 def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
@@ -21,10 +22,11 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     layout = Placement(cluster).layout
 
     async def put(body: bytes) -> Bytes:
-        name, data = PUT.request(body)
+        name, uses_reserve, data = PUT.request(body)
         if not await passes(name, None, data):
             raise Unavailable(f"the bytes that arrived are not those of {name}")
-        await disk.objects.start_put(name, data)
+        with using_reserve(uses_reserve):
+            await disk.objects.start_put(name, data)
         return PUT.answer(disk.free_share())
 
     async def get(body: bytes) -> Bytes:

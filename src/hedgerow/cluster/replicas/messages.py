@@ -10,6 +10,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
+from hedgerow.storage.reserve import reserve_is_open
 
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
 
@@ -23,22 +24,22 @@ class Read(msgspec.Struct, array_like=True):
 
 
 class _Put:
-    """The request is an object's name, then its bytes. The answer says how much of the disk is left."""
+    """The request is a name, whether it may use the reserve, and the bytes. The answer is the disk's free share."""
 
     name = "put"
     _PARTS = 1 << 31
 
     def start(self, peers: Peers, node: Node, name: str, data: Bytes) -> asyncio.Future[bytes]:
         try:
-            return peers.start(node, "blobs", self.name, [name.encode(), data])
+            return peers.start(node, "blobs", self.name, [name.encode(), bytes([reserve_is_open()]), data])
         except Unavailable as error:
             refused = asyncio.get_running_loop().create_future()
             refused.set_exception(error)
             return refused
 
-    def request(self, body: Bytes) -> tuple[str, memoryview]:
+    def request(self, body: Bytes) -> tuple[str, bool, memoryview]:
         view = memoryview(body)
-        return str(view[:NAME_LENGTH], "ascii"), view[NAME_LENGTH:]
+        return str(view[:NAME_LENGTH], "ascii"), bool(view[NAME_LENGTH]), view[NAME_LENGTH + 1 :]
 
     def answer(self, free_share: float) -> bytes:
         return int(free_share * self._PARTS).to_bytes(4)

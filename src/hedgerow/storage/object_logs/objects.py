@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import TypeAlias, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage.folder import FolderObjects
@@ -25,8 +25,8 @@ from hedgerow.storage.objects import (
     epoch_prefix,
     hash_of,
     matches,
-    prefix_of,
 )
+from hedgerow.storage.reserve import reserve_is_open, using_reserve
 from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import spawn
 
@@ -41,8 +41,15 @@ _LOOKS_A_LISTING = 64
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
 T = TypeVar("T")
-_Put: TypeAlias = tuple[str, Bytes, asyncio.Future[None]]
 _Read: TypeAlias = tuple[str, int, int | None]
+
+
+class _Put(NamedTuple):
+    name: str
+    data: Bytes
+    stored: asyncio.Future[None]
+    kind: tuple[int, bool]
+    """Its epoch, and whether it may use the reserve. One write has puts of one kind."""
 
 
 class LoggedObjects(FolderObjects):
@@ -64,7 +71,8 @@ class LoggedObjects(FolderObjects):
         if super().holds(name) or len(data) > records.LARGEST_BYTES:
             return spawn(super().put(name, data))
         loop = asyncio.get_running_loop()
-        self._waiting.append((name, data, stored := loop.create_future()))
+        stored = loop.create_future()
+        self._waiting.append(_Put(name, data, stored, (epoch_of(name), reserve_is_open())))
         if not self._is_appending:
             self._is_appending = True
             loop.call_soon(self._append_next)
@@ -124,22 +132,15 @@ class LoggedObjects(FolderObjects):
         return list({*files, *logged}) if files else logged
 
     def _append_next(self) -> None:
-        """Write the puts that wait, of the oldest one's epoch."""
+        """Write the puts that wait, of the oldest one's kind."""
         if not self._waiting:
             self._is_appending = False
             return
-        prefix, waiting, batch, self._waiting = (
-            prefix_of(self._waiting[0][0]),
-            self._waiting,
-            list[_Put](),
-            [],
-        )
+        waiting, batch, self._waiting = self._waiting, list[_Put](), []
+        epoch, uses_reserve = kind = waiting[0].kind
         for put in waiting:
-            (batch if len(batch) < RECORDS_A_WRITE and put[0].startswith(prefix) else self._waiting).append(
-                put
-            )
-        epoch = epoch_of(prefix)
-        parts = [part for name, data, _ in batch for part in records.frame(epoch, hash_of(name), data)]
+            (batch if len(batch) < RECORDS_A_WRITE and put.kind == kind else self._waiting).append(put)
+        parts = [part for put in batch for part in records.frame(epoch, hash_of(put.name), put.data)]
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
 
@@ -150,10 +151,11 @@ class LoggedObjects(FolderObjects):
                 return self._settle(batch, error)
             writes.write_and_close(descriptor, parts, done)
 
-        if (descriptor := self._open_begun(epoch, size)) is None:
-            spawn(begin())
-        else:
-            writes.write_and_close(descriptor, parts, done)
+        with using_reserve(uses_reserve):
+            if (descriptor := self._open_begun(epoch, size)) is None:
+                spawn(begin())
+            else:
+                writes.write_and_close(descriptor, parts, done)
 
     def _on_written(self, batch: list[_Put], size: int, written: int) -> None:
         if written == size:
@@ -162,7 +164,7 @@ class LoggedObjects(FolderObjects):
         self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
 
     def _settle(self, batch: list[_Put], error: Exception | None) -> None:
-        for _, _, stored in batch:
+        for _, _, stored, _ in batch:
             if stored.done():
                 continue
             if error:
