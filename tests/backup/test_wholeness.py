@@ -1,15 +1,21 @@
 """A run that succeeds leaves a backup that restores, and that no more users can read than could read the store."""
 
+import asyncio
+import errno
 import os
 import stat
+from itertools import starmap
 
 import pytest
 from click.testing import CliRunner
 from test_backup import cycle, objects, state, store  # noqa: F401
 
 import hedgerow
+from hedgerow.backup import checked, passes
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.cli import main
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import object_name
 
 
 def flip_a_bit(path):
@@ -28,6 +34,42 @@ def test_the_next_run_replaces_what_was_harmed(store, tmp_path, harm):  # noqa: 
         assert store.backup(folder).objects == len(harmed)
     hedgerow.restore(folder, tmp_path / "new")
     assert state(hedgerow.connect(tmp_path / "new")) == state(store)
+
+
+def test_a_long_run_syncs_once_before_it_publishes_and_a_crash_costs_only_its_torn_files(
+    store,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+):
+    def cut_the_power(path):
+        os.truncate(min(objects(folder).values()), 0)
+        raise OSError(errno.EIO, "the power failed")
+
+    folder, synced = tmp_path / "backup", []
+    monkeypatch.setattr(checked, "SYNCED_PUTS", 0)
+    monkeypatch.setattr(checked, "syncs_whole", lambda _: True)
+    monkeypatch.setattr(checked, "sync_file_system", cut_the_power)
+    with pytest.raises(hedgerow.Unavailable, match="the power failed"):
+        store.backup(folder)
+    with pytest.raises(hedgerow.HedgerowError, match="never finished"):
+        hedgerow.restore(folder, tmp_path / "early")
+    monkeypatch.setattr(checked, "sync_file_system", synced.append)
+    assert store.backup(folder).objects == 1
+    assert len(synced) == 1
+    hedgerow.restore(folder, tmp_path / "new")
+    assert state(hedgerow.connect(tmp_path / "new")) == state(store)
+
+
+def test_an_answer_of_large_objects_stops_early(tmp_path):
+    async def read(size):
+        held = FolderObjects(tmp_path)
+        stored = {object_name(1, data): data for data in (os.urandom(size) for _ in range(12))}
+        await asyncio.gather(*starmap(held.put, stored.items()))
+        found = await passes.read_some(held, [*stored, object_name(1, b"absent")])
+        assert found == [*stored.values(), None][: len(found)]
+        return len(found)
+
+    assert [asyncio.run(read(size)) for size in (100, 3 << 20)] == [13, 2]
 
 
 def test_an_object_that_both_have_lost_fails_every_run(store, tmp_path):  # noqa: F811

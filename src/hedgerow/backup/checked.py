@@ -2,9 +2,12 @@
 
 The system notes the time of any change to a file, and no program can set that back. So each epoch has a sum over its
 files' names, sizes and times, and only an epoch whose sum has changed is read again.
+
+That covers the files of a run that crashed, too. So a long run writes small ones in place, and syncs once.
 """
 
 import asyncio
+import errno
 import os
 from collections.abc import Sequence
 from contextlib import suppress
@@ -13,12 +16,17 @@ from pathlib import Path
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.backup.cut import CHECKED
+from hedgerow.backup.passes import singly
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.audit import audit
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Bytes, epoch_of
 from hedgerow.storage.refs import Refs
+from hedgerow.storage.syncing import sync_file_system, syncs_whole
 
+SYNCED_PUTS = 512
+"""A shorter run syncs each file, since syncing a file system also waits for other programs' writes."""
+_SMALL_BYTES = 1 << 20
 _MODULUS = 1 << 64
 
 
@@ -28,6 +36,10 @@ class CheckedObjects(FolderObjects):
         self._sums: dict[int, int] = {}
         """Over the files that are known to be sound."""
         self._unsound: set[str] = set()
+        self._puts = 0
+        self._has_unsynced = False
+        self._writing = asyncio.Lock()
+        """Threads that make files in one folder only slow each other."""
 
     async def inspect(self, refs: Refs, reads_all: bool) -> bool:
         """Whether all is as the last whole run left it. Call it before any change."""
@@ -37,7 +49,7 @@ class CheckedObjects(FolderObjects):
         for epoch in sorted({*recorded, *await self.epochs()}):
             prints = await asyncio.to_thread(self._prints, await self.names(epoch))
             if reads_all or sum(prints.values()) % _MODULUS != recorded.get(epoch, 0):
-                is_unchanged = False
+                is_unchanged, self._has_unsynced = False, True
                 copies = await audit(self, list(prints))
                 if unsound := {name for name in prints if not copies[name].good}:
                     self._unsound |= unsound
@@ -62,6 +74,36 @@ class CheckedObjects(FolderObjects):
         await super().put(name, data)
         self._unsound.discard(name)
         self._add(epoch_of(name), sum((await asyncio.to_thread(self._prints, [name])).values()))
+
+    async def put_unsynced(self, found: list[tuple[str, Bytes]]) -> None:
+        """Call `sync_all` before anything refers to them."""
+        self._puts += len(found)
+        small = {}
+        if self._puts > SYNCED_PUTS and syncs_whole(self.path):
+            small = {
+                name: data for name, data in found if len(data) < _SMALL_BYTES and name not in self._unsound
+            }
+        await singly(self.put)([each for each in found if each[0] not in small])
+        if small:
+            self._has_unsynced = True
+            async with self._writing:
+                prints = await self._in_thread("write", lambda: self._write_in_place(small))
+            for name, its in prints.items():
+                self._add(epoch_of(name), its)
+
+    async def sync_all(self) -> None:
+        if self._has_unsynced and syncs_whole(self.path):
+            await self._in_thread("write", lambda: sync_file_system(self.path))
+
+    def _write_in_place(self, objects: dict[str, Bytes]) -> dict[str, int]:
+        for epoch in set(map(epoch_of, objects)):
+            os.makedirs(self.epoch_folder(epoch), exist_ok=True)
+        self._check_room(sum(map(len, objects.values())))
+        for name, data in objects.items():
+            with open(self.file(name), "xb", buffering=0) as file:
+                if file.write(data) != len(data):
+                    raise OSError(errno.ENOSPC, "the disk is full")
+        return self._prints(list(objects))
 
     async def delete(self, names: Sequence[str]) -> None:
         for name, its in (await asyncio.to_thread(self._prints, list({*names} - self._unsound))).items():

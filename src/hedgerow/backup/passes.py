@@ -16,23 +16,50 @@ from hedgerow.backup.cut import Cut
 from hedgerow.backup.protocol import Exchange
 from hedgerow.engine.coordination.lease import SLOW_SECONDS
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, passes
+from hedgerow.storage.gathering import get_many
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, is_intact, passes
 from hedgerow.util.tasks import map_limited
 
-OBJECTS_AT_ONCE = 8
+CALLS_AT_ONCE = 8
 HOLD_SECONDS = 120
 """Op records pile up in the ref store while epochs are held, so a pass that takes longer goes on without."""
 _MAX_PASSES = 20
-_NAMES_AT_ONCE = 256
+_NAMES_AT_ONCE = 4096
+_ANSWER_BYTES = 8 << 20
 
 Progress: TypeAlias = Callable[[int], object]
+Put: TypeAlias = Callable[[list[tuple[str, Bytes]]], Awaitable[object]]
+
+
+async def read_some(objects: Objects, names: Sequence[str]) -> list[Bytes | None]:
+    """As many of the first as make an answer. Their sizes are unknown, so each step goes by those before it."""
+
+    async def read(name: str) -> Bytes | None:
+        with suppress(Absent, Damaged):
+            return await objects.get(name)
+        return None
+
+    found: list[Bytes | None] = []
+    count = 1
+    while step := names[len(found) : len(found) + count]:
+        try:
+            found += await get_many(objects, [(name, None) for name in step])
+        except (Absent, Damaged):
+            found += await map_limited(read, step)
+        sizes = [len(data) if data else 1 for data in found]
+        count = max(0, min(4 * len(found), (_ANSWER_BYTES - sum(sizes)) // max(sizes)))
+    return found
+
+
+def singly(put: Callable[[str, Bytes], Awaitable[None]]) -> Put:
+    return lambda found: map_limited(lambda each: put(*each), found, CALLS_AT_ONCE)
 
 
 @dataclass
 class Copier:
     source: Exchange
     lacking: Callable[[Sequence[str]], Awaitable[list[str]]]
-    put: Callable[[str, Bytes], Awaitable[None]]
+    put: Put
     local: Objects
     """Whichever side is the folder. The objects that name others are read from it."""
     progress: Progress
@@ -73,34 +100,39 @@ class Copier:
         self.passes += 1
         lost: set[str] = set()
 
-        async def copy_one(name: str) -> None:
-            if (data := (await self.source(protocol.ReadObject(name), None))[1]) is None:
-                lost.add(name)
-                return
-            if not await passes(name, None, content := protocol.from_data(data)):
-                raise Unavailable(f"the object {name} was damaged on its way; run it again")
-            await keep(name, content)
+        async def copy_some(names: list[str]) -> list[str]:
+            """Returns those that did not fit in the answer."""
+            answer = protocol.all_from_data((await self.source(protocol.ReadObjects(names), None))[1])
+            given = list(zip(names, answer, strict=False))
+            lost.update(name for name, data in given if data is None)
+            found = [(name, data) for name, data in given if data is not None]
+            for name, data in found:
+                if not await passes(name, None, data):
+                    raise Unavailable(f"the object {name} was damaged on its way; run it again")
+            await keep(found)
+            return names[len(given) :]
 
-        async def keep(name: str, content: Bytes) -> None:
-            await self.put(name, content)
-            self.objects += 1
-            self.size_bytes += len(content)
+        async def keep(found: list[tuple[str, Bytes]]) -> None:
+            await self.put(found)
+            self.objects += len(found)
+            self.size_bytes += sum(len(data) for _, data in found)
             self.progress(self.size_bytes)
+
+        async def drain(left: list[str]) -> None:
+            share = min(protocol.OBJECTS_A_READ, max(1, len(left) // CALLS_AT_ONCE))
+            while names := left[:share]:
+                del left[: len(names)]
+                left[:0] = await copy_some(names)
 
         async def need(names: Sequence[str]) -> None:
             for start in range(0, len(names), _NAMES_AT_ONCE):
                 lacking = await self.lacking(names[start : start + _NAMES_AT_ONCE])
-                await map_limited(copy_one, lacking, OBJECTS_AT_ONCE)
+                await map_limited(drain, [lacking] * min(CALLS_AT_ONCE, len(lacking)))
 
-        async def copy_pack(name: str) -> None:
-            if await passes(name, None, content := cut.packs[name]):
-                await keep(name, content)
-
-        riding = list(cut.packs)
+        riding = [name for name, data in cut.packs.items() if is_intact(name, data)]
         for start in range(0, len(riding), _NAMES_AT_ONCE):
-            await map_limited(
-                copy_pack, await self.lacking(riding[start : start + _NAMES_AT_ONCE]), OBJECTS_AT_ONCE
-            )
+            lacking = await self.lacking(riding[start : start + _NAMES_AT_ONCE])
+            await keep([(name, cut.packs[name]) for name in lacking])
         try:
             await contents.walk(cut, base, self.local, need)
         except (Absent, Damaged) as error:

@@ -1,6 +1,7 @@
 """The requests of backups and restores. All need an administrator, and all are safe to repeat."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
@@ -12,6 +13,8 @@ from hedgerow.errors import InvalidInput
 from hedgerow.storage.objects import NAME, Bytes
 
 T = TypeVar("T")
+
+OBJECTS_A_READ = 256
 
 ObjectName: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{NAME.pattern}\Z")]
 Nonce: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{16}\Z")]
@@ -32,11 +35,11 @@ class ReadRefs(Transfer[dict[str, bytes]], frozen=True):
     cost = Cost("listing", NAMES_BYTES)
 
 
-class ReadObject(Transfer[None], frozen=True):
-    """The answer has no data if the object is absent or damaged."""
+class ReadObjects(Transfer[None], frozen=True):
+    """The answer has the first few, at least one. Null stands for an object that is absent or damaged."""
 
     cost = Cost("scan", NAMES_BYTES)
-    name: ObjectName
+    names: Annotated[list[ObjectName], msgspec.Meta(min_length=1, max_length=OBJECTS_A_READ)]
 
 
 class HoldEpochs(Transfer[None], frozen=True):
@@ -84,18 +87,24 @@ class FinishRestore(Transfer[None], frozen=True):
     epoch: bytes
 
 
-def as_data(content: Bytes) -> pa.Table:
-    """An object as the Arrow data of a request or an answer, without a copy."""
-    buffer = pa.py_buffer(content)
+def as_data(*contents: Bytes | None) -> pa.Table:
+    """Objects as the Arrow data of a request or an answer. A lone one is not copied."""
+    if len(contents) != 1 or contents[0] is None:
+        return pa.table({"object": pa.array(contents, pa.large_binary())})
+    buffer = pa.py_buffer(contents[0])
     offsets = pa.array([0, buffer.size], pa.int64()).buffers()[1]
     return pa.table({"object": pa.Array.from_buffers(pa.large_binary(), 1, [None, offsets, buffer])})
 
 
 def from_data(data: pa.Table) -> Bytes:
-    try:
+    if len(contents := all_from_data(data)) != 1 or contents[0] is None:
+        raise InvalidInput("the data is not one object")
+    return contents[0]
+
+
+def all_from_data(data: pa.Table) -> list[Bytes | None]:
+    with suppress(pa.ArrowException):
         data.validate(full=True)
-        if data.schema.types == [pa.large_binary()] and len(data) == 1 and data[0][0].is_valid:
-            return memoryview(data[0][0].as_buffer()).cast("B")
-    except pa.ArrowException:
-        pass
-    raise InvalidInput("the data is not one object")
+        if data.schema.types == [pa.large_binary()] and 0 < len(data) <= OBJECTS_A_READ:
+            return [memoryview(each.as_buffer()).cast("B") if each.is_valid else None for each in data[0]]
+    raise InvalidInput("the data is not one object, or a few")

@@ -7,7 +7,7 @@ from hedgerow.api.outcomes import Copied
 from hedgerow.backup import protocol
 from hedgerow.backup.cut import changes_between
 from hedgerow.backup.filling import is_loaded, transactions
-from hedgerow.backup.passes import Copier, Progress
+from hedgerow.backup.passes import Copier, Progress, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.format import records
 from hedgerow.storage.objects import Bytes, Objects
@@ -29,7 +29,7 @@ async def restore(
     async def put(name: str, content: Bytes) -> None:
         await target(protocol.RestoreObject(nonce, name), protocol.as_data(content))
 
-    copier = Copier(source, lacking, put, objects, progress)
+    copier = Copier(source, lacking, singly(put), objects, progress)
     cut = await copier.take_cut()
     if (await target(protocol.BeginRestore(nonce, cut.fingerprint()), None))[0]:
         await reopen()

@@ -4,8 +4,9 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from hedgerow.api.outcomes import Copied
 from hedgerow.backup import contents
+from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.cut import CHECKED, UNTIDY, Cut, Values, changes_between, read_all
-from hedgerow.backup.passes import Copier, Progress
+from hedgerow.backup.passes import Copier, Progress, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect import keys
 from hedgerow.collect.ledger import Names
@@ -37,7 +38,10 @@ async def save(
             raise _refusal(cut, base)
         return base if base and cut.shares_history(base) and is_unchanged else None
 
-    copier = Copier(source, lacking, objects.put, objects, progress)
+    folder = objects if isinstance(objects, CheckedObjects) else None
+    copier = Copier(
+        source, lacking, folder.put_unsynced if folder else singly(objects.put), objects, progress
+    )
     cut, held = await copier.take_cut(), await read_all(refs)
     held.pop(CHECKED, None)
     base = Cut(held) if held.get(records.ROLE) == records.BACKUP else None
@@ -47,6 +51,8 @@ async def save(
     cut = await copier.copy(cut, base_for)
     if base and not await contents.logs_agree(cut, base, objects):
         raise _refusal(cut, base)
+    if folder:
+        await folder.sync_all()
     await _publish(refs, objects, before, cut)
     if not (earlier := base_for(cut)) or UNTIDY in held or copier.passes > 1 or _has_collected(earlier, cut):
         await _delete_all_but(objects, cut)

@@ -19,9 +19,14 @@ _statx = getattr(ctypes.CDLL(None), "statx", None)
 
 def is_local(folder: Path) -> bool:
     """Whether it is on a disk that one host mounts at a time. An unknown kind is taken to be shared."""
+    return file_system(folder) in _LOCAL_TYPES
+
+
+def file_system(folder: Path) -> str:
+    """The type of the one that it is on, or nothing."""
     real = folder.resolve()
     above = [each for each in psutil.disk_partitions(all=True) if real.is_relative_to(each.mountpoint)]
-    return bool(above) and max(reversed(above), key=lambda each: len(each.mountpoint)).fstype in _LOCAL_TYPES
+    return max(reversed(above), key=lambda each: len(each.mountpoint)).fstype if above else ""
 
 
 def may_write(*paths: Path) -> bool:

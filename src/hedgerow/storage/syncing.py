@@ -1,12 +1,35 @@
-"""Makes a change to a folder's list of files durable."""
+"""Making a folder's list of files durable, or a whole file system."""
 
+import ctypes
 import os
+import sys
+from functools import cache
 from pathlib import Path
+
+from hedgerow.storage.mounts import file_system
+
+_SYNCED_WHOLE = {"ext4", "xfs", "btrfs", "tmpfs", "nfs", "nfs4"}
+"""Others, such as those of FUSE, may ignore the call."""
 
 
 def sync_folder(path: str | Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@cache
+def syncs_whole(path: Path) -> bool:
+    """Whether `sync_file_system` makes every file there durable."""
+    return sys.platform == "linux" and file_system(path) in _SYNCED_WHOLE
+
+
+def sync_file_system(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     finally:
         os.close(descriptor)

@@ -176,7 +176,7 @@ OF_THE_STORE = [
     tokens.GetTokenRevision("nobody"),
     tokens.ListTokens(),
     backups.ReadRefs(),
-    backups.ReadObject("0" * 48),
+    backups.ReadObjects(["0" * 48]),
     backups.HoldEpochs("0" * 16, False),
     backups.BeginRestore("0" * 16, b"cut"),
     backups.FindLacking([]),

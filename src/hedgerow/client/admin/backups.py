@@ -118,7 +118,7 @@ def _exchanging(session: Session) -> Iterator[Exchange]:
     async def exchange(request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         return await asyncio.get_running_loop().run_in_executor(threads, session.exchange, request, data)
 
-    threads = Pool(passes.OBJECTS_AT_ONCE + 1, "hedgerow-backup")
+    threads = Pool(passes.CALLS_AT_ONCE + 1, "hedgerow-backup")
     try:
         yield exchange
     finally:

@@ -2,11 +2,10 @@
 
 import pyarrow as pa
 
-from hedgerow.backup import cut, filling, protocol
+from hedgerow.backup import cut, filling, passes, protocol
 from hedgerow.engine.core import Engine
 from hedgerow.format import records
 from hedgerow.service.registry import handler
-from hedgerow.storage.objects import Absent, Damaged
 
 
 @handler
@@ -15,11 +14,8 @@ async def read_refs(engine: Engine, request: protocol.ReadRefs) -> dict[str, byt
 
 
 @handler
-async def read_object(engine: Engine, request: protocol.ReadObject) -> pa.Table | None:
-    try:
-        return protocol.as_data(await engine.objects.get(request.name))
-    except (Absent, Damaged):
-        return None
+async def read_objects(engine: Engine, request: protocol.ReadObjects) -> pa.Table | None:
+    return protocol.as_data(*await passes.read_some(engine.objects, request.names))
 
 
 @handler
