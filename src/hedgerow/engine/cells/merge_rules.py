@@ -22,8 +22,8 @@ union, needs no base, and ends the same in any order:
 No rule asks whether the cell shows (law 1), or where it is stored. Format 2 ended a removal by putting it in the past.
 """
 
-from collections.abc import Mapping
-from itertools import repeat
+from collections.abc import Callable, Collection, Mapping
+from itertools import chain, repeat
 from typing import Literal, NamedTuple, TypeAlias
 
 from blake3 import blake3
@@ -31,6 +31,7 @@ from msgspec import Struct
 
 Policy: TypeAlias = Literal["attach", "replace", "fill", "undo", "merge", "into", "source"]
 Refusal: TypeAlias = Literal["differs", "removed", "late", "returns"]
+Namer: TypeAlias = Callable[..., bytes]
 MERGES = ("merge", "into", "source")
 NAME_BYTES = 16
 """Those of a name that is not a content's, and of a content's without its type."""
@@ -114,11 +115,21 @@ class Cell(Struct, gc=False):
 EMPTY = Cell({}, {}, frozenset())
 
 
+def name_of(content: bytes, *sets: Collection[bytes]) -> bytes:
+    """`shapes` relies on this being all that the rules do with names, besides comparing them."""
+    return digest(b"".join([content, *chain.from_iterable(map(sorted, sets))]))
+
+
+def digest(data: bytes) -> bytes:
+    return blake3(data).digest(NAME_BYTES)
+
+
 class Occasion(NamedTuple):
     """An operation's place in the log, and bytes that no other operation has."""
 
     time: int
     salt: bytes
+    name: Namer = name_of
 
 
 def rule(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -142,7 +153,7 @@ def write(cell: Cell, content: bytes | None, policy: Policy, now: Occasion) -> C
         return cell
     if if_removed == "refuse" and cell.keeping_out(content):
         return "removed"
-    return _put(cell, content, 0 if policy == "undo" else now.time, is_plain=policy == "attach")
+    return _put(cell, content, 0 if policy == "undo" else now.time, now.name, is_plain=policy == "attach")
 
 
 def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Refusal:
@@ -153,7 +164,7 @@ def _merge(ours: Cell, theirs: Cell, policy: Policy, now: Occasion) -> Cell | Re
         return objection
     preferred = (ours if policy == "into" else theirs).content
     if preferred and not (len(both.standing) == 1 and are_equal(both.content, preferred)):
-        return _put(both, preferred, 0, is_plain=False)
+        return _put(both, preferred, 0, now.name, is_plain=False)
     for content in _returning(ours, theirs, both):
         both = _remove(both, content, now)
     return both
@@ -188,7 +199,7 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
     )
 
 
-def _put(cell: Cell, content: bytes, time: int, is_plain: bool) -> Cell:
+def _put(cell: Cell, content: bytes, time: int, namer: Namer, is_plain: bool) -> Cell:
     restores, contents, over = [], {content}, set[bytes]().union(*cell.standing.values())
     for name, removal in cell.removals.items():
         if are_equal(content, removal.content):
@@ -199,17 +210,13 @@ def _put(cell: Cell, content: bytes, time: int, is_plain: bool) -> Cell:
             over.add(name)
     restores.sort()
     is_first = not (over or restores or cell.has_superseded(content)) and (is_plain or cell == EMPTY)
-    name = content if is_first else _name([content, *sorted(over), *restores])
+    name = content if is_first else namer(content, over, restores)
     return Cell({**cell.puts, name: Put(content, time, tuple(restores))}, cell.removals, cell.past | over)
 
 
 def _remove(cell: Cell, content: bytes, now: Occasion) -> Cell:
-    removals = {**cell.removals, _name([content, now.salt]): Removal(content, now.time)}
+    removals = {**cell.removals, now.name(content, [now.salt]): Removal(content, now.time)}
     return Cell(cell.puts, removals, cell.past.union(cell.standing[content]))
-
-
-def _name(parts: list[bytes]) -> bytes:
-    return blake3(b"".join(parts)).digest(NAME_BYTES)
 
 
 def supersedes(ours: Cell, theirs: Cell, result: Cell) -> bool:

@@ -15,8 +15,9 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.engine.cells import lookup, stored_cells
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell
-from hedgerow.engine.cells.rulings import WORK_BYTES
+from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
@@ -25,7 +26,6 @@ from hedgerow.format import payloads as large
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
-from hedgerow.util.tasks import offload
 
 Anchors: TypeAlias = dict[bytes, int]
 """By the name of the payload."""
@@ -36,7 +36,7 @@ _ANCHOR_BYTES = NAME_BYTES + 8
 
 
 class RowRevisions(NamedTuple):
-    cells: list[Cell]
+    steps: list[Step]
     payloads: list[bytes | None]
     """The name of each row's payload."""
     anchors: list[Anchors]
@@ -45,28 +45,42 @@ class RowRevisions(NamedTuple):
 async def read(segments: Segments, found: Found) -> RowRevisions:
     contents, payloads = await names_at(segments, found.rows)
     stored = await segments.take(found.revisions, _COLUMNS)
-    cells = await offload(len(contents) * WORK_BYTES, _cells, found, contents, stored)
-    return RowRevisions(cells, payloads.to_pylist(), await _anchors(segments, found, payloads))
+    inputs = [Input("time", pa.array(side >> POSITION_BITS)) for side in found]
+    inputs += Input("name", contents), Input("cell", stored.pop(CELL))
+    inputs += (Input("legacy", column) for column in stored.values())
+    steps = [Step(np.arange(len(contents)), inputs, _cell)]
+    return RowRevisions(steps, payloads.to_pylist(), await _anchors(segments, found, payloads))
 
 
-def _cells(found: Found, contents: pa.Array, stored: Mapping[str, pa.Array]) -> list[Cell]:
-    numbers = [side >> POSITION_BITS for side in found]
-    fields = [each.tolist() for each in (*numbers, contents, *stored.values())]
-    return [
-        stored_cells.decode(encoded, number)
-        if encoded
-        else stored_cells.from_names(content, names, removals, past, number)
-        if number
-        else Cell.first(content, written)
-        for written, number, content, encoded, names, removals, past in zip(*fields, strict=True)
-    ]
+def offered(columns: Mapping[str, pa.Array]) -> RowRevisions:
+    """The rows of a write."""
+    contents, payloads = name_rows(columns)
+    step = Step(np.arange(len(contents)), [Input("name", contents)], lambda _, __, name: Cell.first(name, 0))
+    return RowRevisions([step], payloads.to_pylist(), [])
 
 
-def columns(cells: list[Cell], anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
+def _cell(
+    _: Cell,
+    __: Namer,
+    written: int,
+    number: int,
+    content: bytes | None,
+    encoded: bytes | None,
+    *legacy: bytes | None,
+) -> Cell:
+    if encoded:
+        return stored_cells.decode(encoded, number)
+    if number:
+        names, removals, past = legacy
+        return stored_cells.from_names(content, names, removals, past, number)
+    return Cell.first(content, written)
+
+
+def columns(cells: list[bytes], anchors: list[Anchors], at: I64) -> dict[str, pa.Array]:
     encoded = {
-        CELL: [stored_cells.encode(cells[i]) for i in at.tolist()],
+        CELL: [cells[i] for i in at.tolist()],
         "anchors": [
-            b"".join(name + row.to_bytes(8, "little") for name, row in anchors[i].items())
+            b"".join([name + row.to_bytes(8, "little") for name, row in anchors[i].items()])
             for i in at.tolist()
         ],
     }

@@ -1,24 +1,40 @@
 """Applying the merge rules to many cells, and saying as arrays what became of each."""
 
 import os
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import islice
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from hedgerow.engine.cells import merge_rules
-from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Occasion, Policy, Refusal
+from hedgerow.engine.cells import merge_rules, shapes, stored_cells
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy, Refusal
+from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.cells.stored_cells import NOW
-from hedgerow.format.claims import I64, Mask
+from hedgerow.format.claims import I64, Mask, grouped
 
 WORK_BYTES = 1 << 13
-"""Ruling on a cell takes about as long as other work on this many bytes."""
+"""Ruling on a cell that is like no other takes about as long as other work on this many bytes."""
+_REFUSALS: tuple[Refusal, ...] = get_args(Refusal)
+_FACTS = 7
+
+
+class Step(NamedTuple):
+    """A cell is what its steps make, in turn, of the empty one."""
+
+    at: I64
+    """The cells that take it, in order."""
+    inputs: Sequence[Input]
+    apply: Callable[..., Cell]
+    """It is given the cell so far, a `Namer`, and that cell's inputs."""
 
 
 class Rulings(NamedTuple):
-    cells: list[Cell]
-    """A refused one stays ours."""
+    encoded: list[bytes]
+    """The resulting cells. A refused one stays ours."""
     refusals: dict[Refusal, I64]
     keeps_ours: Mask
     takes_theirs: Mask
@@ -29,34 +45,70 @@ class Rulings(NamedTuple):
     is_ours: Mask
     """Whether the result is just our cell, so that nothing need be stored."""
     is_theirs: Mask
+    has_their_puts: Mask
+    """Whether our cell had them all before."""
 
 
 def are_equal(ones: pa.Array, others: pa.Array) -> Mask:
     """For the names of contents. Null is none."""
-    return np.fromiter(map(merge_rules.are_equal, ones.tolist(), others.tolist()), bool, len(ones))
+    lengths = [pc.binary_length(side).fill_null(0).to_numpy() for side in (ones, others)]
+    found: Mask = pc.equal(ones, others).fill_null(False).to_numpy(zero_copy_only=False).copy()
+    found |= (lengths[0] | lengths[1]) == 0
+    at = np.flatnonzero((lengths[0] != lengths[1]) & (lengths[0] != 0) & (lengths[1] != 0))
+    found[at] = list(map(merge_rules.are_equal, ones.take(at).tolist(), others.take(at).tolist()))
+    return found
 
 
-def rule(ours: Sequence[Cell], theirs: Sequence[Cell], policies: Sequence[Policy]) -> Rulings:
-    now, cells, facts = Occasion(NOW, os.urandom(NAME_BYTES)), [], []
-    refusals: dict[Refusal, list[int]] = {}
-    for at, (mine, other, policy) in enumerate(zip(ours, theirs, policies, strict=True)):
-        cell = merge_rules.rule(mine, other, policy, now)
-        offered = other.content
-        if isinstance(cell, str):
-            refusals.setdefault(cell, []).append(at)
-            cell, offered = mine, None
-        content = cell.content
-        keeps_ours = content is not None and merge_rules.are_equal(content, mine.content)
-        cells.append(cell)
-        facts.append(
-            (
-                keeps_ours,
-                content is not None and not keeps_ours,
-                offered is not None and (content is None or bool(cell.keeping_out(offered))),
-                merge_rules.supersedes(mine, other, cell),
-                cell == mine,
-                cell == other,
-            )
-        )
-    masks = np.array(facts, bool).reshape(-1, 6).T
-    return Rulings(cells, {why: np.array(at) for why, at in refusals.items()}, *masks)
+def rule(
+    ours: Sequence[Step], theirs: Sequence[Step], policy: Policy, is_merged: Mask, is_linked: bool = False
+) -> Rulings:
+    """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
+    kinds = is_merged.astype(np.int64)
+    for step in *ours, *theirs:  # Cells are of one kind if they take the same steps.
+        kinds[step.at] = np.unique(kinds[step.at], return_inverse=True)[1] + kinds.max() + 1
+    outcomes, encoded = np.zeros(len(kinds), np.int64), np.empty(len(kinds), object)
+    salt = os.urandom(NAME_BYTES)
+    for _, group in grouped(kinds):
+        sides = [[_part(step, group) for step in side if _has(step, group[0])] for side in (ours, theirs)]
+        work = partial(_rule_one, sides, "merge" if is_merged[group[0]] else policy, salt, is_linked)
+        inputs = [each for side in sides for step in side for each in step.inputs]
+        outcomes[group], encoded[group] = shapes.run(work, inputs, len(group))
+    refusals = {_REFUSALS[why - 1]: at for why, at in grouped(outcomes >> _FACTS) if why}
+    refusals = dict(sorted(refusals.items(), key=lambda item: item[1][0]))
+    return Rulings(encoded.tolist(), refusals, *(outcomes >> bit & 1 != 0 for bit in range(_FACTS)))
+
+
+def _has(step: Step, cell: int) -> bool:
+    return bool(step.at.searchsorted(cell, "right") > step.at.searchsorted(cell))
+
+
+def _part(step: Step, cells: I64) -> Step:
+    which = step.at.searchsorted(cells)
+    return Step(cells, [each.take(which) for each in step.inputs], step.apply)
+
+
+def _rule_one(
+    sides: list[list[Step]], policy: Policy, salt: bytes, is_linked: bool, inputs: Sequence[Any], name: Namer
+) -> tuple[int, bytes]:
+    values, built = iter(inputs), []
+    for steps in sides:
+        so_far = EMPTY
+        for step in steps:
+            so_far = step.apply(so_far, name, *islice(values, len(step.inputs)))
+        built.append(so_far)
+    mine, other = built
+    cell, offered, why = merge_rules.rule(mine, other, policy, Occasion(NOW, salt, name)), other.content, 0
+    if isinstance(cell, str):
+        cell, offered, why = mine, None, _REFUSALS.index(cell) + 1
+    content = cell.content
+    keeps_ours = content is not None and merge_rules.are_equal(content, mine.content)
+    outcome = (
+        keeps_ours
+        | (content is not None and not keeps_ours) << 1
+        | (offered is not None and (content is None or bool(cell.keeping_out(offered)))) << 2
+        | merge_rules.supersedes(mine, other, cell) << 3
+        | (cell == mine) << 4
+        | (cell == other) << 5
+        | (other.puts.items() <= mine.puts.items()) << 6
+    )
+    return why << _FACTS | outcome, stored_cells.encode(cell, mine if is_linked else EMPTY)

@@ -1,14 +1,22 @@
 """A cell as bytes, and what the sets of names of formats 1 and 2 mean as a cell."""
 
+from typing import NamedTuple
+
 import msgspec
+import numpy as np
+import numpy.typing as npt
 
 from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Put, Removal
+from hedgerow.format.claims import I64
 
 NOW = -1
 """The time of what a segment brings about itself. Its place in the log is not known until it is stored."""
 _REMOVED_BYTES = 10
 """Format 2 began a removal's name with this much of the name of its content."""
 
+_BINARY, _NUMBERS = 0xC4, (0xCC, 0xCD, 0xCE, 0xCF)
+_WIDTHS = {_BINARY: 1, 0xDC: 2, 0xDD: 4, **dict(zip(_NUMBERS, (1, 2, 4, 8), strict=True))}
+"""How many bytes of a length or a number follow each of MessagePack's marks."""
 _DECODER = msgspec.msgpack.Decoder(
     tuple[list[tuple[bytes, bytes, int, tuple[bytes, ...]]], list[tuple[bytes, bytes, int]], list[bytes]]
 )
@@ -34,10 +42,41 @@ def decode(encoded: bytes, number: int, base: Cell = EMPTY) -> Cell:
     stored_puts, stored_removals, past = _DECODER.decode(encoded)
     puts, removals = dict(base.puts), dict(base.removals)
     for name, content, time, restores in stored_puts:
-        puts[name] = Put(content or name, number if time == NOW else time, restores)
+        puts[name] = Put(content or name, number if time == NOW else time, tuple(sorted(restores)))
     for name, content, time in stored_removals:
         removals[name] = Removal(content, number if time == NOW else time)
     return Cell(puts, removals, base.past.union(past))
+
+
+class Field(NamedTuple):
+    """A name in an encoded cell, or a time with the byte that gives its width."""
+
+    start: int
+    stop: int
+    value: bytes | int
+
+
+def fields(encoded: bytes) -> list[Field]:
+    """All but empty names, and the times 0 and `NOW`. MessagePack has no other values in a cell but arrays."""
+    found, at = [], 0
+    while at < len(encoded):
+        mark, start = encoded[at], at
+        at += 1 + _WIDTHS.get(mark, 0)
+        if mark == _BINARY and (length := encoded[start + 1]):
+            found.append(Field(at, at + length, encoded[at : at + length]))
+            at += length
+        elif mark in _NUMBERS:
+            found.append(Field(start, at, int.from_bytes(encoded[start + 1 : at], "big")))
+        elif 0 < mark < 0x80:
+            found.append(Field(start, at, mark))
+    return found
+
+
+def wide_times(times: I64) -> npt.NDArray[np.uint8]:
+    """A row of bytes for each, all of one width."""
+    mark = _NUMBERS[2 + bool(times.max() >> 32)]
+    digits = times.astype(f">u{_WIDTHS[mark]}").view(np.uint8).reshape(len(times), -1)
+    return np.hstack([np.full((len(times), 1), mark, np.uint8), digits])
 
 
 def from_names(

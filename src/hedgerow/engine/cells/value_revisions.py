@@ -16,18 +16,20 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.engine.cells import merge_rules, stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Occasion, Policy
-from hedgerow.engine.cells.rulings import WORK_BYTES
+from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, Occasion, Policy
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask
 from hedgerow.format.segment import CELL, Segment
-from hedgerow.util.tasks import offload
 
 LINK, _NAMES, _REMOVALS, _PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
 """These and `CELL` follow a key's name in those of its other columns. Formats 1 and 2 wrote the last three."""
 _AFTER_REMOVALS, _BY_ATTACH, _OF_FIRST = 1 << 60, 1 << 61, 1 << 62
 """Added to a link's address: the revision there is not plain; the write is a plain attach; it copies a first one."""
+_OLD, _COPY, _ATTACH, _OTHER = range(4)
+"""How a revision came from the one that it links to: in format 1 or 2, as a copy, or by a write."""
 
 
 class Revisions(NamedTuple):
@@ -114,29 +116,29 @@ def _revisions(
     return found
 
 
-async def cells(segments: Segments, key: str, *sides: Revisions) -> list[list[Cell]]:
-    """Each side's cells, for the same rows."""
-    found = []
-    for side in sides:
-        followed = await _follow(segments, key, side.origins() * ~side.is_first)
-        found.append(await offload(len(followed) * WORK_BYTES, _with_firsts, side, followed))
+async def steps(segments: Segments, key: str, *sides: Revisions) -> list[list[Step]]:
+    """Those that make each side's cells, for the same rows."""
+    found = [await _follow(segments, key, side.origins() * ~side.is_first) for side in sides]
+    for side, own in zip(sides, found, strict=True):
+        if len(at := np.flatnonzero(side.is_first & side.present)):
+            firsts = side.take(at)
+            contents, times = values.content_names(firsts.values), pa.array(firsts.origins() >> POSITION_BITS)
+            own.append(Step(at, [Input("name", contents), Input("time", times)], _first))
     for side, type in product(sides, {side.values.type for side in sides}):
         if (former := values.former_names(side.values, type)) is not None:
-            for each in found:
-                each[:] = map(_renamed, each, former.to_pylist(), values.value_names(side.values).to_pylist())
+            names = [
+                Input("name", each.cast(pa.binary())) for each in (former, values.value_names(side.values))
+            ]
+            for own in found:
+                own.append(Step(np.arange(len(former)), names, _renamed))
     return found
 
 
-def _with_firsts(side: Revisions, found: list[Cell]) -> list[Cell]:
-    if len(at := np.flatnonzero(side.is_first & side.present)):
-        firsts = side.take(at)
-        contents, times = values.content_names(firsts.values), firsts.origins() >> POSITION_BITS
-        for index, content, time in zip(at.tolist(), contents.to_pylist(), times.tolist(), strict=True):
-            found[index] = Cell.first(content, time)
-    return found
+def _first(_: Cell, __: Namer, content: bytes, time: int) -> Cell:
+    return Cell.first(content, time)
 
 
-def _renamed(cell: Cell, former: bytes, name: bytes) -> Cell:
+def _renamed(cell: Cell, _: Namer, former: bytes, name: bytes) -> Cell:
     """What was superseded under the name that format 1 gave it, is superseded under today's."""
     return Cell(cell.puts, cell.removals, cell.past | {name}) if former in cell.past else cell
 
@@ -151,56 +153,58 @@ async def names_at(segments: Segments, key: str, stored: I64) -> pa.Array:
     return layouts.scattered(parts, len(stored))
 
 
-class _Step(NamedTuple):
-    """One link of the chains of some cells."""
-
-    at: I64
-    numbers: I64
-    links: I64
-    contents: pa.Array
-    columns: list[pa.Array]
-    segments: dict[int, tuple[int, bytes]]
-    """The format of each, and the end of its object's name."""
-
-
-async def _follow(segments: Segments, key: str, stored: I64) -> list[Cell]:
-    """Follow the links back to their start, and build the cells from there."""
+async def _follow(segments: Segments, key: str, stored: I64) -> list[Step]:
+    """Follow the links back to their start. Each is a step from there."""
     types = {key + LINK: pa.int64()} | {key + end: pa.binary() for end in (CELL, _NAMES, _REMOVALS, _PAST)}
-    found, steps, at = [EMPTY] * len(stored), [], np.arange(len(stored))
+    found, at = list[Step](), np.arange(len(stored))
     while stored.any():
         at, stored = at[stored != 0], stored[stored != 0]
-        link, *columns = (await segments.take(stored, types)).values()
+        link, encoded, *legacy = (await segments.take(stored, types)).values()
         links, numbers = link.fill_null(0).to_numpy(), stored >> POSITION_BITS
-        is_named = (links >= 0) & columns[0].is_null().to_numpy(zero_copy_only=False)
-        entries = await segments.entries(distinct(numbers).tolist())
-        described = {
-            number: (header.version, bytes.fromhex(entry.object)[-NAME_BYTES:])
-            for (number, entry), header in zip(
-                entries.items(), await segments.headers(entries.values()), strict=True
-            )
-        }
-        contents = await names_at(segments, key, stored * is_named)
-        steps.append(_Step(at, numbers, links, contents, columns, described))
+        is_named = (links >= 0) & encoded.is_null().to_numpy(zero_copy_only=False)
+        met, which = np.unique(numbers, return_inverse=True)
+        entries = [entry for _, entry in sorted((await segments.entries(met.tolist())).items())]
+        is_old = np.array([header.version < 3 for header in await segments.headers(entries)])[which]
+        salts = pa.array([bytes.fromhex(entry.object)[-NAME_BYTES:] for entry in entries]).take(which)
+        how = np.select(
+            [(links > 0) & is_old, links < 0, links & _BY_ATTACH != 0], [_OLD, _COPY, _ATTACH], _OTHER
+        )
+        inputs = [
+            Input("label", pa.array(how)),
+            Input("time", pa.array(numbers)),
+            Input("name", salts),
+            Input("name", await names_at(segments, key, stored * is_named)),
+            Input("cell", encoded),
+            *(Input("legacy", column) for column in legacy),
+        ]
+        found.append(Step(at, inputs, _linking))
         stored = _linked(links)
-    for step in reversed(steps):
-        await offload(len(step.at) * WORK_BYTES, _apply, step, found)
-    return found
+    return found[::-1]
 
 
-def _apply(step: _Step, found: list[Cell]) -> None:
-    fields = [each.tolist() for each in (step.at, step.numbers, step.links, step.contents, *step.columns)]
-    for at, number, link, content, encoded, names, removals, past in zip(*fields, strict=True):
-        version, salt = step.segments[number]
-        if encoded:
-            found[at] = stored_cells.decode(encoded, number, found[at])
-        elif names is not None or (link > 0 and version < 3):
-            names = salt if names is None else names
-            found[at] = stored_cells.from_names(content, names, removals, past, number, found[at])
-        elif link >= 0:
-            policy: Policy = "attach" if link & _BY_ATTACH else "replace" if content else "undo"
-            cell = merge_rules.write(found[at], content, policy, Occasion(number, salt))
-            assert isinstance(cell, Cell)
-            found[at] = cell
+def _linking(
+    base: Cell,
+    name: Namer,
+    how: int,
+    number: int,
+    salt: bytes,
+    content: bytes | None,
+    encoded: bytes | None,
+    *legacy: bytes | None,
+) -> Cell:
+    names, removals, past = legacy
+    if encoded:
+        return stored_cells.decode(encoded, number, base)
+    if names is not None or how == _OLD:
+        return stored_cells.from_names(
+            content, salt if names is None else names, removals, past, number, base
+        )
+    if how == _COPY:
+        return base
+    policy: Policy = "attach" if how == _ATTACH else "replace" if content else "undo"
+    cell = merge_rules.write(base, content, policy, Occasion(number, salt, name))
+    assert isinstance(cell, Cell)
+    return cell
 
 
 def _linked(links: I64) -> I64:

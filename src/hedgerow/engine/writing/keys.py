@@ -5,6 +5,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from itertools import compress
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -12,7 +13,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import reruns, rulings, stored_cells, value_revisions
+from hedgerow.engine.cells import reruns, rulings, value_revisions
 from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
@@ -258,10 +259,9 @@ class _Join:
 
     async def _rule(self, at: I64) -> None:
         sides = self.ours.take(at), self.theirs.take(at)
-        ours, theirs = await value_revisions.cells(self.draft.engine.segments, self.key, *sides)
-        ruled = await offload(
-            len(at) * rulings.WORK_BYTES, rulings.rule, ours, theirs, [self.policy] * len(at)
-        )
+        ours, theirs = await value_revisions.steps(self.draft.engine.segments, self.key, *sides)
+        args = ours, theirs, self.policy, np.zeros(len(at), bool), True
+        ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
         for why, refused in ruled.refusals.items():
             self._refuse(at[refused], why)
         self.equal[at] &= ruled.keeps_ours
@@ -273,8 +273,8 @@ class _Join:
         self.links[at[is_changed]] = np.where(is_theirs, sides[1].links_of_copies(), sides[0].stored)[
             is_changed
         ]
-        for index in np.flatnonzero(is_changed & ~is_theirs).tolist():
-            self.encoded[int(at[index])] = stored_cells.encode(ruled.cells[index], ours[index])
+        is_new = is_changed & ~is_theirs
+        self.encoded.update(zip(at[is_new].tolist(), compress(ruled.encoded, is_new.tolist()), strict=True))
 
     def _refuse(self, at: I64, why: Refusal) -> None:
         draft, ours, theirs = self.draft, self.ours, self.theirs

@@ -12,7 +12,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.engine.cells import lookup, reruns, row_revisions, rulings
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import MERGES, Cell, Policy, Refusal
+from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
 from hedgerow.engine.cells.rulings import Rulings
 from hedgerow.engine.data import layouts
@@ -184,10 +184,9 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     if offer.table is None:
         there = await row_revisions.read(segments, offer.stored)
     else:
-        contents, payloads = (each.to_pylist() for each in row_revisions.name_rows(arrays(offer.table)))
-        there = RowRevisions([Cell.first(content, 0) for content in contents], payloads, [])
-    work_bytes = len(known) * rulings.WORK_BYTES
-    ruled = await offload(work_bytes, rulings.rule, here.cells, there.cells, _policies(policy, here, there))
+        there = row_revisions.offered(arrays(offer.table))
+    sides = here.steps, there.steps, policy, _are_merged(policy, here, there)
+    ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *sides)
     is_refused = np.zeros(len(known), bool)
     for why, at in ruled.refusals.items():
         is_refused[at] = True
@@ -206,24 +205,25 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     if policy in MERGES and ruled.suppressed.any():
         # The target's own row, come back with another branch, was not kept out by this merge.
         is_news = ~ruled.is_ours | (await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0)
-        for i in np.flatnonzero(ruled.suppressed & ~is_news).tolist():  # A revert may have put it again.
-            is_news[i] = not there.cells[i].puts.items() <= here.cells[i].puts.items()
+        is_news |= ~ruled.has_their_puts  # A revert may have put it again.
         draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed & is_news))
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
 
 
-def _policies(policy: Policy, here: RowRevisions, there: RowRevisions) -> list[Policy]:
+def _are_merged(policy: Policy, here: RowRevisions, there: RowRevisions) -> Mask:
     """`prefer` does not speak for a row that never had a payload, against one that has."""
     if policy not in ("into", "source"):
-        return [policy] * len(here.cells)
+        return np.zeros(len(here.payloads), bool)
     preferred, other = (here, there) if policy == "into" else (there, here)
-    return [
-        "merge"
-        if cell.standing and anchors.keys() == {NO_PAYLOAD} and payload not in (None, NO_PAYLOAD)
-        else policy
-        for cell, anchors, payload in zip(preferred.cells, preferred.anchors, other.payloads, strict=True)
-    ]
+    return np.array(
+        [
+            own is not None and anchors.keys() == {NO_PAYLOAD} and payload not in (None, NO_PAYLOAD)
+            for own, anchors, payload in zip(
+                preferred.payloads, preferred.anchors, other.payloads, strict=True
+            )
+        ]
+    )
 
 
 def _refuse_whole(draft: Draft, why: Refusal, rows: I64, ours: Found, theirs: Found) -> None:
@@ -292,7 +292,7 @@ async def _revise(draft: Draft, claims: Claims, ours: I64, theirs: I64, decision
         draft.lost.update(
             dict.fromkeys(await draft.engine.segments.row_columns(segment), len(groups[number]))
         )
-    columns = row_revisions.columns(ruling.cells, anchors, changed)
+    columns = row_revisions.columns(ruling.encoded, anchors, changed)
     await draft.keep(await draft.stage(ROW_PRODUCER, columns, columns, claims.take(changed)))
 
 
