@@ -1,7 +1,7 @@
 """The ceiling of the journal's leader: the calls that a cycle makes to it, with none of the cycle's other work.
 
-Three local nodes, with TLS, run only their journals, queues and object stores. Each worker repeats a read, three
-commits, an append to the log and a real merge into one trunk. The segments are made up, and nothing is collected.
+Three local nodes, with TLS, run all but their fronts. Each worker repeats a read, three commits, an append to the
+log and a real merge into one trunk. The segments are made up and claim nothing. The collector runs.
 
     python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
 """
@@ -21,12 +21,16 @@ from pathlib import Path
 
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 import hedgerow
+from hedgerow.api.outcomes import RefOutcome
 from hedgerow.cluster import journal, local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.homes import ClusterHomes
 from hedgerow.cluster.settings import config, setup
+from hedgerow.collect.keys import TURN
+from hedgerow.collect.routine import Turn
 from hedgerow.engine import identity
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.data.segment_log import Fence
@@ -34,35 +38,37 @@ from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.format import records, states
 from hedgerow.format.change import Change, Counts, Plan, Premises
+from hedgerow.format.records import Epoch, OpRecord, decode, encode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.refs import REIGN
 
 NODE = """
 import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
-run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: ["blobs", "home"])
+roles = lambda node: ["blobs", "home", "keeper", *["index"] * node.index]
+run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=roles)
 """
 SEGMENT = Segment(
     "0" * 40, 100, None, ("id", "payload"), 9000, bytes(256), 9900, 300, 2**60, bytes(16), bytes(16)
 )
-OP_RECORD, REF, PACK = bytes(150), bytes(130), bytes(700)
+PACK = bytes(700)
 
 
 async def cycle(refs, homes):
     name = os.urandom(8).hex()
     branch, trunk, op = records.REF + name, records.REF + "main", records.OP + name
     epoch, entry, *_ = await refs.get(records.EPOCH, trunk, branch, op, REIGN, records.HEAD_PACK + "main")
-    fence = Fence(1, epoch.revision)
+    fence, ref = Fence(decode(epoch.value, type=Epoch).number, epoch.revision), records.ref_in(entry)
+    outcome = RefOutcome("branch", name, ref.head)
 
-    async def swap(step, revision, changes):
-        return await refs.commit(
-            {branch: revision, op + step: 0, **fence.guard()}, {op + step: OP_RECORD, **changes}
-        )
+    async def swap(step, revision, changes, *segments):
+        changes[op + step] = encode(OpRecord(bytes(16), outcome, segments))
+        return await refs.commit({branch: revision, op + step: 0, **fence.guard()}, changes)
 
-    revision = await swap("/branch", 0, {branch: REF})
-    number = await homes.append(SEGMENT, fence)
-    revision = await swap("/write", revision, {branch: REF, records.PACK + name: PACK})
-    ref, change = records.ref_in(entry), Change({number: states.LIVE | states.SEEN | 100}, {"payload": 100})
+    revision = await swap("/branch", 0, {branch: entry.value})
+    number = await homes.append(replace(SEGMENT, object=f"{fence.epoch:08x}{name:0>40}"), fence)
+    revision = await swap("/write", revision, {branch: entry.value, records.PACK + name: PACK}, number)
+    change = Change({number: states.LIVE | states.SEEN | 100}, {"payload": 100})
     plan = Plan(change, Premises({number: 0}), Counts(100))
     proposal = Proposal(
         "main", ref, entry.revision, fence, name + "/merge", bytes(16), "worker", "", datetime.now(UTC),
@@ -73,6 +79,20 @@ async def cycle(refs, homes):
         raise SystemExit("WRONG ANSWER: a cycle was refused")
 
 
+async def watch(file, end):
+    """The members' keys, and the longest hold of their loops, every five seconds."""
+    cluster = config.load(file)
+    peers = Peers(cluster, cluster.nodes[0])
+    keys, held = [], 0.0
+    while (left := end - time.monotonic()) > 0:
+        await asyncio.sleep(min(left, 5))
+        statuses = [await journal.ask_status(peers, node) for node in cluster.nodes]
+        keys.append(max(status.keys for status in statuses) // 1000)
+        held = max(status.held_seconds for status in statuses)
+    await peers.close()
+    return f"thousands of keys, every 5 s: {keys}; the longest hold {held * 1e3:.0f} ms"
+
+
 async def work(file, number, workers, begin, end):
     """The seconds that each cycle took, of those that ended between two times."""
     cluster = config.load(file)
@@ -80,6 +100,7 @@ async def work(file, number, workers, begin, end):
     refs = journal.JournalRefs(cluster, peers, me)
     await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
     bound = BoundRefs(refs, (await identity.read(refs)).record)
+    await refs.commit({}, {TURN: encode(Turn("", 0))})  # The collector that founded the store is long gone.
     homes, taken = ClusterHomes(refs, LocalHomes(bound, None)), []
 
     async def repeat():
@@ -124,7 +145,10 @@ def main():
     cores = max(options.processes // 3, 1)
     file.write_text("tls = true\n" + file.read_text().replace("cores = 1", f"cores = {cores}"))
     nodes = [
-        subprocess.Popen([sys.executable, "-c", NODE, file, node.name], stderr=subprocess.DEVNULL)
+        subprocess.Popen(
+            [sys.executable, "-c", NODE, file, node.name],
+            stderr=subprocess.DEVNULL,
+        )
         for node in config.load(file).nodes
     ]
     try:
@@ -140,7 +164,8 @@ def main():
             time.sleep(begin - time.monotonic())
             before = [sum(member.cpu_times()[:2]) for member in members]
             calls = [system_calls(member) for member in members]
-            time.sleep(options.seconds)
+            watched = asyncio.run(watch(file, begin + options.seconds))
+            memory = max(member.memory_info().rss for member in members[:3]) / 1e6
             calls = [system_calls(member) - then for member, then in zip(members, calls, strict=True)]
             used = [sum(member.cpu_times()[:2]) - then for member, then in zip(members, before, strict=True)]
             taken = [seconds for each in runs for seconds in each.result()]
@@ -158,6 +183,7 @@ def main():
         f"the queue {max(costs[3:6]):.0f}, all of etcd {sum(costs[6:]):.0f};",
         f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
     )
+    print(f"{watched}; the largest member ends with {memory:,.0f} MB")
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ LEAST_BYTES = 1 << 20
 """Fewer keys and bytes than these wait for a later round, so that a quiet store makes few segments."""
 _SEGMENT_BYTES = 16 << 20
 _MAX_STEPS = 64
-_LANES = 2
+_LANES = 4
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):

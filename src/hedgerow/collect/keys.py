@@ -30,7 +30,7 @@ PUBLISHED = "published/"
 LANES = 8
 """Calls that a full collection has under way at once. With one, each waits behind every writer, and it falls behind."""
 _FIRST_PAGE_KEYS = 32
-_PAGE_KEYS = 2000
+_PAGE_KEYS = 10_000
 _PAGE_BYTES = 2 << 20
 _REST_SECONDS = 0.005
 
