@@ -1,5 +1,7 @@
 # Repair, and when a node may say "absent"
 
+*Since then, [repair works in batches](repair-in-batches.md), and [five zones keep three copies](three-copies.md).*
+
 **Problem.** Repair must cost what changed, with millions of objects. And a node on an old disk must not deny an
 object that it once acknowledged.
 
