@@ -12,7 +12,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import RECORD, FeedWriter, Names, epochs_of, pack, slots_of, unpack
+from hedgerow.cluster.replicas.feed import (
+    RECORD,
+    FeedWriter,
+    Names,
+    distinct,
+    epochs_of,
+    pack,
+    slots_of,
+    unpack,
+)
 from hedgerow.storage import own_files
 from hedgerow.storage.object_logs.listing import LOG
 from hedgerow.storage.objects import EPOCH, NAME, epoch_prefix
@@ -98,7 +107,7 @@ class Catalog:
         lacking: list[str] = []
         if not len(offered):
             return lacking
-        offered = np.unique(offered)
+        offered = distinct(offered)
         for group in np.split(offered, np.flatnonzero(np.diff(epochs_of(offered))) + 1):
             epoch = int(epochs_of(group)[0])
             unknown = _without(group, self.names(epoch))

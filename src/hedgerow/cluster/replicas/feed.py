@@ -37,6 +37,12 @@ def unpack(names: Names) -> list[str]:
     return names.tobytes().hex(" ", RECORD.itemsize).split()
 
 
+def distinct(names: Names) -> Names:
+    """Sorted, and each once. Names mostly come in sorted runs, which `np.unique` does not profit from."""
+    names = np.sort(names, kind="stable")
+    return np.concatenate([names[:1], names[1:][names[1:] != names[:-1]]])
+
+
 def epochs_of(names: Names) -> NDArray[np.uint32]:
     return names.view(">u4")[:: RECORD.itemsize // 4]
 

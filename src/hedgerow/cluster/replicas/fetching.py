@@ -60,7 +60,7 @@ class Fetcher:
             answers = await self._reader.read_some_from(node, [(name, None) for name in names])
             pairs, names = list(zip(names, answers, strict=False)), names[len(answers) :]
             await asyncio.gather(
-                *(self._disk.objects.start_put(name, it) for name, it in pairs if it is not None)
+                *(self._disk.objects.start_put(name, it, is_new=True) for name, it in pairs if it is not None)
             )
             if failed := [name for name, data in pairs if data is None]:
                 await self._explain(node, failed)

@@ -8,7 +8,7 @@ import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import RECORD, Names, pack, slots_of
+from hedgerow.cluster.replicas.feed import RECORD, Names, distinct, pack, slots_of
 from hedgerow.cluster.replicas.fetching import Fetcher, FindLacking
 from hedgerow.cluster.replicas.messages import FEED, FeedRequest
 from hedgerow.cluster.replicas.placement import Placement
@@ -192,7 +192,9 @@ def _scarce(offers: list[tuple[Node, list[Names]]], enough_zones: int) -> list[t
         return []
     zones = {node.zone for node, _ in offered}
     in_zones = [
-        np.unique(np.concatenate([names for node, names in offered if node.zone == zone])) for zone in zones
+        distinct(np.concatenate([names for node, names in offered if node.zone == zone])) for zone in zones
     ]
-    distinct, counts = np.unique(np.concatenate(in_zones), return_counts=True)
-    return [(node, np.intersect1d(names, distinct[counts < enough_zones])) for node, names in offered]
+    ordered = np.sort(np.concatenate(in_zones), kind="stable")
+    counts = np.searchsorted(ordered, ordered, "right") - np.searchsorted(ordered, ordered)
+    scarce = ordered[counts < enough_zones]
+    return [(node, np.intersect1d(names, scarce)) for node, names in offered] if len(scarce) else []

@@ -65,10 +65,10 @@ class LoggedObjects(FolderObjects):
     async def put(self, name: str, data: Bytes) -> None:
         await self.start_put(name, data)
 
-    def start_put(self, name: str, data: Bytes) -> asyncio.Future[None]:
-        """`put`, for a caller who would otherwise need a task."""
+    def start_put(self, name: str, data: Bytes, *, is_new: bool = False) -> asyncio.Future[None]:
+        """`put`, for a caller who would otherwise need a task, and may have found that there is no copy yet."""
         data = memoryview(data).cast("B")
-        if super().holds(name) or len(data) > records.LARGEST_BYTES:
+        if len(data) > records.LARGEST_BYTES or (not is_new and super().holds(name)):
             return spawn(super().put(name, data))
         loop = asyncio.get_running_loop()
         stored = loop.create_future()
@@ -140,7 +140,10 @@ class LoggedObjects(FolderObjects):
         epoch, uses_reserve = kind = waiting[0].kind
         for put in waiting:
             (batch if len(batch) < RECORDS_A_WRITE and put.kind == kind else self._waiting).append(put)
-        parts = [part for put in batch for part in records.frame(epoch, hash_of(put.name), put.data)]
+        pairs = zip(batch, records.nonces(len(batch)), strict=True)
+        parts = [
+            part for put, nonce in pairs for part in records.frame(epoch, hash_of(put.name), put.data, nonce)
+        ]
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
 

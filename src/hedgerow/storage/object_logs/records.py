@@ -28,6 +28,7 @@ _FIELDS = struct.Struct("<8s20sI8s")
 """The magic, the object's hash and length, and random bytes. Their checksum, the seal, ends header and record."""
 HEADER_BYTES = _FIELDS.size + SEAL_BYTES
 _FRAME_BYTES = HEADER_BYTES + SEAL_BYTES
+_NONCE_BYTES = 8
 _SEARCH_BYTES = 64 << 10
 _BLOCK_BYTES = 4096
 _PUNCH_HOLE_KEEPING_SIZE = 3
@@ -62,10 +63,16 @@ class Position(NamedTuple):
     """Up to here, what looks like a record may be part of a torn record's object."""
 
 
-def frame(epoch: int, digest: bytes, data: Bytes) -> tuple[bytes, Bytes, bytes]:
-    fields = _FIELDS.pack(_MAGIC, digest, len(data), os.urandom(8))
+def frame(epoch: int, digest: bytes, data: Bytes, nonce: bytes = b"") -> tuple[bytes, Bytes, bytes]:
+    fields = _FIELDS.pack(_MAGIC, digest, len(data), nonce or os.urandom(_NONCE_BYTES))
     seal = xxh3_64_digest(fields, epoch)
     return fields + seal, data, seal
+
+
+def nonces(count: int) -> list[bytes]:
+    """For `frame`, with one system call."""
+    drawn = os.urandom(count * _NONCE_BYTES)
+    return [drawn[at : at + _NONCE_BYTES] for at in range(0, len(drawn), _NONCE_BYTES)]
 
 
 def glance(header: Bytes, offset: int) -> Record | None:
@@ -98,6 +105,7 @@ class LogFile:
         self.met_bad_sector = False
         self.status = os.fstat(descriptor)
         self.size = self.status.st_size
+        self._ahead: tuple[int, Bytes] = 0, b""
 
     def read(self, offset: int, length: int) -> Bytes:
         return self.read_from(self.descriptor, offset, min(length, self.size - offset))
@@ -143,7 +151,7 @@ class LogFile:
         while header:
             record = self._parse(header, at)
             if record and record.end <= self.size:
-                seam = bytes(self.read(record.end - SEAL_BYTES, _FRAME_BYTES))
+                seam = self._seam(record)
                 seal = seam[:SEAL_BYTES]
                 if seal == header[-SEAL_BYTES:] and (at >= doubt or self.is_intact(record)):
                     at, header = record.end, seam[SEAL_BYTES:]
@@ -169,6 +177,19 @@ class LogFile:
         for block in {start - start % _BLOCK_BYTES, end - end % _BLOCK_BYTES}:
             if self.read(block, _BLOCK_BYTES) == bytes(_BLOCK_BYTES):
                 self._punch(block, block + _BLOCK_BYTES)
+
+    def _seam(self, record: Record) -> bytes:
+        """Its seal and the next header. Among small records, one read from the page cache has many."""
+        at, (start, chunk) = record.end - SEAL_BYTES, self._ahead
+        if start <= at <= start + len(chunk) - _FRAME_BYTES:
+            return bytes(chunk[at - start : at - start + _FRAME_BYTES])
+        if record.length < _BLOCK_BYTES:
+            with suppress(OSError):
+                self._ahead = (
+                    at,
+                    read_without_waiting(self.descriptor, at, min(_SEARCH_BYTES, self.size - at)),
+                )
+        return bytes(self.read(at, _FRAME_BYTES))
 
     def _punch(self, start: int, end: int) -> None:
         if _fallocate(self.descriptor, _PUNCH_HOLE_KEEPING_SIZE, start, end - start):
