@@ -27,6 +27,7 @@ USUAL_OBJECT_BYTES = 2 << 20
 READS_A_CALL = 1024
 HEDGE_SECONDS_A_READ = 0.001
 CALLS_AT_ONCE = 8
+CACHED_READS_A_TURN = 32
 
 
 class Reader:
@@ -58,9 +59,16 @@ class Reader:
         nodes = self._nearest_first(self._placement.nodes)
         rank = {node: rank for rank, node in enumerate(self._peers.healthy_first(nodes, "blobs"))}
         shares: dict[Node, list[int]] = {}
-        for position, (name, _) in enumerate(wanted):
-            shares.setdefault(min(self._placement.owners(name), key=rank.__getitem__), []).append(position)
         found: dict[int, Bytes] = {}
+        for position, (name, span) in enumerate(wanted):
+            owners = self._placement.owners(name)
+            # Threads that make many short system calls spend most of their time handing the GIL round.
+            if self._me in owners and (data := self._disk.objects.get_cached(name, span)) is not None:
+                found[position] = data
+                if len(found) % CACHED_READS_A_TURN == 0:
+                    await asyncio.sleep(0)
+            else:
+                shares.setdefault(min(owners, key=rank.__getitem__), []).append(position)
 
         async def singly(positions: list[int]) -> list[Bytes]:
             return await map_limited(lambda at: self.get(*wanted[at]), positions, READS_AT_ONCE)
