@@ -68,11 +68,14 @@ async def addresses_at(version: Version, positions: I64) -> I64:
     addresses = np.empty(len(positions), np.int64)
     for at in np.flatnonzero(np.diff(bounds)).tolist():
         rows = await version.leaf(indexes[at]) & ROWS
-        firsts = np.cumsum(rows) - rows + (ends[at] - leaves[indexes[at]])
-        part = positions[bounds[at] : bounds[at + 1]]
-        shifts = (np.arange(len(rows)) + (indexes[at] << tree.LEAF_BITS) << POSITION_BITS) - firsts
-        counts = np.diff(part.searchsorted(firsts), append=len(part))
-        addresses[bounds[at] : bounds[at + 1]] = part + np.repeat(shifts, counts)
+        stops, before = np.cumsum(rows), ends[at] - leaves[indexes[at]]
+        part = positions[bounds[at] : bounds[at + 1]] - before
+        is_sparse = len(part) < len(rows)
+        places = stops.searchsorted(part, "right") if is_sparse else np.arange(len(rows))
+        shifts = (places + (indexes[at] << tree.LEAF_BITS) << POSITION_BITS) - stops[places] + rows[places]
+        if not is_sparse:
+            shifts = np.repeat(shifts, np.diff(part.searchsorted(stops), prepend=0))
+        addresses[bounds[at] : bounds[at + 1]] = part + shifts
     # So far, a position counts only the rows that the version holds of the segment.
     masked = np.flatnonzero(await version.states(addresses >> POSITION_BITS) & MASKED)
     for number, own in grouped(addresses[masked] >> POSITION_BITS):
