@@ -89,7 +89,7 @@ class Log:
         found, wanted = await self._without_blocks(numbers)
 
         async def fill(index: int) -> None:
-            block = await self._block(index, max(wanted[index]))
+            block = await self._block(index, wanted[index][-1])
             found.update((number, entry) for number in wanted[index] if (entry := block[number % BLOCK]))
 
         await map_limited(fill, wanted, 8)
@@ -101,8 +101,8 @@ class Log:
         found = {number: fact(entry) for number, entry in entries.items()}
 
         async def fill(index: int) -> None:
-            block = enumerate(await self._block(index, max(wanted[index])), index * BLOCK)
-            found.update((number, fact(entry)) for number, entry in block if entry)
+            block = enumerate(await self._block(index, wanted[index][-1]), index * BLOCK)
+            found.update({number: fact(entry) for number, entry in block if entry})
 
         await map_limited(fill, wanted, 8)
         return found
@@ -113,11 +113,14 @@ class Log:
         """The entries that are not worth reading a block for, and the other numbers by their blocks."""
         wanted: dict[int, list[int]] = {}
         found: dict[int, Segment] = {}
-        for number in numbers:
-            if own := self._own.get(number):
-                found[number] = own
-            else:
-                wanted.setdefault(number // BLOCK, []).append(number)
+        if len(ordered := sorted(numbers)) <= _OWN_ENTRIES:
+            found = {number: own for number in ordered if (own := self._own.get(number))}
+            ordered = [number for number in ordered if number not in found]
+        start = 0
+        while start < len(ordered):
+            index = ordered[start] // BLOCK
+            stop = bisect(ordered, (index + 1) * BLOCK - 1, start)
+            wanted[index], start = ordered[start:stop], stop
         few = {
             (index + 1) * BLOCK - 1: some
             for index, some in wanted.items()

@@ -16,7 +16,6 @@ import numpy as np
 
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.merge_rules import Policy
-from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.segments import Kind
 from hedgerow.engine.graph.grafting import graft
 from hedgerow.engine.graph.version import Difference, Version
@@ -69,7 +68,7 @@ class Bulk:
     async def take_rows(self, policy: Policy) -> Difference:
         """Returns the segments that must be planned one by one, whatever becomes of the rows."""
         draft, (numbers, ours, theirs) = self._draft, self._offered
-        self._kinds, self._sizes = await self._facts(numbers, self._engine.segments.sizes)
+        self._kinds, self._sizes = await self._facts(numbers, ours)
         is_contested = (ours | theirs) & (CONTESTED | MASKED) != 0
         # Format 1 did not list a segment's columns in the log.
         are_rows = self._are(self._kinds, lambda kind: kind.producer is None and bool(kind.keys))
@@ -107,13 +106,14 @@ class Bulk:
             self._count(self._kinds[at[is_plain]], self._sizes[at[is_plain]])
         return self._offered.take(at[~is_plain])
 
-    async def _facts(self, numbers: I64, *memos: Memo) -> I64:
-        """The kinds of these segments, and these other facts. Each step's entries are read once for all."""
-        memos = self._engine.segments.kinds, *memos
-        found = np.zeros((len(memos), len(numbers)), np.int64)
+    async def _facts(self, numbers: I64, states: I64) -> I64:
+        """These segments' kinds, and the sizes of those without rows. A step's entries are read once for both."""
+        segments, found = self._engine.segments, np.zeros((2, len(numbers)), np.int64)
         for start in range(0, len(numbers), _SEGMENTS_A_STEP):
             part = slice(start, start + _SEGMENTS_A_STEP)
-            found[:, part] = [await memo.get(numbers[part]) for memo in memos]
+            found[0, part] = await segments.kinds.get(numbers[part])
+            at = np.flatnonzero(states[part] & ROWS == 0) + start
+            found[1, at] = await segments.sizes.get(numbers[at])
         return found
 
     def _are(self, kinds: I64, test: Callable[[Kind], bool]) -> Mask:
@@ -131,8 +131,9 @@ class Bulk:
         """The offered rows in these segments whose ids have more to them, in order, with their claims."""
         source, target = self._source, self._draft.target
         searches = [(source, target, np.append(revisions, contested))]
-        if len(own := (await target.beyond(source)).live()) < len(contested):
-            own = own[~self._are((await self._facts(own))[0], _has_values)]
+        if len((beyond := await target.beyond(source)).live()) < len(contested):
+            own, states, _ = beyond.take(beyond.ours & LIVE != 0)
+            own = own[~self._are((await self._facts(own, states))[0], _has_values)]
             searches = [(source, target, revisions), (target, source, own)]
         found = [np.zeros((3, 0), np.int64)]
         for search in searches:
