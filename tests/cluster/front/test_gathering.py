@@ -96,3 +96,14 @@ def test_nobody_is_sent_on_for_the_sake_of_a_paused_front():
     node.run(20, 0.3)
     node.run(10, 0.3)
     assert node.dials == 0 and len(node.serving()) == 1
+
+
+@pytest.mark.parametrize("cores", [0.9, 1.4, 2.2])
+def test_stalls_elsewhere_move_few(cores):
+    node = Node(60)
+    node.run(40, cores)
+    dials = 0
+    for seconds, share in [(1, 0.2), (4, 1)] * 6:
+        node.run(seconds, share * cores)
+        dials += node.dials
+    assert dials <= 6 * 30

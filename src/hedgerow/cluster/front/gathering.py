@@ -13,9 +13,9 @@ from weakref import WeakSet
 
 from hedgerow.cluster.node.loads import Load, Loads
 
-FULL_CORES = 0.55
+FULL_CORES = 0.6
 """Fronts are filled to this."""
-OVERLOADED_CORES = 0.75
+OVERLOADED_CORES = 0.8
 LARGE_REQUEST_BYTES = 4 << 20
 LARGE_ANSWER_BYTES = 256 << 10
 _TICK_SECONDS = 0.25
@@ -23,6 +23,7 @@ _IDLE_TICK_SECONDS = 1.0
 _STALE_SECONDS = 1.5
 """A front that has shown no load for this long is paused or dead, and has no room."""
 _MEMORY_SECONDS = 3.0
+_PEAK_SECONDS = 10.0
 _LEAST_WRITES = 4.0
 """With fewer a second on the node, the handshakes would cost more than they save."""
 _SHED_SHARE = 1 / 6
@@ -32,7 +33,7 @@ _SHED_SHARE = 1 / 6
 class Gathering:
     def __init__(self, loads: Loads) -> None:
         self._loads = loads
-        self._load = Load(monotonic(), 0.0, 0.0)
+        self._load = Load(monotonic(), 0.0, 0.0, 0.0)
         self._cpu_seconds = process_time()
         self._is_spare = self._is_overloaded = False
         self._gathered: WeakSet[object] = WeakSet()
@@ -66,7 +67,8 @@ class Gathering:
         kept = math.exp(-seconds / _MEMORY_SECONDS)
         writes = kept * self._load.writes + (1 - kept) * self._writes / seconds
         cores = (self._load.cores + (cpu_seconds - self._cpu_seconds) / seconds) / 2
-        self._load, self._cpu_seconds = Load(now, cores, writes), cpu_seconds
+        peak_cores = max(cores, self._load.peak_cores * math.exp(-seconds / _PEAK_SECONDS))
+        self._load, self._cpu_seconds = Load(now, cores, peak_cores, writes), cpu_seconds
         self._served, self._writes, self._shed = set(), 0, 0
         self._loads.show(self._load)
 
@@ -75,11 +77,11 @@ class Gathering:
         order = sorted(live, key=lambda row: -loads[row].writes)
         place = order.index(self._loads.row)
         ahead, rest = [loads[row] for row in order[:place]], [loads[row] for row in order[place:]]
-        room = sum(max(FULL_CORES - load.cores, 0) for load in ahead)
+        room = sum(max(FULL_CORES - load.peak_cores, 0) for load in ahead)
         # A front may be busy with large requests, which stay. So writes are weighed at what they cost those ahead.
         writes_ahead, writes_left = sum(load.writes for load in ahead), sum(load.writes for load in rest)
         self._is_spare = (
             writes_ahead + writes_left >= _LEAST_WRITES
-            and sum(load.cores for load in ahead) * writes_left < room * writes_ahead
+            and sum(load.peak_cores for load in ahead) * writes_left < room * writes_ahead
         )
         self._is_overloaded = cores > OVERLOADED_CORES and min(loads[row].cores for row in live) < FULL_CORES

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from hedgerow.util.memory_files import mapped, memory_file
 
 _VARIABLE = "HEDGEROW_FRONT_ROW"
-_ROW = struct.Struct("ddd")
+_ROW = struct.Struct("dddd")
 
 
 class Load(NamedTuple):
@@ -15,6 +15,8 @@ class Load(NamedTuple):
     """In `time.monotonic` seconds."""
     cores: float
     """The CPU that the process has just used."""
+    peak_cores: float
+    """The most that it has used lately. A stall elsewhere makes every front look idle for a moment."""
     writes: float
     """Small writes a second, over the last several."""
 
