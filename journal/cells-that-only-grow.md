@@ -43,7 +43,7 @@ CPU seconds for 100,000 cells in a folder. The machine had a load of 40 to 60 on
 | Merge old work into, or attach over, values that were settled and then detached | 0.7, 1.0 | 7.3, 8.9 |
 
 The last three lines are the price. They go through the rules cell by cell, at 30 to 90 µs each, and a quarter of that is Python's collector.
-Rebuilding a cell also replays its links, in time that grows with the square of their number. Compiling `merge_rules.py` is the next thing to try.
+Rebuilding a cell also replays its links, in time that grows with the square of their number. [Ruling once for each shape](shapes-of-cells.md) has since won those lines back.
 
 ## Checks
 
