@@ -7,6 +7,7 @@ from world import simulate
 
 from hedgerow.api.access import Permit
 from hedgerow.api.outcomes import RefOutcome
+from hedgerow.collect import epochs
 from hedgerow.engine.operations.operation import Intent, perform
 from hedgerow.errors import OpIdReused, Unavailable
 from hedgerow.format import records
@@ -22,7 +23,7 @@ class Job:
         self.world = world
         self.began, self.spent = [], []
 
-    def submit(self, process, is_failover=False, request=b"request", fails=False):
+    def submit(self, process, is_failover=False, request=b"request", fails=False, hangs=None):
         async def work(attempt):
             self.began.append(began := self.world.loop.now)
             try:
@@ -31,7 +32,11 @@ class Job:
                 self.spent.append(self.world.loop.now - began)
             if fails:
                 raise Unavailable("it failed")
-            return await attempt.settle(DONE)
+            if hangs != "before":
+                await attempt.settle(DONE)
+            if hangs:
+                await asyncio.Event().wait()
+            return DONE
 
         intent = Intent(Permit("", None, "allowed"), "op", request, is_failover=is_failover)
         return asyncio.create_task(perform(process.engine, intent, [], work))
@@ -124,3 +129,30 @@ async def test_an_attempt_that_was_paused_keeps_its_work(world, job, one, other)
     assert await first == DONE
     assert world.loop.now < job.began[0] + WORK_SECONDS + 1
     assert await second == DONE
+
+
+@story
+async def test_an_attempt_that_landed_and_never_heard_so_answers_and_holds_up_no_collection(
+    world, job, one, other
+):
+    first = job.submit(one, hangs="after")
+    await asyncio.sleep(5)
+    everyone = asyncio.gather(first, job.submit(one), job.submit(other), job.submit(other, is_failover=True))
+    refs = other.engine.refs
+    fence = await epochs.open_next(refs)
+    assert not await epochs.close_before(refs, fence.epoch)
+    assert await asyncio.wait_for(everyone, WORK_SECONDS) == [DONE] * 4
+    assert await epochs.close_before(refs, fence.epoch)
+
+
+@story
+async def test_one_that_gave_way_as_it_landed_does_not_wait_for_a_holder_that_hangs(world, job, one, other):
+    first = job.submit(one, hangs="before")
+    await asyncio.sleep(5)
+    second = job.submit(other, is_failover=True)
+    await asyncio.sleep(5)
+    await other.engine.refs.commit(
+        {}, {records.OP + "op": records.encode(records.OpRecord(b"request", DONE))}
+    )
+    assert await asyncio.wait_for(second, 3) == DONE
+    assert await asyncio.wait_for(first, 5) == DONE

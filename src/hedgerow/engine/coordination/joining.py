@@ -5,6 +5,9 @@ This only saves work. Op records are guarded, so any number of attempts may run 
 Within a process, attempts take turns. Across processes, one that has become slow keeps a lease, under a
 key that is named for its op id. Another gives way only on seeing that lease renewed, so a dead process holds up
 nobody who is failing over from it. One that has held the lease never gives way, so two cannot starve each other.
+
+A renewal shows that a process lives, not that its work moves. So once the op id has an outcome, nobody waits for the
+lease any more, and a holder that is still at work starts again, which reads that outcome and ends its leases.
 """
 
 import asyncio
@@ -48,6 +51,7 @@ class Turns:
 class OpLease:
     def __init__(self, refs: Refs, op_id: str, is_failover: bool) -> None:
         self.key = f"{records.LEASE}{records.OP}{op_id}"
+        self._record_key = records.OP + op_id
         self._refs = refs
         self._may_wait = not is_failover
         self._epoch = 0
@@ -82,19 +86,34 @@ class OpLease:
 
     def contest(self) -> None:
         """The work has become slow. Beside it, take the lease, or find that another has."""
-        self._contest = self._contest or spawn(self._take_or_give_way())
+        self._contest = self._contest or spawn(self._contend())
 
-    async def _take_or_give_way(self) -> None:
+    async def _contend(self) -> None:
+        if await self._take_or_give_way():
+            while not await self._is_settled():
+                await asyncio.sleep(lease.SLOW_SECONDS)
+            await asyncio.sleep(
+                lease.SLOW_SECONDS
+            )  # If the outcome is the work's own, it is about to return.
+        self._interrupt.reschedule(0)
+
+    async def _is_settled(self) -> bool:
+        with suppress(Unavailable):
+            return (await self._refs.get(self._record_key))[0] is not None
+        return False
+
+    async def _take_or_give_way(self) -> bool:
+        """Whether it took the lease."""
         while True:
             with suppress(Unavailable):
                 (found,) = await self._refs.get(self.key)
                 if found and (after := await self._next(found)) != found:
                     if after:
-                        return self._interrupt.reschedule(0)
+                        return False
                     found = None
                 self._taking = spawn(self._take(found))
                 if await asyncio.shield(self._taking):
-                    return
+                    return True
             await asyncio.sleep(_WATCH_SECONDS)
 
     async def _take(self, found: Entry | None) -> Lease | None:
@@ -108,7 +127,7 @@ class OpLease:
 
     async def _follow(self, found: Entry | None) -> None:
         self._may_wait = False
-        while found and (after := await self._next(found)) != found:
+        while found and not await self._is_settled() and (after := await self._next(found)) != found:
             found = after
 
     async def _next(self, found: Entry) -> Entry | None:
@@ -117,6 +136,11 @@ class OpLease:
 
     async def _withdraw(self, contest: asyncio.Task[None]) -> None:
         abandon([contest])
-        if self._taking and (held := await self._taking):
-            await held.release()
-        self._contest = self._taking = None
+        taking, self._contest, self._taking = self._taking, None, None
+        if taking:
+            await asyncio.wait([spawn(_release(taking))], timeout=lease.SLOW_SECONDS)
+
+
+async def _release(taking: asyncio.Task[Lease | None]) -> None:
+    if held := await taking:
+        await held.release()

@@ -42,11 +42,15 @@ class Lease:
         await self.release()
 
     async def release(self) -> None:
+        """A key that stays behind only lapses, so no answer waits long for its delete."""
         if self._timer:
             self._timer.cancel()
         if self._writing:
-            await self._writing
-            await self._write(None)
+            await asyncio.wait([spawn(self._delete_after(self._writing))], timeout=SLOW_SECONDS)
+
+    async def _delete_after(self, writing: asyncio.Task[None]) -> None:
+        await writing
+        await self._write(None)
 
     def cover(self, epoch: int) -> None:
         """Note the epoch of an attempt. A retry in a later one takes the lease at once, so it cannot starve."""
