@@ -8,6 +8,7 @@ from hedgerow.format.claims import I64, U64
 
 MIN_BLOCKS = 1024
 _ROUNDS = 6
+_TABLE_NUMBERS = 1024
 _STRATA = 256
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)
 _MOST_STRATUM_BLOCK_ROWS = 64
@@ -65,13 +66,20 @@ def _mix(words: U64) -> U64:
 def permute(numbers: I64, count: int, keys: U64) -> I64:
     """Map numbers below `count` through a Feistel network, again and again until they are below it too."""
     bits = np.uint64(max((count.bit_length() + 1) // 2, 4))
-    mask = (np.uint64(1) << bits) - np.uint64(1)
+    domain = 1 << 2 * int(bits)
+    # Few numbers go round many times, and a table makes each round one step.
+    table = _feistel(np.arange(domain, dtype=np.uint64), bits, keys) if domain <= _TABLE_NUMBERS else None
     mapped = numbers.astype(np.uint64)
     todo = np.arange(len(mapped))
     while len(todo):
-        left, right = mapped[todo] >> bits, mapped[todo] & mask
-        for key in keys:
-            left, right = right, left ^ _mix(right + key) & mask
-        mapped[todo] = left << bits | right
+        mapped[todo] = _feistel(mapped[todo], bits, keys) if table is None else table[mapped[todo]]
         todo = todo[mapped[todo] >= count]
     return mapped.view(np.int64)
+
+
+def _feistel(numbers: U64, bits: np.uint64, keys: U64) -> U64:
+    mask = (np.uint64(1) << bits) - np.uint64(1)
+    left, right = numbers >> bits, numbers & mask
+    for key in keys:
+        left, right = right, left ^ _mix(right + key) & mask
+    return left << bits | right
