@@ -57,9 +57,11 @@ class Windows(NamedTuple):
     """Whether the copies of a clip, from a source that repeats within a window, go to different batches."""
 
     def rows(self, number: int) -> I64:
-        return self.stream.between(
-            self.seed, *(self.stream.length * at // self.total for at in (number, number + 1))
-        )
+        return self.stream.between(self.seed, *self.span(number))
+
+    def span(self, number: int) -> tuple[int, int]:
+        """Where a window starts and stops in the stream."""
+        return self.stream.length * number // self.total, self.stream.length * (number + 1) // self.total
 
     def seconds(self, found: pa.Table) -> tuple[Seconds, int | None]:
         """From the `columns_of` some clips, with the first of them that fits no batch."""

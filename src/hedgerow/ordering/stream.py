@@ -1,5 +1,6 @@
 """The rows of several sources, mixed into one stream."""
 
+from collections.abc import Iterator
 from itertools import accumulate
 
 import numpy as np
@@ -24,13 +25,16 @@ class Stream:
 
     def between(self, seed: int | None, start: int, stop: int) -> I64:
         """The rows of a stretch of the stream, ascending."""
-        found, left = [], self.length
+        return np.concatenate(list(self.by_source(seed, start, stop)))
+
+    def by_source(self, seed: int | None, start: int, stop: int) -> Iterator[I64]:
+        """The same, a source at a time."""
+        left = self.length
         for source, (count, share) in enumerate(zip(self._counts, self.shares, strict=True)):
             low, high = start * share // left, stop * share // left
             start, stop, left = start - low, stop - high, left - share
             own_seed = None if seed is None else seed + (source << 128)
-            found.append(np.sort(_cycled(count, own_seed, low, high)) + self._firsts[source])
-        return np.concatenate(found)
+            yield np.sort(_cycled(count, own_seed, low, high)) + self._firsts[source]
 
     def may_repeat_within(self, rows: int) -> bool:
         """Whether a stretch this long may hold a row twice. Rounding adds up to a row for each source."""

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from hedgerow.engine.coordination import turns
 from hedgerow.engine.coordination.answers import Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -41,8 +42,13 @@ class Spilling:
 
     async def _count(self, number: int, columns: list[list[str]]) -> int:
         engine, windows, parts = self._engine, self._windows, []
-        rows = windows.rows(number)
+        drawn = []
+        for each in windows.stream.by_source(windows.seed, *windows.span(number)):
+            drawn.append(each)
+            await turns.step()
+        rows = np.concatenate(drawn)
         for source, positions in windows.stream.divide(rows):
+            await turns.step()
             version = self._versions[source]
             found = await reads.at_positions(engine, version, positions, columns[source])
             seconds, unfit = windows.seconds(found)

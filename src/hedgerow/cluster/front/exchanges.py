@@ -17,6 +17,7 @@ import httptools
 from hedgerow.errors import Unavailable
 from hedgerow.service import wire
 from hedgerow.storage.objects import Bytes
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import spawn
 
 JOINED_BYTES = 64 << 10
@@ -97,6 +98,10 @@ class Exchange(asyncio.BufferedProtocol):
     def is_open(self) -> bool:
         return not (self._is_lost or self._transport.is_closing())
 
+    @property
+    def waits_for_client(self) -> bool:
+        return self._news is not None
+
     async def read(self) -> Bytes:
         if (size := self._unread_bytes) > len(self._held):
             await self.fill(body := wire.allocate(size))
@@ -170,6 +175,8 @@ class Exchange(asyncio.BufferedProtocol):
                 self.moved_bytes += len(pieces[0])
                 self._transport.write(pieces.popleft())
                 queued = None
+                if pieces:
+                    await pace.give_way()
             elif not await self._wait(STALLED_ANSWER_SECONDS / 2) and self.is_open:
                 before, queued = queued, self._queued()
                 if queued == before:

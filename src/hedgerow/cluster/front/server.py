@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from http import HTTPStatus
@@ -41,10 +42,12 @@ from hedgerow.service import messages, wire
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
 from hedgerow.storage.objects import Bytes
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload, spawn
 
 _SMALL_BYTES = 16 << 10
 """A body up to this is read before its request is admitted."""
+_QUICK: set[RequestClass] = {"ref", "write", "lookup"}
 _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 """Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
 _LIFE_SECONDS = 0.25
@@ -210,7 +213,10 @@ class Front:
         http.stops_if_lost = request_class in _STOPPED and not is_operation
         await self._admit(http, visit, request_class, cost_bytes + request.answer_bytes)
         caller_waits.set(lambda: http.is_open)
-        answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
+        if request_class == "scan":
+            await pace.give_way()
+        with pace if request_class in _QUICK else nullcontext():
+            answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
         size = table.get_total_buffer_size() if table else 0
         return list(await offload(size // 8, wire.encode_parts, answer, table))
 

@@ -133,7 +133,9 @@ class Transfers:
             kept = Counter[Gate]()
             for http, moving in list(self._moving.items()):
                 before, moving.moved_bytes, gate = moving.moved_bytes, http.moved_bytes, moving.place.gate
-                if before is not None and http.moved_bytes - before < min(moving.size_bytes / 4, _FAST_BYTES):
+                if before is None or not http.waits_for_client:
+                    continue
+                if http.moved_bytes - before < min(moving.size_bytes / 4, _FAST_BYTES):
                     if kept[gate] + moving.place.held <= _KEPT_SHARE * gate.capacity_bytes:
                         kept[gate] += moving.place.held
                     else:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from time import monotonic
 
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import Cache
 
 TURN_SECONDS = 0.2
@@ -18,6 +19,13 @@ current: ContextVar["Turn"] = ContextVar("turn")
 
 class Unwanted(Exception):
     """All who asked for some work have gone."""
+
+
+async def step() -> None:
+    """Between the small steps of work that runs on the loop. It raises `Unwanted` once nobody waits for that."""
+    await pace.give_way()
+    if (turn := current.get()).is_over():
+        await turn.renew()
 
 
 class Turns:

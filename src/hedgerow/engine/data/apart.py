@@ -12,6 +12,7 @@ from hedgerow.format import payloads
 from hedgerow.format.segment import pages_span
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Local, Objects
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import map_eagerly, offload
 from hedgerow.values.layout import TOO_LARGE
 
@@ -57,7 +58,9 @@ async def _fill(objects: Objects, room: memoryview, wanted: list[_Wanted]) -> No
             return
 
     async def read(runs: Sequence[list[_Wanted]]) -> None:
+        await pace.give_way()
         found = await get_many(objects, [(run[0][4].hex(), pages_span(run)) for run in runs])
+        await pace.give_way()
         for run, data in zip(runs, found, strict=True):
             view = memoryview(data)
             for start, stop, _, at, _ in run:

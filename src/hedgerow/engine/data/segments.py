@@ -23,6 +23,7 @@ from hedgerow.format.payloads import APART
 from hedgerow.format.segment import PAGE_BYTES, Header, Segment, decode_type, encode_type
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.objects import Bytes, Objects
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import Cache, abandon, map_eagerly, offload
 
 T = TypeVar("T")
@@ -167,7 +168,7 @@ class Segments:
         bounds = np.cumsum([0, *(sum(len(visit.starts) for visit in slab) for slab in slabs)]).tolist()
 
         async def condense(at: int) -> dict[str, values.Page]:
-            await asyncio.sleep(0)  # Pages in this machine's memory are read without a pause.
+            await pace.give_way()  # Pages in this machine's memory are read without a pause.
             firsts, stored, lengths = (each[bounds[at] : bounds[at + 1]] for each in packed)
             start, stop = int(firsts[0]), int(firsts[-1] + lengths[-1])
             arrays = await self._assemble(
