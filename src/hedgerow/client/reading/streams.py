@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import chain
+from time import monotonic
 from typing import Any, TypeVar
 
 import pyarrow as pa
@@ -34,6 +35,8 @@ _JOINED_PIECES = 256
 """What a piece that stands for many tiny segments counts as."""
 _PREFETCH = 8
 _MOST_PREFETCH = 16
+_LEAST_PREFETCH = 2
+_AHEAD_SECONDS = 2.0
 _MOST_THREADS = 512
 _SHARE_ROWS = 100
 _SEARCH_ROWS = 1 << 20
@@ -53,16 +56,14 @@ class Source:
         """The rows from `start` to `stop`."""
         windows = _windows(self._pieces(start, stop, columns), WINDOW_ROWS, WINDOW_BYTES)
         requests = (messages.Read(self.commit, window, columns, self.session.is_remote) for window in windows)
-        for answer in prefetch(
-            self.session.exchange, requests, most=_MOST_PREFETCH if self.session.is_remote else 0
-        ):
+        for answer in self._stream(self.session.exchange, requests, _MOST_PREFETCH):
             yield from _restored(*answer).to_batches()
 
     def at(self, groups: Iterable[I64], columns: list[str]) -> Iterator[pa.RecordBatch]:
         """The rows at each group of positions. A group makes one batch, or more if it turns out large."""
         request = messages.Take(self.commit, columns, self.session.is_remote)
         asked = (pa.table({"position": positions}) for positions in groups)
-        for wanted, answer in prefetch(lambda each: (each, self.session.exchange(request, each)), asked):
+        for wanted, answer in self._stream(lambda each: (each, self.session.exchange(request, each)), asked):
             first = _restored(*answer)
             yield from first.to_batches()
             if len(first) < len(wanted):
@@ -99,6 +100,13 @@ class Source:
             if not (count := count - len(table)):
                 return
 
+    def _stream(self, fetch: Callable[[T], U], items: Iterable[T], most: int = 0) -> Iterator[U]:
+        """`prefetch`, for large answers."""
+        if not self.session.is_remote:
+            return prefetch(fetch, items)
+        depth = _depth(self.session.target)
+        return prefetch(partial(depth.timed, fetch), items, most=most, allowed=lambda: depth.answers)
+
     def _holders(self, producer: str, key: str, count: int) -> Iterable[Piece]:
         """Pieces that hold all the rows that lack a key. A guess at where they are is proved by their count."""
 
@@ -132,6 +140,25 @@ class Source:
                 start += piece[2] - piece[1]
 
 
+class Depth:
+    """How many large answers a stream may ask for ahead. On a slow link, more would only wait in the nodes."""
+
+    def __init__(self) -> None:
+        self.answers = _LEAST_PREFETCH
+
+    def timed(self, fetch: Callable[[T], U], item: T) -> U:
+        began = monotonic()
+        answer = fetch(item)
+        wanted = self.answers // 2 if monotonic() - began > _AHEAD_SECONDS else self.answers + 2
+        self.answers = min(max(wanted, _LEAST_PREFETCH), _MOST_PREFETCH)
+        return answer
+
+
+@cache
+def _depth(target: str) -> Depth:
+    return Depth()
+
+
 def _restored(sparse: list[messages.Sparse] | None, table: pa.Table) -> pa.Table:
     """It takes many short steps, so threads that did it at once would mostly pass the interpreter lock around."""
     return values.restore(sparse, table) if sparse else table
@@ -158,7 +185,11 @@ def _windows(pieces: Iterable[Piece], most_rows: int, most_bytes: int | None) ->
 
 
 def prefetch(
-    fetch: Callable[[T], U], items: Iterable[T], at_once: int = _PREFETCH, most: int = 0
+    fetch: Callable[[T], U],
+    items: Iterable[T],
+    at_once: int = _PREFETCH,
+    most: int = 0,
+    allowed: Callable[[], int] = lambda: _MOST_THREADS,
 ) -> Iterator[U]:
     """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
     ahead: deque[Future[U]] = deque()
@@ -168,7 +199,7 @@ def prefetch(
             ahead.append(_threads(os.getpid()).submit(fetch, item))
             if len(ahead) == at_once < most and answered and not ahead[0].done():
                 at_once += 1
-            elif len(ahead) >= at_once:
+            while len(ahead) >= min(at_once, allowed()):
                 answered = True
                 yield ahead.popleft().result()
         while ahead:
