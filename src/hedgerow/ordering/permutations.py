@@ -82,4 +82,5 @@ def _feistel(numbers: U64, bits: np.uint64, keys: U64) -> U64:
     left, right = numbers >> bits, numbers & mask
     for key in keys:
         left, right = right, left ^ _mix(right + key) & mask
-    return left << bits | right
+    mapped: U64 = left << bits | right
+    return mapped

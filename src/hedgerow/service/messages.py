@@ -13,6 +13,7 @@ MAX_DELETES = 500
 
 Piece: TypeAlias = tuple[int, int, int, int]
 """A segment's number, a start and a stop among its rows, and their size in bytes. See `reads.Piece`."""
+Pieces: TypeAlias = Annotated[list[Piece], msgspec.Meta(max_length=4096)]
 Sparse: TypeAlias = tuple[bytes, bytes, bytes]
 """As in `values.sparse`."""
 
@@ -285,7 +286,7 @@ class Read(Request[list[Sparse] | None], frozen=True):
     answer = list[Sparse] | None
     cost = Cost("scan", LISTS_BYTES)
     commit: str
-    pieces: list[Piece]
+    pieces: Pieces
     columns: list[str]
     thin: bool = False
     """Whether columns that are mostly null may come in the answer, rather than in its table."""
@@ -318,7 +319,7 @@ class MissingIn(Request[None], frozen=True):
     commit: str
     producer: str
     key: str
-    pieces: list[Piece]
+    pieces: Pieces
 
 
 class CountMissing(Request[int], frozen=True):
@@ -327,7 +328,7 @@ class CountMissing(Request[int], frozen=True):
     commit: str
     producer: str
     key: str
-    pieces: list[Piece]
+    pieces: Pieces
 
 
 class SampleMissing(Request[list[Piece]], frozen=True):
@@ -338,7 +339,7 @@ class SampleMissing(Request[list[Piece]], frozen=True):
     commit: str
     producer: str
     key: str
-    pieces: list[Piece]
+    pieces: Pieces
 
 
 class MissingAmong(Request[None], frozen=True):

@@ -20,6 +20,7 @@ from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import masks, tree
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.states import MASKED, ROWS
+from hedgerow.util.tasks import offload
 
 MAX_READ_ROWS = 1 << 21
 _PIECES_A_PAGE = 2048
@@ -264,7 +265,8 @@ async def _answer(
 
 
 async def _locate(engine: Engine, version: Version, ids: pa.Array) -> I64:
-    return await lookup.require_rows(engine, version, ids, claim_ids(engine.store.secret, ids))
+    claims = await offload(ids.nbytes * 4, claim_ids, engine.store.secret, ids)
+    return await lookup.require_rows(engine, version, ids, claims)
 
 
 async def ranges_of(version: Version, wanted: Sequence[Piece]) -> tuple[I64, I64]:

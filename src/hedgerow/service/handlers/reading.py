@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import TypeAlias
 
 import pyarrow as pa
@@ -23,6 +24,7 @@ from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.service.sizes import weigh
 from hedgerow.storage.objects import Absent
+from hedgerow.util.tasks import offload
 
 _Rows: TypeAlias = tuple[list[messages.Sparse] | None, pa.Table]
 
@@ -154,9 +156,11 @@ async def _expecting(engine: Engine, commit_ids: list[str]) -> AsyncIterator[Non
 
 
 async def column_of(data: pa.Table, name: str) -> pa.ChunkedArray:
-    await weigh(data)
+    size_bytes = await weigh(data)
+    if len(data) > reads.MAX_READ_ROWS:
+        raise InvalidInput(f"a read takes at most {reads.MAX_READ_ROWS:,} {name}s, not {len(data):,}")
     try:
-        data.validate(full=True)
+        await offload(size_bytes, partial(data.validate, full=True))
         return data[name]
     except (pa.ArrowException, KeyError) as error:
         raise InvalidInput(f"the {name}s cannot be read: {error}") from None
