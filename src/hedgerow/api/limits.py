@@ -6,6 +6,7 @@ from hedgerow.errors import InvalidInput
 
 MAX_WRITE_BYTES = 2**31 - 2**20
 MAX_WRITE_ROWS = 50_000_000
+MAX_READ_ROWS = 1 << 21
 MAX_ID_BYTES = 1024
 MAX_COLUMNS = 4096
 MAX_NAME_BYTES = 512

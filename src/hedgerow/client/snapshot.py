@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.client.reading import display, filters, scans
 from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
@@ -149,9 +150,10 @@ class Snapshot:
     def missing(self, producer: str, key: str, ids: Any = None) -> pa.RecordBatchReader:
         """The ids, of all rows or of those given, that have no revision of a key."""
         if ids is not None:
-            return self.session.fetch(
-                messages.MissingAmong(self.id, producer, key), id_table(ids)
-            ).to_reader()
+            request, asked = messages.MissingAmong(self.id, producer, key), id_table(ids)
+            step = limits.MAX_READ_ROWS
+            parts = (asked.slice(start, step) for start in range(0, max(len(asked), 1), step))
+            return pa.concat_tables(self.session.fetch(request, part) for part in parts).to_reader()
         if not (isinstance(producer, str) and isinstance(key, str)):
             raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
         batches = self._source.missing(producer, key, self.count() - self.count(key_column(producer, key)))

@@ -50,3 +50,14 @@ def test_every_gap_is_found_in_order(loaded, monkeypatch, gaps, is_guessed):
         == IDS.take(gaps).to_pylist()
     )
     assert (sum(searched) < ROWS // 4) == is_guessed
+
+
+def test_more_ids_than_one_request_takes_are_asked_in_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr("hedgerow.api.limits.MAX_READ_ROWS", 3)
+    store = hedgerow.connect(str(tmp_path / "store"))
+    branch = store.create_branch("main")
+    branch.import_rows({"id": list("abcdefgh")})
+    branch.attach("p", {"id": list("bg"), "k": [1, 2]})
+    assert store.snapshot("main").missing("p", "k", list("hgfedcb")).read_all()["id"].to_pylist() == list(
+        "hfedc"
+    )

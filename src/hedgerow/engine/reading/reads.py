@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
+from hedgerow.api.limits import MAX_READ_ROWS
 from hedgerow.engine.cells import index_audit, lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
@@ -22,7 +23,6 @@ from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.states import MASKED, ROWS
 from hedgerow.util.tasks import offload
 
-MAX_READ_ROWS = 1 << 21
 _PIECES_A_PAGE = 2048
 _WIDE_PAGE_BYTES = 4 << 30
 _PIECE_BYTES = 40 << 20

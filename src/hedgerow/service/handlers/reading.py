@@ -157,8 +157,8 @@ async def _expecting(engine: Engine, commit_ids: list[str]) -> AsyncIterator[Non
 
 async def column_of(data: pa.Table, name: str) -> pa.ChunkedArray:
     size_bytes = await weigh(data)
-    if len(data) > reads.MAX_READ_ROWS:
-        raise InvalidInput(f"a read takes at most {reads.MAX_READ_ROWS:,} {name}s, not {len(data):,}")
+    if len(data) > limits.MAX_READ_ROWS:
+        raise InvalidInput(f"a read takes at most {limits.MAX_READ_ROWS:,} {name}s, not {len(data):,}")
     try:
         await offload(size_bytes, partial(data.validate, full=True))
         return data[name]
