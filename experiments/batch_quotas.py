@@ -61,7 +61,7 @@ def deviation(rows, seconds):
 
 for names in [*([name] for name in SPREADS), ["sorted", "two corpora", "uniform"]]:
     mixture = Mixture([(Imagined(None, name), 1 + at) for at, name in enumerate(names)])
-    plan = ByDuration(mixture, 0, None, 600, "duration")
+    plan = ByDuration(mixture, 0, None, 600, "duration", parts_copies=False)
     quota, plan.quota, windows = plan.quota, 1, len(plan.may_spill)
     sample = [windows * at // 4 for at in range(4)]
     margin = 0.015 + 5 * max(deviation(*read(mixture, at, windows)) for at in sample)

@@ -116,7 +116,8 @@ class _Worker:
             persist(partial(self.session.store.delete_branch, name, force=True, op_id=f"{name}/discard"), 0)
 
     def _turns(self) -> Iterator[str]:
-        for turn in itertools.takewhile(lambda _: self._has_time(), itertools.count()):
+        """At least one, so that a short run checks every kind of answer."""
+        for turn in itertools.takewhile(lambda turn: not turn or self._has_time(), itertools.count()):
             yield f"{self.name}-{turn}"
 
     def _has_time(self) -> bool:
