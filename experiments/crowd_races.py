@@ -23,7 +23,7 @@ def crowd(workers, races):
             shared = [f"{min(n, other)}+{max(n, other)}" for other in range(workers)]
             ids = shared + [f"{n}-{i}" for i in range(10_000 - workers)]
             store.create_branch(f"job-{n}", source="main").import_rows({"id": ids})
-        racing = patch.object(Reservations, "claim", lambda *_: None) if races else nullcontext()
+        racing = patch.object(Reservations, "request", lambda *_: None) if races else nullcontext()
         began = time.perf_counter()
         counting = patch.object(Merge, "_plan", autospec=True, side_effect=Merge._plan)
         with racing, counting as plans, ThreadPoolExecutor(workers) as pool:
