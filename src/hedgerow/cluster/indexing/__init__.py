@@ -1,4 +1,4 @@
-"""The index in a cluster: a majority of zones each hold a copy, divided among its machines by slot."""
+"""The index in a cluster: at least a majority of zones each hold a copy, divided among its machines by slot."""
 
 from hedgerow.cluster.indexing.client import ClusterIndex
 from hedgerow.cluster.indexing.server import ShardServer
