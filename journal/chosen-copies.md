@@ -29,8 +29,8 @@ empty because it is slow. The writer keeps a copy unless it is 2% fuller or thre
 the index processes were each at a full core. In the first pair different machines led, and a branch, which stores no object, took 95 ms against 62.
 The choice did work: a machine that had lost a quarter of its CPU to its host wrote 46 MB/s, against 111 without it.
 
-Links that do bind were only simulated. With one of nine or of five machines slowed tenfold, paused or dead, the tests require 70% of the puts
-in the first 4 s, while the writers find out. With every write on one machine, the fullest disk ends within 1.25 times of the emptiest.
+Links that do bind were only simulated. On nine machines the choice raised 64 puts a second to 83. With one machine slowed tenfold, paused or dead, the others kept
+97% of that or more. On five they kept 87 to 95%, with or without the choice, since spares do the same job. With every write on one machine, the fullest disk ends within 1.25 times of the emptiest.
 That test failed at first: a writer that always kept its zone's copy never heard from the rest of its zone, and filled its disk while they stayed empty.
 A machine whose room is unknown now counts as empty.
 
