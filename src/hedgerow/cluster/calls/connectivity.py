@@ -4,11 +4,13 @@ import asyncio
 from contextlib import suppress
 from time import monotonic
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings.config import Node, majority
 from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import abandon, spawn
 
+ALIVE = Method[None, None]("journal", "alive")
 _FRESH_SECONDS = 0.25
 
 
@@ -33,7 +35,7 @@ class Reach:
 
     async def _ask_around(self) -> None:
         lacking = majority(self._members)
-        calls = [spawn(self._peers.call(member, "journal", "alive", b"")) for member in self._members]
+        calls = [spawn(ALIVE.call(self._peers, member, None)) for member in self._members]
         try:
             for call in asyncio.as_completed(calls):
                 with suppress(Unavailable):

@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec import msgpack
 
+from hedgerow.cluster.calls.connectivity import ALIVE
 from hedgerow.cluster.calls.serving import Handler, Hint, Prompt, Reply
 from hedgerow.cluster.journal import protocol
 from hedgerow.cluster.journal.protocol import COMMIT, GET, HOLD_SECONDS, LEADS, NOT_LEADING, SCAN, Status
@@ -38,6 +39,7 @@ class Service:
     def handlers(self) -> Mapping[str, Handler]:
         return {
             LEADS.name: self._leads,
+            **ALIVE.served_by(lambda _: asyncio.sleep(0)),
             **protocol.LEADER.served_by(self._leader),
             **protocol.GREETING.served_by(self._greeting),
             **protocol.STATUS.served_by(self._status),
@@ -49,7 +51,7 @@ class Service:
         return {"letter": self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
-        return {GET.name: self._get, SCAN.name: self._scan, COMMIT.name: self._commit, "alive": _alive}
+        return {GET.name: self._get, SCAN.name: self._scan, COMMIT.name: self._commit}
 
     async def _leader(self, _: None) -> Node | None:
         return self._runner.leader()
@@ -105,10 +107,6 @@ class Service:
 
     async def _allow(self, order: Order) -> None:
         self._runner.allow(order)
-
-
-def _alive(_: bytes, reply: Reply) -> None:
-    reply(b"")
 
 
 async def _answer_in_pages(reply: Reply, view: object) -> None:
