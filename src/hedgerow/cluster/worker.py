@@ -184,7 +184,7 @@ async def main(cluster_file: str, name: str, role: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     gc.set_threshold(20_000)
-    peers = Peers(cluster, me, is_front=role == "front")
+    peers = Peers(cluster, me)
     refs = JournalRefs(cluster, peers, me)
     watcher = IdentityWatch(me, refs)
     # The journal's process remembers nothing but the refs themselves.

@@ -62,7 +62,7 @@ class Framed(asyncio.Protocol):
         self._chunks: list[Bytes] = []
         self._outgoing: deque[Bytes] = deque()
         self._outgoing_bytes = 0
-        self._is_paused = self._is_flush_due = False
+        self._is_paused = False
         self._held = 0
 
     def on_frame(self, kind: int, number: int, method: bytes, body: bytes) -> None:
@@ -80,28 +80,20 @@ class Framed(asyncio.Protocol):
 
     def send(self, kind: Kind, number: int = 0, method: bytes = b"", body: Body = b"") -> None:
         """Small frames of one turn of the loop leave together: a packet costs far more than a frame."""
-        self.queue(kind, number, method, body)
-        self.flush_soon()
-
-    def queue(self, kind: Kind, number: int, method: bytes, body: Body) -> None:
-        """The frame waits for the next flush."""
         if type(body) is bytes:
             parts: Sequence[Bytes] = (body,)
             size = len(body)
         else:
             parts = [memoryview(part).cast("B") for part in (body if isinstance(body, list) else [body])]
             size = sum(map(len, parts))
+        if not self._outgoing:
+            asyncio.get_running_loop().call_soon(self._flush)
         head = _HEAD.pack(size, number, kind, len(method)) + method
         self._outgoing.append(head)
         self._outgoing += parts
         self._outgoing_bytes += len(head) + size
         counts[MESSAGES] += 1
         counts[BYTES] += len(head) + size
-
-    def flush_soon(self) -> None:
-        if not self._is_flush_due:
-            self._is_flush_due = True
-            asyncio.get_running_loop().call_soon(self._flush)
 
     def unsent_bytes(self) -> int:
         return self._outgoing_bytes + (self.transport.get_write_buffer_size() if self.transport else 0)
@@ -111,11 +103,10 @@ class Framed(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._is_paused = False
-        self.flush_soon()
+        asyncio.get_running_loop().call_soon(self._flush)
 
     def _flush(self) -> None:
         """Write a little at a time: TLS keeps, for good, a buffer as large as the most that it ever held."""
-        self._is_flush_due = False
         while self._outgoing and not self._is_paused and self.transport and not self.transport.is_closing():
             counts[SENDS] += 1
             if self._outgoing_bytes <= _JOINED_BYTES:

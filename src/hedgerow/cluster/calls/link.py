@@ -10,7 +10,7 @@ import ssl
 from itertools import count, islice
 from time import monotonic
 
-from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting, size_of
+from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
 from hedgerow.cluster.settings.config import Node, Role
 from hedgerow.errors import Unavailable
@@ -30,9 +30,6 @@ HOME_RECOVERY_SECONDS = 3
 """A home answers pings before its own connections have recovered. So after it was suspect, other homes come
 first for as long again, up to this."""
 
-_HELD_BYTES = 16 << 10
-"""A larger call gains little from sharing a packet, and so never waits for a beat."""
-
 MAX_CALLS = 8192
 MAX_UNSENT_BYTES = 256 << 20
 _TELL_UNSENT_BYTES = 4 << 20
@@ -43,17 +40,13 @@ class Disconnected(Unavailable):
 
 
 class Link:
-    def __init__(
-        self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None, beat_seconds: float = 0
-    ) -> None:
-        """With a beat, small calls leave at most that often while earlier ones are unanswered."""
+    def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
         self._role, self._name = role, node.name
         self._label = f"{role} on {node.name}"
         self._address = node.host, node.ports[role]
         self._secret = greeting(secret)
         self._tls = tls
-        self._beat_seconds = beat_seconds
         self._connection: _Connection | None = None
         self._connecting: asyncio.Task[None] | None = None
         self._numbers = count()
@@ -84,10 +77,7 @@ class Link:
             self._watch_until = now + self._watch_seconds
         self._calls[number], self._called_at = (now, reply, method, waits.get()), now
         counts[CALLS] += 1
-        if self._connection and self._beat_seconds and size_of(body) <= _HELD_BYTES:
-            self._connection.queue(Kind.CALL, number, method.encode(), body)
-            self._connection.hold(self._beat_seconds, len(self._calls))
-        elif self._connection:
+        if self._connection:
             self._connection.send(Kind.CALL, number, method.encode(), body)
         else:
             self._unsent[number] = method.encode(), body
@@ -128,8 +118,6 @@ class Link:
         if kind == Kind.ALIVE or number not in self._calls:
             return
         reply = self._end(number)
-        if self._connection and self._connection.held_calls >= max(len(self._calls), 1):
-            self._connection.flush_soon()
         if not self._is_watched():
             self._rest()
         if reply.done():
@@ -239,24 +227,6 @@ class _Connection(Framed):
     def __init__(self, link: Link) -> None:
         super().__init__()
         self._link = link
-        self.held_calls = 0
-        self._flushed_at = 0.0
-        self._beat: asyncio.TimerHandle | None = None
-
-    def hold(self, beat_seconds: float, waiting_calls: int) -> None:
-        """Let the call that was just queued wait for others, unless it is alone or the last left a beat ago."""
-        self.held_calls += 1
-        left_seconds = self._flushed_at + beat_seconds - monotonic()
-        if self.held_calls >= waiting_calls or left_seconds <= 0:
-            self.flush_soon()
-        elif not self._beat:
-            self._beat = asyncio.get_running_loop().call_later(left_seconds, self._flush)
-
-    def _flush(self) -> None:
-        if self._beat:
-            self._beat.cancel()
-        self.held_calls, self._flushed_at, self._beat = 0, monotonic(), None
-        super()._flush()
 
     def data_received(self, data: bytes) -> None:
         self._link.hear()

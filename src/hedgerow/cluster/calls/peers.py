@@ -19,8 +19,6 @@ T = TypeVar("T")
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
-BEAT_SECONDS = 0.008
-"""All fronts call the one leader and its queues, to which a packet costs several times what a call does."""
 _BEHIND_SECONDS = 0.1
 _SLOW_SHARE = 0.1
 _SLOW_BURST = 100.0
@@ -36,8 +34,7 @@ class Peers:
 
     ranked = staticmethod(ranked)
 
-    def __init__(self, cluster: Cluster, me: Node, is_front: bool = False) -> None:
-        self._is_front = is_front
+    def __init__(self, cluster: Cluster, me: Node) -> None:
         secrets = Secrets(Path(cluster.secrets))
         self._me = me
         self._secret = secrets.peer_secret
@@ -107,8 +104,7 @@ class Peers:
         key = node.host, node.ports[role], size_of(body) > BULK_BYTES and role != "journal"
         link = self._links.get(key)
         if link is None:
-            beat_seconds = BEAT_SECONDS if self._is_front and role in ("journal", "home") else 0
-            link = self._links[key] = Link(node, role, self._secret, self._tls, beat_seconds)
+            link = self._links[key] = Link(node, role, self._secret, self._tls)
         return link
 
 
