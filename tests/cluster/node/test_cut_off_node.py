@@ -5,6 +5,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec import msgpack
 
 from hedgerow.client.http.remote import Remote
 from hedgerow.cluster.calls import link
@@ -36,6 +37,7 @@ class Waiting:
             if self._refuses:
                 raise Unavailable("it cannot be reached")
             await asyncio.sleep(0.001)
+        return msgpack.encode(None)
 
     async def merge_signs(self, ticks):
         self.signs.clear()
