@@ -50,3 +50,24 @@ still open their connections, and a node kept three or four fronts and two `blob
 **The first rule churned.** Handshakes were still 1 to 4% of a front in mid-run. A trace of one node showed why: a stall
 elsewhere made every front look idle, so writers gathered, and were shed a second later. Room is now judged by a front's
 peak over about ten seconds. In the test's model, 60 clients dialled 100 to 470 times for each stall, and now 0 to 23 on average.
+
+## The self-clocking beat, which lost
+
+A front held its small calls to the leader and the queues for up to 8 ms, but only while earlier ones on that connection were unanswered,
+so a lone cycle never waited. It is the commit "Send a busy front's calls to the leader on a beat". Above it added 19 ms to a branch's median and
+saved nothing beyond the noise. We gave it its best case, writes of 100 rows from 1,050 workers, where the leader is the limit.
+
+| | cycles/s | branch p50, ms | CPU ms a cycle | sends | packets | the leader's cores, and its node's packets a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| **at once** | 2,231 | 57 | 15.8 | 19.8 | 40.0 | 0.90, 10,300 |
+| on the beat | 1,936 | 71 | 16.9 | 18.9 | 39.6 | 0.86, 8,400 |
+
+Another machine led in the second run, four fronts were being profiled, and one machine lost a quarter of its CPU to its host. So the lower rate proves little, but the counts
+show that the beat saves one send in twenty. A cycle takes 9 ms of a front, so even a full one starts under 70 a second, and few calls share 8 ms.
+
+**Chosen: few busy fronts, which send at once.** A beat could pay once a front is several times cheaper.
+
+## What is left
+
+With everything above and the other work of the time, 15 machines did 1,399 a second at 35.5 ms and 84 packets a cycle, of which the fronts took 17.2 ms and `blobs` 6.7.
+The aims of half the CPU and a third of the packets are **missed**. We did not time 60 nodes, nor one `blobs` against two by itself. Two stay, since audio needs both.

@@ -31,6 +31,7 @@ The figures for 15 machines are from the runs of [few busy fronts](few-busy-fron
 | A link's watchdog is a timer that the last answer cancels | It was a task, which woke a quiet process once more after nearly every call. Not timed apart. | Kept |
 | A body may be a list of buffers | One copy, 1% of a front. | Kept |
 | `aiofastnet`, a native pump over OpenSSL | A seventh to a fifth of a large call, and nothing that 15 machines could show. With 1.2.0 an upload hung for 10 s: when reading resumes, it does not look at what it holds until the socket has more. | Left |
+| `SO_RCVLOWAT`, so that a large message wakes its reader once (`experiments/low_water.patch`) | None: 36.1 ms a cycle against 35.5, and 87 packets against 84. | Left |
 
 ## Not built
 
