@@ -33,7 +33,7 @@ Compare within a block: other parts changed between them. A layout is copies × 
 **One answering copy lost,** though we expected it to win, and landed it first ("Let one copy of the index answer, and relay claims to the others in bulk"). The machines were only a third busy.
 Every write waits for one holder of every part, so the slowest machine sets the pace. We think that its queue settled just under the wait at which a standby is asked, and a standby
 fed by that machine could be no quicker anyway. Claims that ride with the question saved four messages and gained nothing clear. They also make every write wait for the slowest
-front: one late front stalled five shards for 0.5 s.
+front: one late segment stalled five shards for 0.5 s.
 
 **Chosen:** a writer tells every copy, and asks the holder whose slower answers have lately been quickest. That memory halves every 1.5 s, so a holder is tried again.
 There is no relay and no role to fail over. A write sends at most 15 announcements and five questions, at any number of machines. That is no fewer than before at 15.
