@@ -32,7 +32,8 @@ when it has 64 million, where they did at 512 million, and close at 4,096 or 8,1
 | just after it, with the runs evicted: pages read for 10,000 absent ids | 312 | 4,460 |
 
 On 15 machines at 800 million rows, a cycle wrote 1,337 kB to store 1,298, at 1,221 a second, and the index took 10.6 ms of CPU where it took 9.0 at 10 million.
-That run was 20 s long, so some of the index was still in its tables. Count 0.2 MB a cycle over a long time, and 0.4 beyond 512 million claims a machine.
+That run was 20 s long, so some of the index was still in its tables. Three local nodes, over 600 cycles, wrote 1,342 kB a cycle at 1 million rows and 1,324 at 25 million, where 0.4.0 wrote 1,680.
+Little of the index reached the disk in those 12 s either. Over a long time, add 0.1 MB a cycle for each copy, and twice that beyond 512 million claims a machine.
 
 **The price** is memory, a slower restart, and probes that got no quicker. We had expected them to halve. About one query in 60 goes to each run for nothing,
 a query for over four values of a word goes to all, and the first three runs of a guide wait for a fourth. Filling guides is a ninth of a shard's samples.
