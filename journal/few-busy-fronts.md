@@ -50,6 +50,7 @@ still open their connections, and a node kept three or four fronts and two `blob
 **The first rule churned.** Handshakes were still 1 to 4% of a front in mid-run. A trace of one node showed why: a stall
 elsewhere made every front look idle, so writers gathered, and were shed a second later. Room is now judged by a front's
 peak over about ten seconds. In the test's model, 60 clients dialled 100 to 470 times for each stall, and now 0 to 23 on average.
+On the machines, a traced node then went from eight fronts to three in 3 s, with 74 new connections, and moved none afterwards.
 
 ## The self-clocking beat, which lost
 

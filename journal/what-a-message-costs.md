@@ -26,12 +26,15 @@ The figures for 15 machines are from the runs of [few busy fronts](few-busy-fron
 
 | change | gain alone | |
 | --- | --- | --- |
-| One heap for Python, Arrow and TLS, in huge pages, which grows 4 MB at a time | 44.5 to 40.8 ms a cycle, and a third of `blobs`. On one machine a front's page faults fell from about 20 a cycle to none. The largest node held 2.5 GB for 2.1. Its four settings were not timed apart. | Kept |
+| One heap for Python, Arrow and TLS, in huge pages, which grows 4 MB at a time | 44.5 to 40.8 ms a cycle, and a third of `blobs`. On one machine a front's page faults fell from about 20 a cycle to none. The largest node held 2.5 GB for 2.1. Its four settings were not timed apart. | Kept, but for Arrow |
+| Arrow in that heap too | Part of the figure above. But scans of clips then took 5.1 and 5.7 s of CPU against 3.9 and 3.3, probably since glibc maps each large buffer afresh. With its own pool they cost what they did. | Undone |
 | `numpy.ma` is imported at the start | pyarrow imported it at each front's first attach, which was 6% of a front in a short run. | Kept |
 | A link's watchdog is a timer that the last answer cancels | It was a task, which woke a quiet process once more after nearly every call. Not timed apart. | Kept |
 | A body may be a list of buffers | One copy, 1% of a front. | Kept |
 | `aiofastnet`, a native pump over OpenSSL | A seventh to a fifth of a large call, and nothing that 15 machines could show. With 1.2.0 an upload hung for 10 s: when reading resumes, it does not look at what it holds until the socket has more. | Left |
 | `SO_RCVLOWAT`, so that a large message wakes its reader once (`experiments/low_water.patch`) | None: 36.1 ms a cycle against 35.5, and 87 packets against 84. | Left |
+
+After all this, `perf` gives a loaded front as 40% interpreter, 19% kernel, 13% C library (mostly `malloc`), 8% NumPy and Arrow, 6% TLS and 4% uvloop.
 
 ## Not built
 

@@ -53,11 +53,10 @@ _TUNING = {
     # glibc would otherwise map, fault in and unmap each buffer of a megabyte.
     "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-    # One heap for Python, Arrow and TLS, in huge pages. See `journal/what-a-message-costs.md`.
+    # One heap for Python, NumPy and TLS, in huge pages. See `journal/what-a-message-costs.md`.
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     "MALLOC_TOP_PAD_": str(4 << 20),
     "PYTHONMALLOC": "malloc",
-    "ARROW_DEFAULT_MEMORY_POOL": "system",
 }
 
 
