@@ -1,7 +1,8 @@
 """A slow merge lands although quick writers keep changing what it rests on."""
 
 import asyncio
-from itertools import count
+import time
+from itertools import count, pairwise
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -59,6 +60,27 @@ def test_it_would_be_without_a_reservation(monkeypatch):
         simulate(0, story)
 
 
+def test_reruns_that_have_nothing_left_to_add_do_not_wait_for_their_turns():
+    async def story(world):
+        history, names = History(world, [await world.start(is_home=True)]), []
+        await history.branch("main")
+        for run in range(8):
+            for part, ends in enumerate(pairwise([0, 10 + 2 * run, 50 - 3 * run, 60])):
+                names.append(name := f"b{run}.{part}")
+                await history.branch(name, "main")
+                await history.add(name, {f"s{at}": 1 for at in range(*ends)})
+        await asyncio.gather(*(history.merge(name, "main") for name in names))
+
+    async def noting(self, stale, turn=Reservations.turn):
+        began = time.monotonic()
+        await turn(self, stale)
+        waits.append(time.monotonic() - began)
+
+    waits = []
+    simulate(0, story, [(Reservations, "turn", noting)])
+    assert len(waits) > 8 and not any(waits)
+
+
 def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
     def stale(op_id, *segments):
         plan = Plan(Change(shadows=list(segments)), Premises(dict.fromkeys(segments, 0)), Counts())
@@ -86,6 +108,7 @@ def test_quick_retries_cannot_keep_the_reservation_from_a_slow_one():
             False,
             True,
         ]
+        assert not reservations.holds_back(other, 0)  # It came before any was granted.
 
     asyncio.run(main())
 

@@ -1,6 +1,6 @@
 """A branch's reservations. A plan that proves stale twice gets one, which holds back what would make it stale again.
 
-Plans that would spoil each other get theirs in turn. So a crowd that overlaps makes one more plan each, where a race
+Plans that would spoil each other get theirs in turn. So a crowd that overlaps makes two more plans each, where a race
 would have all of them plan again for each that lands. Nothing here affects what lands, only when.
 """
 
@@ -26,6 +26,7 @@ class _Reservation:
     def __init__(self, stale: Proposal) -> None:
         self.proposal = stale
         self.granted = asyncio.Event()
+        self.must_wait = False
         self.place = 0
         """How many were granted before its operation's first."""
         self._rests_on = {*stale.plan.premises.states, *stale.plan.premises.absent}
@@ -68,13 +69,18 @@ class Reservations:
         if stale.op_id in self._granted:
             self._grant(reservation)
         elif stale.op_id in self._waiting or any(map(reservation.opposes, self._all())):
+            reservation.must_wait = stale.op_id in self._waiting
             self._waiting[stale.op_id] = reservation
         else:
             self._grant(reservation)
 
     async def turn(self, stale: Proposal) -> None:
-        """Return when it is worth planning this operation again. One that is tired of waiting keeps its place."""
-        if reservation := self._waiting.get(stale.op_id):
+        """Return when it is worth planning this operation again. One that is tired of waiting keeps its place.
+
+        So does one that has just joined the line, and tries once more at once: what overtook a rerun has often left it
+        nothing to add, and it then needs no turn.
+        """
+        if (reservation := self._waiting.get(stale.op_id)) and reservation.must_wait:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_LONGEST_WAIT_SECONDS):
                     await reservation.granted.wait()
