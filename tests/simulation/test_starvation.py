@@ -156,8 +156,11 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
         began = world.loop.now
         await history.do(messages.Attach, "main", "p", "replace", data=pa.table({"id": ["s"], "k": [2]}))
         seconds = world.loop.now - began
-        with pytest.raises(Unavailable):
-            await merging
+        if fate == "a twin lands":  # An attempt ends once its op id has an outcome.
+            assert await merging == await quick.request(merge)
+        else:
+            with pytest.raises(Unavailable):
+                await merging
         return seconds
 
     assert least < simulate(0, story) < most
