@@ -71,4 +71,5 @@ show that the beat saves one send in twenty. A cycle takes 9 ms of a front, so e
 ## What is left
 
 With everything above and the other work of the time, 15 machines did 1,399 a second at 35.5 ms and 84 packets a cycle, of which the fronts took 17.2 ms and `blobs` 6.7.
+A lone client is never moved. On three local nodes its cycle took 33.6 and 36.1 ms against 37.8 and 39.8 with 0.4.0, which includes all the other work.
 The aims of half the CPU and a third of the packets are **missed**. We did not time 60 nodes, nor one `blobs` against two by itself. Two stay, since audio needs both.
