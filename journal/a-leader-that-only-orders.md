@@ -44,6 +44,8 @@ round trip for each batch: not built. The leader numbers segments as a batch lea
 
 On 15 machines with writes of 100 rows, the queue apart and the guesses took the leader from 460 µs a cycle to 370, and the queue took 170. The rate stayed near 1,730:
 the index had changed in between, and waited for one slow machine. Over half of the leader's time there was in sockets and TLS.
+A later run, with the chained swaps and other changes, did 2,231 a second with the leader at 0.90 of a core. So on those machines it is still the cap, near 2,500.
+The chained swaps were not timed alone there, nor were a lone cycle or 33 cycles a second.
 
 ## Holds of the loop
 
