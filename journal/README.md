@@ -1,7 +1,7 @@
 # Design decisions
 
 Each entry gives a problem, the options that were tried with their figures, and the choice. Entries are history: they keep the names, paths and figures of their
-day. [The manual](../README.md#documentation) describes today's product. Start with [the layout](layout.md).
+day. [The manual](../README.md#documentation) describes today's product. Start with [the way from the baseline](from-the-baseline.md), and then [the layout](layout.md).
 
 **Stands** means that the code still works this way. **In part** and **replaced** say what took its place. A **record** holds measurements and decides nothing.
 
@@ -12,8 +12,11 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [layout](layout.md) | A commit is a set of segments, and overlap is found at the write. | Stands, but masks have replaced its rewriting of overlaps. |
 | [layout-against-keyed-tree](layout-against-keyed-tree.md) | Segments in order of arrival, and no tree keyed by id. | Stands |
 | [masks-and-premises](masks-and-premises.md) | Overlap is masked out, and a stale plan is mended in parts. | Stands |
-| [merge-queue](merge-queue.md) | Merges land through a queue. | Stands. The queue now runs in the journal's leader. |
-| [cells-that-only-grow](cells-that-only-grow.md) | A cell is sets that only grow, and a merge is their union. | Stands |
+| [merge-queue](merge-queue.md) | Merges land through a queue. | Stands. The queue now runs beside the journal's leader. |
+| [merges-in-bulk](merges-in-bulk.md) | A large merge copies leaves, and lands as a prepared tree. | Stands |
+| [crowds-of-merges](crowds-of-merges.md) | A merge that must wait its turn plans once more at once. | Stands, on a simulation alone. The bad day missed its aim. |
+| [cells-that-only-grow](cells-that-only-grow.md) | A cell is sets that only grow, and a merge is their union. | Stands. Bulk work now goes by shapes. |
+| [shapes-of-cells](shapes-of-cells.md) | The rules run once for each shape of cell. | Stands |
 | [reverted-merges](reverted-merges.md) | Which merges a reverted merge refuses. | Stands |
 | [partial-corrections](partial-corrections.md) | A replace changes only the columns that it gives, and a result goes with its inputs. | Stands |
 | [superseded-names](superseded-names.md) | What was superseded stays superseded. | In part: an equal write no longer gains a name. |
@@ -30,11 +33,14 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 
 | entry | decision | status |
 | --- | --- | --- |
-| [where-the-index-lives](where-the-index-lives.md) | One index for the store, outside the commits. | Stands |
+| [where-the-index-lives](where-the-index-lives.md) | One index for the store, outside the commits. | Stands. Not every zone has a copy now. |
 | [native-module](native-module.md) | The index is written in C. | Stands. Its figures are of an earlier layout. |
 | [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: tags have replaced its layout for ids. |
-| [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | Stands |
+| [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | In part: a node now guides probes through its runs, and seldom merges them. |
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
+| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands |
+| [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
+| [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 
 ## The metadata store
@@ -42,17 +48,13 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | entry | decision | status |
 | --- | --- | --- |
 | [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | Stands |
-| [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | Stands |
+| [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | In part: first reads are still unconfirmed, but the funnels are gone and the queues have left the leader. |
+| [a-leader-that-only-orders](a-leader-that-only-orders.md) | Guesses replace reads, and the queues run beside the leader. | Stands |
+| [riding-packs](riding-packs.md) | Small packs ride in the journal. | Stands |
 | [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
-| [etcd-at-a-thousand](etcd-at-a-thousand.md) | Sparing etcd at 1,000 cycles a second. | Replaced by the journal |
-| [etcd-failover](etcd-failover.md) | Failing over between etcd's members. | Replaced by the journal |
-| [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | Replaced by the journal |
-| [two-witnesses](two-witnesses.md) | Believing etcd only when two members agree. | Replaced by the journal |
-| [ref-store-recovery](ref-store-recovery.md) | Bringing etcd's members back safely. | Replaced by the journal, which keeps the rule that no disk is trusted. |
-| [disk-lost-in-a-rejoin](disk-lost-in-a-rejoin.md) | Surviving a lost disk while an etcd member rejoins. | Replaced by the journal |
-| [flood-after-a-pause](flood-after-a-pause.md) | Cutting etcd's connections after a pause. | Replaced by the journal |
+| [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
 
 ## Objects, garbage and backups
 
@@ -60,27 +62,35 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | --- | --- | --- |
 | [replicas-or-s3](replicas-or-s3.md) | Built-in replicas by default, and S3 as an option. | Stands |
 | [files-or-packs](files-or-packs.md) | Small objects share a file. | Stands |
+| [audio-by-hash](audio-by-hash.md) | Large payloads lie apart, in parts that claim their hashes. | Stands |
+| [chosen-copies](chosen-copies.md) | Writers choose machines by trying several names. | Stands |
+| [three-copies](three-copies.md) | Five zones keep three copies, with spares. | Stands |
 | [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
-| [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | Stands |
+| [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | Stands. Repair now works in batches, and covers spares. |
+| [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | Stands |
 | [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
 | [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | Stands |
 | [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
 | [collections-that-fell-behind](collections-that-fell-behind.md) | A full collection remembers its survivors. | Stands |
 | [parked-refs](parked-refs.md) | Idle refs move to sorted tables. | Stands. It now spares the journal's memory. |
 | [incarnations](incarnations.md) | Work lands only in the store that it was prepared for, and files that are not ours are left alone. | Stands |
-| [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands |
+| [backups](backups.md) | A backup is one scan of the refs, and the objects that they name. | Stands. Objects now come in batches. |
+| [backups-of-small-objects](backups-of-small-objects.md) | A backup asks for many objects at once, and syncs once. | Stands |
 
 ## Serving
 
 | entry | decision | status |
 | --- | --- | --- |
 | [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands |
-| [overload](overload.md) | Requests wait their turn unread. | Stands. Masks and premises changed its reservations. |
+| [overload](overload.md) | Requests wait their turn unread. | In part: classes have replaced its gates, and masks and premises changed its reservations. |
+| [classes-and-costs](classes-and-costs.md) | Every request has a class and a cost, and a slow client holds nothing. | Stands |
 | [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
-| [bound-by-packets](bound-by-packets.md) | On separate machines a cycle costs its packets, and the aim of 2,000 was missed. | Record, with the options that are left |
-| [messages-a-cycle](messages-a-cycle.md) | Fewer messages in a cycle. | In part: claims are still announced, and the relay is gone. |
+| [bound-by-packets](bound-by-packets.md) | On separate machines a cycle costs its packets, and the aim of 2,000 was missed. | Record. Packs now ride, and the funnels are gone. |
+| [messages-a-cycle](messages-a-cycle.md) | Fewer messages in a cycle. | In part: claims are still announced, and the relay is gone. Guesses and chosen names, which it left, are now built. |
 | [work-in-a-front](work-in-a-front.md) | Less work for each request, and batched commits in a folder. | Stands |
-| [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands |
+| [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands. Writers now gather on a few of the fronts. |
+| [few-busy-fronts](few-busy-fronts.md) | Writers gather on as few fronts as their load needs, which send at once. | Stands |
+| [what-a-message-costs](what-a-message-costs.md) | Wake-ups and page faults are dear, so heaps lie in huge pages. | Stands |
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
 | [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
@@ -94,6 +104,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [read-path](read-path.md) | Pages are kept, and copied once. | In part: pages are now lighter, folders read on threads, and the store evaluates filters. |
 | [native-page-reads](native-page-reads.md) | Pages are read and checked in one native call. | Stands |
 | [read-cliffs](read-cliffs.md) | Tiny writes and unread columns do not slow a read. | Stands |
+| [pages-of-the-log](pages-of-the-log.md) | Scattered rows read a page of the log each. | Stands |
 | [bundles](bundles.md) | Scattered values are cached in row order. | Stands |
 | [shared-filters](shared-filters.md) | A filter is fitted to its columns, bounded, and evaluated once for all readers. | Stands |
 | [batches](batches.md) | A batch's number names its window. | Stands |
@@ -105,13 +116,25 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 
 | entry | decision | status |
 | --- | --- | --- |
-| [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands. Its runs were of 0.3.0 and earlier. |
+| [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands, but its model is now that of the second checker. Its runs were of 0.3.0 and earlier. |
 | [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
+| [a-real-day](a-real-day.md) | A mix with teams, audio, readers and reruns, and counts of what a cycle sends. | Stands |
 | [feature-timings](feature-timings.md) | Timings of the other features, before 0.3.0. | Record |
 | [figures-up-to-0.3.0](figures-up-to-0.3.0.md) | The benchmarks and fault runs of 0.2.0 and 0.3.0. | Record |
 | [figures-by-feature](figures-by-feature.md) | Figures taken as each feature was built. | Record |
 | [round-figures](round-figures.md) | 0.4.0 against 0.3.0, with every run. | Record |
+
+## Replaced
+
+| entry | decision | status |
+| --- | --- | --- |
+| [etcd-at-a-thousand](replaced/etcd-at-a-thousand.md) | Sparing etcd at 1,000 cycles a second. | Replaced by the journal |
+| [etcd-failover](replaced/etcd-failover.md) | Failing over between etcd's members. | Replaced by the journal |
+| [two-witnesses](replaced/two-witnesses.md) | Believing etcd only when two members agree. | Replaced by the journal |
+| [ref-store-recovery](replaced/ref-store-recovery.md) | Bringing etcd's members back safely. | Replaced by the journal, which keeps the rule that no disk is trusted. |
+| [disk-lost-in-a-rejoin](replaced/disk-lost-in-a-rejoin.md) | Surviving a lost disk while an etcd member rejoins. | Replaced by the journal |
+| [flood-after-a-pause](replaced/flood-after-a-pause.md) | Cutting etcd's connections after a pause. | Replaced by the journal |

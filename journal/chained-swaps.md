@@ -2,7 +2,7 @@
 
 Chained swaps were removed when the refs left etcd: see [calls to the leader](calls-to-the-leader.md). They came back when [the queue left the leader](a-leader-that-only-orders.md).
 
-**Problem.** On 194 cores, 1,500 and 1,800 offered gave 1,379 and 1,316, with nothing saturated (`etcd-at-a-thousand.md`). A swap
+**Problem.** On 194 cores, 1,500 and 1,800 offered gave 1,379 and 1,316, with nothing saturated (`replaced/etcd-at-a-thousand.md`). A swap
 holds 62 merges, took about 45 ms, and a trunk had one in flight.
 
 ## Options for the queue

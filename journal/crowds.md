@@ -19,7 +19,7 @@ Other native work stays on the loop while it has taken under a tenth of the last
 intake. A lone cycle thus pays for no thread. On 15 machines at 800 million rows a shard used up to 1.8 cores, and a quarter of its samples were on the loop.
 
 **Measured** with `benchmarks/overlap.py storm=32 --seconds 8 --processes 4` on three nodes of two cores, one run each. The machine was busy, so the quiet figures are high
-and the ratios flatter both sides. The new side has the day's other changes too.
+and the ratios flatter both sides. The new side has other changes since 0.4.0 too.
 
 | p99 of a clean | quiet, ms | in the storm, ms | times | against 32 workers with fresh rows |
 | --- | --- | --- | --- | --- |

@@ -420,7 +420,7 @@ probably the bundler's own. A checker planted defects in both, and found the new
 - **Seed 99303 stalled for good** (three nodes; both restarts, kill, pause, old and empty disk). After a restart of all, nodes 1 and 2 opened. Node 3 had its old
   member removed and discarded its copy, to rejoin. 0.4 s later node 2 was killed and given an old disk. That left one voter's copy and a learner's, and a cold start wants two
   voters. `recover --salvage` brought the refs back in 4 s, with all 6,692 acknowledged operations. The code is as in 0.2.0; no earlier seed had hit the window.
-  Only one disk failed, so we count this as a fault of the store. [The fix](disk-lost-in-a-rejoin.md) has its own page.
+  Only one disk failed, so we count this as a fault of the store. [The fix](replaced/disk-lost-in-a-rejoin.md) has its own page.
 - In the second checker's seed 77133, 18 calls by commit id got `Unavailable`. Their commits were held by no ref, and in doubt for 93 s through four restarts of all.
   Each new collection waits out the dead one's lease, and then the dead operations' leases: 23 s in simulation, against 1 s without. [Since fixed](collector-simulation.md#doubts-that-outlive-their-collection).
 - Its other failure was the checker's: a random payload looked like MP3, and the export named its column `audio`, as documented.
@@ -452,7 +452,7 @@ So the lock is on the next version's own file. Deleting that ends the turn, and 
 | `3127920` | 432, and 49 by the second checker | none | **`/alive` answered 403,** as it had in 0.2.0. Four promises had no test. |
 | `615ab0a`, the released source but for one refactoring of the cold start | 310, and 48 | none | Only what is left, below. |
 
-Seed 99303 met the old stall twice in the first round, and went on by itself. In the second its timing missed the window, so that round is no evidence for the fix; [the soak](disk-lost-in-a-rejoin.md) is.
+Seed 99303 met the old stall twice in the first round, and went on by itself. In the second its timing missed the window, so that round is no evidence for the fix; [the soak](replaced/disk-lost-in-a-rejoin.md) is.
 Seed 77133 gave no `Unavailable` in either. Neither round ran on separate machines, since our budget for those was spent.
 
 `/alive` went when the client stopped using it, and the docs kept it. No fault run could see that: it took a reader who tried each thing that the docs name. In the same way, a day as a new user found

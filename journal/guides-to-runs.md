@@ -17,7 +17,7 @@ The least is one pass in two copies, 0.21 MB. The obstacle is that a probe reads
 A node now merges runs of a table's size only 32 at a time, at 512 million claims, and rests as long as each merge took. Its tables reach 16 million claims
 when it has 64 million, where they did at 512 million, and close at 4,096 or 8,192 segments in place of 1,024. A folder is unchanged: a command cannot afford to build a guide.
 
-**Measured** with `benchmarks/index_runs.py` at 250 million claims, one run each, on a busy machine. The new side also has the threads of the same day.
+**Measured** with `benchmarks/index_runs.py` at 250 million claims, one run each, on a busy machine. The new side also has [native work in threads](crowds.md).
 
 | | 0.4.0 | guides |
 | --- | --- | --- |

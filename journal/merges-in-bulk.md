@@ -35,8 +35,8 @@ Three local nodes of two cores, on a machine with a load of 25 to 40 on 32 cores
 
 | | before | now | aim |
 | --- | --- | --- | --- |
-| 100,000 behind | 1 s, as reported | 0.8 s | |
-| 500,000 behind | 18 s and 4 elections, as reported | 2.8 s, none; 0.09 s for the next team | 5 s |
+| 100,000 behind | 1 s, in an earlier run | 0.8 s | |
+| 500,000 behind | 18 s and 4 elections, in an earlier run | 2.8 s, none; 0.09 s for the next team | 5 s |
 | The same into a branch that takes 75 cycles a second, just after a restart | | 5.5 s, first plan; the others' merge p99 went from 20 to 54 ms | 5 s |
 | 500,000 and 3 million behind, in a folder (`benchmarks/catch_up.py`) | | 4.0 and 24.6 s; the loop was held 0.1 and 0.23 s at most | 30 s |
 | The same at 500,000, after the log grouped its numbers by bisection | | 3.1 s | |

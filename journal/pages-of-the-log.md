@@ -19,7 +19,7 @@ CPU seconds in the fronts for `take` of 1,000 random rows, on three local nodes 
 | A node's own cached copies read on the loop | 0.24, 0.20 | 0.33, 0.30 |
 | Sparse positions placed by a search, not a pass over each leaf | 0.20, 0.18 | 0.27, 0.24 |
 
-That is level within 1.4 times. But the small store is slower than the 0.1 s that was reported, since its entries used to be all in memory after one read, and now come a thousand at a time.
+That is level within 1.4 times. But the small store is slower than the 0.1 s of the earlier run, since its entries used to be all in memory after one read, and now come a thousand at a time.
 About 30% of such a read is the log. What still grows is the number of leaves that it visits, up to one for each row.
 
 **A wrong guess:** that one call for many spans is always better. For a node's own copies it was three times worse.

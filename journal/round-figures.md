@@ -1,7 +1,7 @@
 # 0.4.0 against 0.3.0
 
-A record of every run, in the order made. 0.3.0 is `f916012`. The ranges and targets are in
-[the manual](../docs/reference/benchmarks.md).
+A record of every run, in the order made. 0.3.0 is `f916012`. The ranges and the other targets are in that release's
+`docs/reference/benchmarks.md`, at `805654d`.
 
 ## On one machine
 

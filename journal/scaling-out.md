@@ -23,7 +23,7 @@ batches for all of them, and serves the log from memory.
 collector began to run between the two). Those runs had a fixed number of workers, and the limit was that etcd's
 packets queued behind bulk data on the same links; the relay added a hop. We kept it because it bounds etcd's load
 whatever the size of the cluster, and we gave etcd machines of its own. We did not run the large cluster without it.
-gRPC has since replaced the gateway (`etcd-failover.md`).
+gRPC has since replaced the gateway (`replaced/etcd-failover.md`).
 
 ## Messages, not bytes
 
@@ -70,7 +70,7 @@ know how the rate falls now when the index does not fit.
 
 At this point 600 a second held on 128 cores and 800 did not: 655 got through. The backlog built in the write (median 1.8 s),
 while the merge call's median stayed at 122 ms. We suspected the tunnels. `messages-a-cycle.md` has the profile, and
-`etcd-at-a-thousand.md` the limit after that. The other misses of the time, and what became of each:
+`replaced/etcd-at-a-thousand.md` the limit after that. The other misses of the time, and what became of each:
 
 | miss | then | what we found |
 | --- | --- | --- |

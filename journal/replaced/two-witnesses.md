@@ -1,6 +1,6 @@
 # Believing etcd only when two members agree
 
-*Superseded: etcd no longer holds the refs, and [is thrown away](disposable-etcd.md) when in doubt.*
+*Superseded: etcd no longer holds the refs, and [is thrown away](../disposable-etcd.md) when in doubt.*
 
 **Problem.** etcd's database has no checksums. Our checksum on each value cannot cover its revision, which is not known
 before the write. Each member evaluates a transaction's guards against its own file, so one flipped revision makes that

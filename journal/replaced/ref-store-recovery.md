@@ -1,6 +1,6 @@
 # Bringing etcd members back safely
 
-*Superseded: etcd no longer holds the refs, and [is thrown away](disposable-etcd.md) when in doubt.*
+*Superseded: etcd no longer holds the refs, and [is thrown away](../disposable-etcd.md) when in doubt.*
 
 **Problem.** Raft assumes that a disk never goes back in time. An earlier study of stock etcd 3.4 lost all of 50
 acknowledged writes whenever one member came back with an old folder while the only other holder was away. It

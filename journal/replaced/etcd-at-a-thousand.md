@@ -35,7 +35,7 @@ guards across nested transactions, and raising it would fail during a rolling up
 **The next limit** is one trunk's queue. On 194 cores, 1,500 and 1,800 offered gave 1,379 and 1,316. The merge call's median rose to
 1.0 and 2.6 s, while a branch still took 70 to 90 ms. The home used half a core, the relays 47 to 65%, and etcd 0.7 to 1.1 of its four.
 So nothing is saturated: 62 merges a swap at about 45 ms a swap is the rate. Beyond it, a batch's op records would have to share one key,
-or swaps be chained without waiting. `chained-swaps.md` does the latter.
+or swaps be chained without waiting. `../chained-swaps.md` does the latter.
 
 **Not built: refs as a journal.** Each relay would append its batch to etcd as one value and apply all relays' batches to a
 map in memory, so etcd's work would be by the batch and not by the key. Applying is only 7% of etcd's CPU, so we would expect

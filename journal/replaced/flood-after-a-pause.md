@@ -1,6 +1,6 @@
 # The flood after a pause
 
-*Superseded: etcd no longer holds the refs, and [is thrown away](disposable-etcd.md) when in doubt.*
+*Superseded: etcd no longer holds the refs, and [is thrown away](../disposable-etcd.md) when in doubt.*
 
 **Problem.** A fault run broke the 3 s limit: etcd's leader was paused for 19 s, and woke just as two others of five were cut
 off. Writes stood still for 6 s. The woken member read 4.6 GB to catch up with 5,000 entries. We had twice seen such a gap

@@ -1,6 +1,6 @@
 # Failing over between etcd members
 
-*Superseded: etcd no longer holds the refs, and [is thrown away](disposable-etcd.md) when in doubt.*
+*Superseded: etcd no longer holds the refs, and [is thrown away](../disposable-etcd.md) when in doubt.*
 
 **Problem.** A call sent to a paused member, or forwarded to a dead leader, hangs until etcd's own timeout of
 about 6 s. Merges may stall for 3 s at most. A short deadline on every call would fix that, but it cannot tell

@@ -1,6 +1,6 @@
 # A disk lost while another node rejoins
 
-*Superseded: etcd no longer holds the refs, and [is thrown away](disposable-etcd.md) when in doubt.*
+*Superseded: etcd no longer holds the refs, and [is thrown away](../disposable-etcd.md) when in doubt.*
 
 **Problem.** Every restarted member is removed and rejoins as a learner, so for a second or more three zones have two voters. In the fault
 test's seed 99303, one of those two came back with an old disk just then. One voter's log was left, a cold start wanted two, and the store waited for
