@@ -1,18 +1,19 @@
 """One party stops at each of its calls to storage in turn, while another acts."""
 
 import asyncio
-from contextlib import suppress
+from functools import partial
 from itertools import count
 
 import pytest
 from history import History, collect
+from stopping import stop_at_every_call
 from world import NO_RIDING, simulate
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.collect import epochs, full, keys
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.coordination.lease import Lease
-from hedgerow.errors import NotFound, Unavailable
+from hedgerow.errors import NotFound
 from hedgerow.format import records
 from hedgerow.service import messages
 
@@ -42,35 +43,11 @@ class Lab:
             await collector.round()
             await collector.park()
 
+    async def verify(self):
+        await self.history.verify()
 
-def at_every_call(subject, meanwhile, crash=False, stride=1, settings=(), prepare=None):
-    """Stop `subject(lab)` before each of its calls in turn. It goes on once `meanwhile(lab)` ends, or waits long."""
 
-    async def story(world, stop_at):
-        lab, calls, acted = await Lab.open(world), count(), []
-        if prepare:
-            await prepare(lab)
-
-        async def stop(*_):
-            if next(calls) == stop_at:
-                lab.subject.alive, lab.subject.paused_until = not crash, 0 if crash else world.loop.now + 60
-                acted.append(asyncio.create_task(meanwhile(lab)))
-
-        lab.subject.before_call = stop
-        with suppress(Unavailable):
-            await subject(lab)
-        if acted:
-            if crash:  # What a crashed collector left is cleared by the next, with no operator.
-                await asyncio.sleep(1)
-                await full.collect_if_due(lab.other.engine)
-            await acted[0]
-            await lab.history.verify()
-        return bool(acted)
-
-    stops = next(
-        at for at in count(0, stride) if not simulate(at, lambda world, at=at: story(world, at), settings)
-    )
-    assert stops > 4
+at_every_call = partial(stop_at_every_call, Lab.open)
 
 
 def full_collection(lab):

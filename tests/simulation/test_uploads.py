@@ -3,11 +3,12 @@
 import asyncio
 import random
 from contextlib import suppress
-from itertools import count
+from functools import partial
 
 import pyarrow as pa
 import pytest
 from history import History, collect
+from stopping import stop_at_every_call
 from world import simulate
 
 from hedgerow.api.outcomes import Commit
@@ -102,30 +103,7 @@ class Lab:
         assert found.equals(rows_of(names))
 
 
-def at_every_call(subject, meanwhile, crash, stride):
-    """Stop `subject(lab)` before each of its calls in turn, for a minute or for good, while `meanwhile(lab)` runs."""
-
-    async def story(world, stop_at):
-        lab, calls, acted = await Lab.open(world), count(), []
-
-        async def stop(*_):
-            if next(calls) == stop_at:
-                lab.subject.alive, lab.subject.paused_until = not crash, 0 if crash else world.loop.now + 60
-                acted.append(asyncio.create_task(meanwhile(lab)))
-
-        lab.subject.before_call = stop
-        with suppress(Unavailable):
-            await subject(lab)
-        if acted:
-            if crash:
-                await asyncio.sleep(1)
-                await full.collect_if_due(lab.other.engine)
-            await acted[0]
-            await lab.verify()
-        return bool(acted)
-
-    stops = (at for at in count(0, stride) if not simulate(at, lambda w, at=at: story(w, at), SMALL_PARTS))
-    assert next(stops) > 20
+at_every_call = partial(stop_at_every_call, Lab.open, settings=SMALL_PARTS, least_stops=20)
 
 
 async def name_what_is_unheld(lab):
