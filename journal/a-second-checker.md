@@ -32,8 +32,8 @@ No run lost an acknowledged write, duplicated a row or changed a pin. With sever
 ## The model, written again from the laws
 
 The first model had drifted toward the engine, and agreed with it where 0.4.0 mixed rivals and dropped keys. A model that had read neither the engine, nor
-the earlier models, wrote a new one from the eight laws, the API and a small reference model of one cell. The engine's new rules came from that same reference, so
-a mistake in the reference would be in both. After its first version, the author saw the engine's authors' notes on how they read five open points.
+the earlier models, wrote a new one from the eight laws, a description of each call, and a small reference model of one cell. The engine's new rules came from that same reference, so
+a mistake in the reference would be in both. After its first version, it was told how the engine reads five open points.
 The fault test's own model was deleted, and its checks use this one: two models of one set of laws had doubled the work, and made the same mistakes.
 
 | question | chosen | why not the other |
@@ -53,9 +53,9 @@ It was first run on 0.4.0's rules, to see that it can fail: 49 of 60 knots did. 
 4. A branch's own work, coming back through another's merge after it was undone, counted as suppressed. It still does at times, when that merge stored it again.
 
 The first three were fixed at once. Three rarer disagreements were open at `0770352`, each in about one knot of 900, and none loses a value: a needless conflict
-when a reverted removal meets a restore, a restored row that is left out uncounted, and a harmless merge that the API says to refuse.
+when a reverted removal meets a restore, a restored row that is left out uncounted, and a harmless merge that the documents say to refuse.
 One run under faults also met two hangs: a `gc()` that had not returned after four minutes, and a merge that landed and gave no answer for 60 s.
-That run hung the audit too, which now gives `gc` a limit.
+That run hung the audit too, which now gives `gc` a limit. [Classes and costs](classes-and-costs.md#two-hangs) has what became of the hangs.
 
 ### Each change to the model after it met the store
 
@@ -63,11 +63,11 @@ That run hung the audit too, which now gives `gc` a limit.
 | --- | --- |
 | That an attach of a clashing type is a `Conflict` | The documents say only that it is refused by name and writes nothing. `InvalidInput` passes too. |
 | That detaching a key with no value succeeds | `NotFound` is documented for "no such column". Both pass. |
-| A refusal of further commits after the revert of a merge that changed no value | The API speaks of "that work", and there was none. Both pass. |
+| A refusal of further commits after the revert of a merge that changed no value | The documents speak of "that work", and there was none. Both pass. |
 | That a subset's schema has no key without a value | Misread: "a subset keeps its source's columns". |
 | That a branch's own work, coming back after it undid it, is not counted as suppressed | The manual says that a merge may store a value again (`rewritten_by`), and nothing says that this is not "brought". Both pass, though none would be plainer. |
 | That an equal row is counted as suppressed though an earlier merge had left it out as `unchanged` | Misread: "a row that both sides imported is kept once". Only a copy that the target never had must count. |
-| That a replace starts from the latest of several removed rows | The API says "a removed row". The store may take the one that this branch removed itself. Either passes. |
+| That a replace starts from the latest of several removed rows | The documents say "a removed row". The store may take the one that this branch removed itself. Either passes. |
 | That reverting a commit which the branch never had restores keys of a row which it never had | The documents are silent, and "keys belong to their row". Both pass. |
 
 ## One rig

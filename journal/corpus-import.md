@@ -75,4 +75,4 @@ branch is asked whether it holds the first row with that column as an ordinary o
 that very row is not recognised.
 
 A list of ids is first tried as it stands, since an id may hold a comma or be `id`. Only if the store refuses that is it read as a table.
-Variants of a table of segments found a fault that no report had: `NaN` in the first row hid the column of starts, and every row got its whole recording.
+Variants of a table of segments found a fault that we had not known of: `NaN` in the first row hid the column of starts, and every row got its whole recording.

@@ -92,7 +92,7 @@ We had learned to distrust an MP3's header, and went on trusting the others. A 3
 | half of an Opus file | 15.99 | 14.99 | 14.99 |
 | RF64 from a pipe | 0 | none | 0 |
 
-The second row had no report, and is why FLAC frames are always counted, not only when the total is 0. A frame counts if its header's
+The second row was new to us, and is why FLAC frames are always counted, not only when the total is 0. A frame counts if its header's
 checksum holds and it has the next number: by our estimate the checksum alone would let audio pass for a header once in a million clips.
 Leaving Ogg to libsndfile would have been less code, but it reads only a chain's first stream. The Vorbis start needs each packet's block size,
 whose table is read backwards from the end of the headers. Ordinary files got the same lengths as before, to the four places compared.
