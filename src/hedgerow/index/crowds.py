@@ -5,7 +5,7 @@ import numpy as np
 from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches
 from hedgerow.index.chain import Search, Sources
 
-CROWD = 8
+CROWD = 32
 """A probe is crowded if it has more matches than this for each cell."""
 _STEP_CLAIMS = 512
 
