@@ -15,7 +15,8 @@ import hedgerow
 from hedgerow.cluster import local
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.homes import ClusterHomes, log_entries
-from hedgerow.cluster.journal.protocol import ENTRIES, NOT_LEADING
+from hedgerow.cluster.journal.log_calls import ENTRIES
+from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.engine.data.segment_log import BLOCK, Fence, Log
 from hedgerow.errors import Unavailable
 from hedgerow.format import records

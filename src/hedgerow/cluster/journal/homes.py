@@ -15,7 +15,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.protocol import APPEND, ENTRIES
+from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.core import LocalHomes
 from hedgerow.engine.data.segment_log import Fence

@@ -8,8 +8,6 @@ import msgspec
 
 from hedgerow.cluster.calls.methods import Answer, Method, Request
 from hedgerow.cluster.settings.config import Node
-from hedgerow.engine.data.segment_log import Fence
-from hedgerow.format.segment import Segment
 from hedgerow.metadata.election import Order
 from hedgerow.storage.refs import Entry, Guard
 
@@ -56,10 +54,6 @@ GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
 SCAN = LeaderMethod[tuple[str, str, int], list[list[tuple[str, Entry]]]]("scan")
 """The pages are of one instant. If there are several they are in no order, and may go beyond the limit."""
 COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
-APPEND = LeaderMethod[tuple[str, Fence, msgspec.Raw], int | None]("append")
-"""The caller's incarnation, and a `Segment`, which the leader has no need to decode."""
-ENTRIES = LeaderMethod[int, list[Segment | None]]("entries")
-"""Some of the log from this number, as far as it is in the map. A follower answers too, if it has any."""
 LEADS = LeaderMethod[None, bool]("leads")
 
 LEADER = Method[None, Node | None]("journal", "leader")

@@ -6,7 +6,8 @@ from functools import lru_cache, partial
 import msgspec
 
 from hedgerow.cluster.calls.serving import Prompt, Reply
-from hedgerow.cluster.journal.protocol import APPEND, ENTRIES, NOT_LEADING
+from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
+from hedgerow.cluster.journal.protocol import NOT_LEADING
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.service import answer
 from hedgerow.engine.data.segment_log import BLOCK, PART_BYTES, Fence

@@ -1,0 +1,12 @@
+"""The leader's calls for the log of segments. They stand apart because a supervisor must not load Arrow."""
+
+import msgspec
+
+from hedgerow.cluster.journal.protocol import LeaderMethod
+from hedgerow.engine.data.segment_log import Fence
+from hedgerow.format.segment import Segment
+
+APPEND = LeaderMethod[tuple[str, Fence, msgspec.Raw], int | None]("append")
+"""The caller's incarnation, and a `Segment`, which the leader has no need to decode."""
+ENTRIES = LeaderMethod[int, list[Segment | None]]("entries")
+"""Some of the log from this number, as far as it is in the map. A follower answers too, if it has any."""
