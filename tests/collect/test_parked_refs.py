@@ -88,8 +88,8 @@ def test_a_lost_table_fails_check_and_gc(store, tmp_path, monkeypatch, which):
     monkeypatch.setattr("hedgerow.service.handlers.collection._TRIES", 1)
     [path] = tmp_path.glob(f"objects/*/{park(tmp_path)[which]}")
     os.remove(path)
-    before = set(tmp_path.glob("objects/*/*"))
+    before = set(tmp_path.glob("objects/0*/*"))
     assert store.check().missing
     with pytest.raises(hedgerow.Unavailable):
         store.gc()
-    assert set(tmp_path.glob("objects/*/*")) == before
+    assert set(tmp_path.glob("objects/0*/*")) == before

@@ -13,7 +13,7 @@ from hedgerow.collect import epochs
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
 from hedgerow.engine.incarnation import Replaced
-from hedgerow.service.handlers import operations
+from hedgerow.service.handlers import imports
 
 
 def back_up_one_row(tmp_path):
@@ -28,8 +28,8 @@ def test_a_write_that_is_paused_across_a_restore_is_made_again(tmp_path, monkeyp
         return await weigh(data)
 
     back_up_one_row(tmp_path)
-    paused, resumed, weigh = threading.Event(), threading.Event(), operations.weigh
-    monkeypatch.setattr(operations, "weigh", pausing)
+    paused, resumed, weigh = threading.Event(), threading.Event(), imports.weigh
+    monkeypatch.setattr(imports, "weigh", pausing)
     store = hedgerow.connect(tmp_path / "new")
     with ThreadPoolExecutor(1) as pool:
         writing = pool.submit(hedgerow.Branch(store, "main").import_rows, {"id": ["a", "b"]})
