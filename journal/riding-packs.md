@@ -9,7 +9,7 @@ that named it. That is two synced rounds of a cycle's eight, and five puts. A pr
 | --- | --- |
 | It stays in the metadata store | The map would grow with the history. |
 | It goes to the archive, as op records do | One object for thousands of packs. But every walk of the history would then need the index, and no pack could be collected. Not built. |
-| The collector makes it an object | Built. In a folder it is the only way, so that an idle folder stands still while someone copies it. |
+| The collector makes it an object | Built, for what a crash leaves. |
 | **The process that landed it does, two seconds later** | Built for clusters. By arithmetic, 5,000 puts a second would fill one keeper's core. The collector moves what a crash leaves. |
 
 The key goes only once the object is durable. So a reader looks for the key and then for the object. For an old pack it tries the object first, and goes round again if that fails.
@@ -35,5 +35,8 @@ The members' machines send half as many bytes again. The bytes written to disk f
 ## What nearly went wrong
 
 After a cold start, the collector spares unpublished objects if it finds an unpublished pack from before the start, since the refs may have been put back to before
-an acknowledged write. A riding pack goes back with the refs, and leaves no such sign. So a segment now starts with its time, and one that the log lacks is a sign too.
-**Still lost:** a write that is the only one after the copy of the refs, if that copy was taken between its append and its commit, and its pack never became an object.
+an acknowledged write. A riding pack goes back with the refs, and leaves no such sign. So a segment now starts with its time.
+
+At first only a segment that the log lacked was a sign. That still lost a write whose refs were copied between its append and its commit. In a cluster, where cold starts
+are rare, any unpublished segment from before the start is now a sign. In a folder every opening is a cold start, and refused writes leave such segments all the time, so `gc` would
+seldom free anything. **So packs do not ride in a folder,** which gives up the millisecond of its merge in the table above.

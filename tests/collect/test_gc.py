@@ -20,6 +20,7 @@ from stored_packs import riding
 import hedgerow
 from hedgerow.cli import main
 from hedgerow.collect import ledger
+from hedgerow.engine.graph.packs import Packs
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import NAME
 
@@ -178,7 +179,6 @@ def test_check_fails_on_damage(tmp_path, victim, problem, harm):
     store = hedgerow.connect(tmp_path)
     store.create_branch("main").import_rows(rows("a"), message="the first import")
     store.branch("main").import_rows(rows("b"))
-    store.gc()  # It makes files of the packs.
     harm(path := file_with(tmp_path, victim))
 
     status, report = run("check", "--store", tmp_path)
@@ -187,7 +187,10 @@ def test_check_fails_on_damage(tmp_path, victim, problem, harm):
     assert [(found["problem"], found["object"]) for found in report["findings"]] == [(problem, path.name)]
 
 
-def test_check_fails_on_a_pack_that_is_damaged_in_the_refs(tmp_path):
+def test_check_fails_on_a_pack_that_is_damaged_in_the_refs(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        Packs, "may_ride", property(lambda _: True, lambda *_: None), raising=False
+    )  # As in a cluster.
     hedgerow.connect(tmp_path).create_branch("main").import_rows(rows("a"))
     (name,) = riding(tmp_path)
     assert run("check", "--store", tmp_path)[0] == 0

@@ -51,14 +51,14 @@ class Look:
             return None
         return cls(engine, now - uptime, now, last, revision)
 
-    async def spare(self, unpublished: Collection[str], segments: Collection[str]) -> None:
-        """A lost write leaves a pack from before the start, or a segment that is not among the log's `segments`.
+    async def spare(self, unpublished: Collection[str]) -> None:
+        """A lost write leaves a pack from before the start, or only a segment if its pack rode in the lost refs.
 
-        A crashed writer seldom leaves either. Without one, none of these is spared.
+        Without such a sign, none of these is spared.
         """
         until = {name: end for name, end in self._last.until.items() if end > self._now}
         for name in unpublished:
-            if name not in segments and await self._is_earlier(name):
+            if await self._is_earlier(name):
                 until = dict.fromkeys(unpublished, self._now + SPARED_SECONDS) | until
                 break
         record = encode(Spared(self._last.accepted, self._now, until))
@@ -68,7 +68,7 @@ class Look:
         with suppress(Absent, Damaged):
             data = await self._engine.objects.get(name)
             if (made := segment.made_at(data)) is not None:
-                return self._last.accepted < made < self._start
+                return self._engine.commits.packs.may_ride and self._last.accepted < made < self._start
             with suppress(DecodeError, HedgerowError):  # It is another kind of object.
                 times = (each.time.timestamp() for each in pack.decode(name, data).commits)
                 return any(self._last.accepted < time < self._start for time in times)

@@ -39,7 +39,7 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     closed = range(swept.epoch + 1, (await epochs.oldest_open(refs)).epoch)
     packs, written = await _mark_commits(refs, closed, share)
     if look := await sparing.Look.if_due(engine):  # It may be overtaken, so `share` comes first.
-        await look.spare(*await _unpublished(engine, swept))
+        await look.spare(await _unpublished(engine, swept))
     others = Names()
     others.update([name async for name in roots(refs) if epoch_of(name) in closed])
     others.update(await directory.objects(engine, lambda epoch: epoch in closed))
@@ -81,21 +81,18 @@ def read_op(value: bytes) -> tuple[str | None, list[int]]:
     return None, []
 
 
-async def _unpublished(engine: Engine, swept: Swept) -> tuple[set[str], set[str]]:
-    """The objects of the unswept epochs that nothing names yet, and those of them that the log lists."""
+async def _unpublished(engine: Engine, swept: Swept) -> set[str]:
+    """The objects of the unswept epochs that nothing names yet."""
     later = [epoch for epoch in await engine.objects.epochs() if epoch > swept.epoch]
     names = {name for epoch in later for name in await engine.objects.names(epoch)}
     packs, written = await _mark_commits(
         engine.refs, range(swept.epoch + 1, max(later, default=0) + 1), _ignore
     )
     names.difference_update(*map(packs.of, later), [name async for name in roots(engine.refs)])
-    segments = set()
     async for number, segment in logparts.entries(engine, swept.log):
         if segment and number in written:
             names.discard(segment.object)
-        elif segment:
-            segments.add(segment.object)
-    return names, segments
+    return names
 
 
 async def _mark_commits(

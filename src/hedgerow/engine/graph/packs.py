@@ -24,6 +24,8 @@ _PUTS_AT_ONCE = 64
 
 class Packs:
     def __init__(self, refs: Refs, objects: Objects) -> None:
+        self.may_ride = True
+        """Not in a folder: each opening is a cold start, and only a pack tells a lost write from a refused one."""
         self.move_seconds: float | None = None
         """If set, the packs that this process lands become objects this much later. The collector moves any others."""
         self._refs = refs
@@ -37,7 +39,7 @@ class Packs:
     async def stage(self, name: str, data: bytes) -> dict[str, bytes]:
         """The changes that must go with the transaction that publishes a pack."""
         self._newest_epoch = max(self._newest_epoch, epoch_of(name))
-        if len(data) <= RIDING_BYTES:
+        if self.may_ride and len(data) <= RIDING_BYTES:
             return {records.PACK + name: data}
         await self.store(name, data)
         return {}
@@ -51,7 +53,7 @@ class Packs:
     async def read(self, name: str) -> Bytes:
         """Look first where a pack of its age is likely to be."""
         self._newest_epoch = max(self._newest_epoch, epoch_of(name))
-        if epoch_of(name) + 1 >= self._newest_epoch:
+        if self.may_ride and epoch_of(name) + 1 >= self._newest_epoch:
             with suppress(Unavailable):
                 if data := await self._riding(name, REIGN):  # A stale answer does if it has the pack.
                     return data
