@@ -31,6 +31,19 @@ def refusing_reverts(head, source):
                 yield revert
 
 
+def reverted_sources(head):
+    """The very commits whose merges, on any branch, stand reverted along the target's first parents.
+
+    A merge of a commit that its branch already had leaves nothing out when it is reverted.
+    """
+    standing = {}
+    for revert in reversed(list(first_parents(head))):
+        if merge := revert.undone:
+            standing = {source: by for source, by in standing.items() if by is not merge}
+            standing |= dict.fromkeys(set(merge.parents[1:]) - lineage(merge.parents[0]), revert)
+    return standing
+
+
 def may_refuse(revert, source):
     """Only if the source has the reverted work, and was not forked since the merge."""
     merge = revert.undone

@@ -13,7 +13,7 @@ from itertools import chain, permutations
 import pyarrow as pa
 import pytest
 from plain_model import GONE, Content, answer_of, row_value, without_nulls
-from reverted_merges import may_refuse, refusing_reverts
+from reverted_merges import may_refuse, refusing_reverts, reverted_sources
 
 import hedgerow
 from hedgerow import Commit, InvalidInput, NotFound
@@ -254,8 +254,8 @@ class History:
         def call(op_id):
             return self.store.merge(source, into, prefer, op_id)
 
-        if self.is_refused_by_a_revert(source, point, into, prefer):
-            with pytest.raises(hedgerow.Conflict, match="revert"):
+        if revert := self.refusing_revert(source, point, into, prefer):
+            with pytest.raises(hedgerow.Conflict, match=f"the revert {revert.id}"):
                 call(None)
             return None
         content, clashes = head.content.merged(point.content, prefer, self.turn)
@@ -276,16 +276,17 @@ class History:
                 self.check_repeated(commit)
         return commit
 
-    def is_refused_by_a_revert(self, source, point, into, prefer):
+    def refusing_revert(self, source, point, into, prefer):
         try:
             self.store.merge(source, into, prefer, dry_run=True)
         except hedgerow.Conflict as conflict:
             if conflict.cells.select(["id", "key"]).to_pylist() == [{"id": None, "key": None}]:
-                reverts = [each for each in self.points if each.undone and each.id in str(conflict)]
-                assert any(may_refuse(revert, point) for revert in reverts)
-                return True
+                [revert] = [each for each in self.points if f"the revert {each.id}" in str(conflict)]
+                assert may_refuse(revert, point)
+                return revert
         assert not any(refusing_reverts(self.heads[into], point))
-        return False
+        assert point not in reverted_sources(self.heads[into])
+        return None
 
     def check_repeated(self, merge):
         assert (merge.added, merge.unchanged, merge.removed, merge.suppressed) == (0, 0, 0, 0)

@@ -3,6 +3,8 @@
 HEDGEROW_SEEDS=1000 tries more seeds.
 """
 
+import asyncio
+
 import pyarrow as pa
 import pytest
 from history import PATIENT, History
@@ -14,7 +16,6 @@ from world import simulate
 
 from hedgerow.engine.landing import batch
 from hedgerow.engine.writing.draft import Draft
-from hedgerow.errors import HedgerowError
 from hedgerow.service import messages
 
 SHORT_TAILS = [(batch, "SHARED_TAIL", 4), (batch, "PRIVATE_TAIL", 4)]
@@ -114,7 +115,8 @@ def test_a_removal_that_overlooks_a_racing_attach_is_caught(monkeypatch):
         return replace(premises(self), attaches=None)
 
     monkeypatch.setattr(Draft, "premises", careless)
-    # Either the model catches it, or the engine's own check of its counts.
-    with pytest.raises((AssertionError, HedgerowError), match=r"should have had|assert|do not account for"):
+    # The model must catch it, without the engine's own check of its counts.
+    monkeypatch.setattr(Draft, "_check_counts", lambda *_: asyncio.sleep(0))
+    with pytest.raises(AssertionError):
         for seed in range(40):
             run(seed)
