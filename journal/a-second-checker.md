@@ -53,7 +53,7 @@ It was first run on 0.4.0's rules, to see that it can fail: 49 of 60 knots did. 
 4. A branch's own work, coming back through another's merge after it was undone, counted as suppressed. It still does at times, when that merge stored it again.
 
 The first three were fixed at once. Three rarer disagreements were open at `0770352`, each in about one knot of 900, and none loses a value: a needless conflict
-when a reverted removal meets a restore, a restored row that is left out uncounted, and a harmless merge that the documents say to refuse.
+when a reverted removal meets a restore, a restored row that is left out uncounted, and a harmless merge that the documents say to refuse. `8b4da9e` and `9c0fd03` mended them.
 One run under faults also met two hangs: a `gc()` that had not returned after four minutes, and a merge that landed and gave no answer for 60 s.
 That run hung the audit too, which now gives `gc` a limit. [Classes and costs](classes-and-costs.md#two-hangs) has what became of the hangs.
 
