@@ -40,7 +40,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
 | [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands |
 | [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
-| [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands |
+| [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 32 matches a cell, not eight. |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 
 ## The metadata store
@@ -50,7 +50,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | Stands |
 | [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | In part: first reads are still unconfirmed, but the funnels are gone and the queues have left the leader. |
 | [a-leader-that-only-orders](a-leader-that-only-orders.md) | Guesses replace reads, and the queues run beside the leader. | Stands |
-| [riding-packs](riding-packs.md) | Small packs ride in the journal. | Stands |
+| [riding-packs](riding-packs.md) | Small packs ride in the journal, but not in a folder. | Stands |
 | [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |

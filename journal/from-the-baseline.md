@@ -68,11 +68,13 @@ Other work, on three local nodes:
 | --- | --- | --- |
 | [Audio by hash](audio-by-hash.md) | A rerun and a correction leave one copy of the audio, not three. A cycle's p99 beside two large uploads, 4,990 to 98 ms. One clip by id is slower. | The copies, yes |
 | [Classes of requests](classes-and-costs.md) | A cycle's p99 beside 900 stalled writes, 30 s to 72 ms. Beside many uploads it is still 5 to 18 times the quiet one. | Not alone |
-| [A lane for crowds](crowds.md) | A cycle's p99 in a storm of reruns, 20 to 1.3 times the quiet one. But [the bad day then waited in that lane](crowds-of-merges.md#the-bad-day-still-misses). | Not alone |
+| [A lane for crowds](crowds.md) | A cycle's p99 in a storm of reruns, 20 to 1.3 times the quiet one. But [the bad day then waited in that lane](crowds-of-merges.md#the-bad-day-still-misses), so its threshold was raised. | Not alone |
 | [Merges in bulk](merges-in-bulk.md) | A branch 500,000 merges behind, 18 to 2.8 s | Not run in turn |
 | [Pages of the log](pages-of-the-log.md) | 1,000 random rows of a long history, 0.9 to 0.27 s of CPU. In a short one, 0.1 to 0.2. | Not run in turn |
 | [Repair in batches](repair-in-batches.md) | Refilling 300,000 objects, 199 to 18 s. The batches themselves gave 9 s of that. | Yes |
 | [Backups in batches](backups-of-small-objects.md) | 35.7 to 3.6 s | Its two changes were not timed apart. |
+
+Together, on five separate machines, they took a clean cycle's p99 on [the lab's real day](a-real-day.md#results) from 110 times its quiet one to 1.3. None was measured alone on that mix.
 
 ## The lessons that cost the most
 
