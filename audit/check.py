@@ -43,6 +43,8 @@ def refusal(family, outcome, given):
     """The answer that an outcome calls for. What the documents leave open is taken from the one that was given."""
     if outcome.error != "Conflict":
         return {"error": outcome.error}
+    if outcome.was_reverted:
+        return {"error": "Conflict", "total": 1, "cells": [["", ""]]}
     if outcome.rivals is None:
         return given | {"error": "Conflict"}
     named = [

@@ -52,6 +52,7 @@ class Outcome:
     rivals: list[Rivals] | None = None  # of a conflict, unless the documents do not say what it lists
     state: State = field(default_factory=State)
     counts: Counts = field(default_factory=Counts)
+    was_reverted: bool = False  # Such a conflict lists one cell, with no id or key.
 
 
 class Reverts(NamedTuple):
@@ -300,9 +301,11 @@ class Model:
                 draft.revert(self.commits[reverted.parents[0]].state, reverted.state)
             else:
                 draft.merge(self.commits[other].state)
-                draft.is_refused |= self._brings_reverted_work(head, other, choose)
-                if draft.is_refused:
-                    return iter([Outcome("Conflict")])
+                refusals = [Outcome("Conflict")] * draft.is_refused
+                if self._brings_reverted_work(head, other, choose):
+                    refusals.append(Outcome("Conflict", was_reverted=True))
+                if refusals:
+                    return iter(refusals)
             return draft.outcomes()
 
         return itertools.islice(_every(run), MOST_OUTCOMES)

@@ -167,6 +167,8 @@ def _outcomes(history: History, op: Operation, model: Model) -> Iterator[Outcome
 
 def _names(op: Operation, outcome: Outcome) -> bool:
     """Whether a refusal names exactly these conflicts, with the values of both sides."""
+    if outcome.was_reverted:
+        return (op.reply.total, op.reply.cells) == (1, (("", samples.ROW),))
     if outcome.rivals is None:
         return outcome.error == "Conflict"
     rivals: list[Any] = outcome.rivals
