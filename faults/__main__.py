@@ -99,7 +99,7 @@ def run(nodes: int, loopback: bool, only: tuple[str, ...], folder: Path, **load:
     with contextlib.closing(kind(folder.resolve() / "cluster", nodes)) as cluster:
         verdict, summary = trial.run(cluster, folder, only, **load)
     click.echo(f"{verdict}\n{summary}")
-    sys.exit("\n".join(summary.failures[:3]) or (3 if summary.slow() else 0))
+    sys.exit("\n".join(summary.failures[:3]) or (3 if summary.slow() or summary.holds else 0))
 
 
 @main.command()

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from faults.clusters import Cluster, Stalled
+from faults.holds import logged_holds
 from faults.loads import Loads
 from faults.nemesis import MAJORITY, PAIRS, Episode, Nemesis
 from faults.report import Verdict
@@ -25,6 +26,7 @@ class Summary(msgspec.Struct):
     gaps: dict[str, list[float]] = {}  # for each kind, the longest gap between merges in each of its episodes
     calls: int = 0
     failures: list[str] = []
+    holds: list[str] = []
 
     def add(self, other: "Summary") -> None:
         for mine, theirs in ((self.faults, other.faults), (self.aims, other.aims)):
@@ -32,6 +34,7 @@ class Summary(msgspec.Struct):
         self.gaps.update({kind: self.gaps.get(kind, []) + gaps for kind, gaps in other.gaps.items()})
         self.calls += other.calls
         self.failures += other.failures
+        self.holds += other.holds
 
     def slow(self) -> list[str]:
         """The kinds of fault on a single node that stopped merges for too long."""
@@ -53,6 +56,7 @@ class Summary(msgspec.Struct):
         lines.append(
             f"{len(self.failures)} failures; gaps over {GAP_LIMIT_S} s with one node down: {self.slow()}"
         )
+        lines += [f"{len(self.holds)} holds of the journal's loop", *(f"  {hold}" for hold in self.holds)]
         return "\n".join(lines)
 
 
@@ -107,5 +111,6 @@ def run(
             (folder / "faults.json").write_bytes(msgspec.json.encode(timeline))
     verdict = loads.judge()
     summary = _summarise(nemesis.episodes, verdict, stalls)
+    summary.holds = logged_holds(cluster.folder)
     (folder / "summary.json").write_bytes(msgspec.json.encode(summary))
     return verdict, summary

@@ -1,4 +1,4 @@
-"""A short seeded run of the whole fault test. Gaps are reported and not judged, since tests time nothing."""
+"""A short seeded run of the whole fault test. Gaps and holds are not judged, since tests time nothing."""
 
 import json
 import subprocess
