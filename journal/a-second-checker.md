@@ -70,6 +70,34 @@ That run hung the audit too, which now gives `gc` a limit. [Classes and costs](c
 | That a replace starts from the latest of several removed rows | The documents say "a removed row". The store may take the one that this branch removed itself. Either passes. |
 | That reverting a commit which the branch never had restores keys of a row which it never had | The documents are silent, and "keys belong to their row". Both pass. |
 
+## The last check of 0.5.0
+
+A model that had written none of the store, and did not read its source, ran the fault test with new seeds, for 200 s each, on one busy machine.
+
+| source | nodes | faults | calls | longest gap | findings |
+| --- | --- | --- | --- | --- | --- |
+| "Spare every write that older refs may lack" | 5 | 40 | 45,893 | 1.06 s | None |
+| The same | 3 | 45 | 36,648 | 1.83 s, and 5.36 s across a time with no majority | None |
+
+It also wrote scripts, which were not kept, for what the rig does not reach. These ran on the same source.
+
+| check | result |
+| --- | --- |
+| Large payloads on five nodes and on S3, with kills and pauses: 153 killed uploads, reruns cut otherwise, corrections, and forced deletes beside `gc` | Every pin had its bytes, in a backup too. |
+| Reruns frozen while the only holder of their audio was deleted and collected | All landed whole. `gc` waits 10 s for a frozen writer. |
+| Each pair of five disks lost, just after writes that a third node had missed | Nothing was lost. |
+| A folder, five nodes and backups that 0.4.0 wrote; also with two nodes behind and two other disks lost | The same digests, commit ids, shuffles and replays, and they went on working. |
+| 180 random histories that 0.4.0 wrote, against the same histories written by 0.5.0 | The three differences below |
+
+1. If 0.4.0 had reverted a merge that brought nothing, every branch that was forked before it was refused.
+2. A replace that 0.4.0 wrote after a removal of the same row was suppressed, and not refused as late work.
+3. A key that a revert of 0.4.0 had only hidden returned with its row, as it did in 0.4.0.
+
+Fixed examples of old stores had shown none of these. Comparing later merges in two stores with one history showed them at once.
+
+A run now fails if work holds the journal's loop for a third of an election timeout. The members count processor time, so no paused node need be excused.
+The rig reads their logs, since `refs_held_seconds` forgets at each restart. Neither run above logged a hold.
+
 ## One rig
 
 The audit had its own cluster, faults and recorder. They are gone, and `faults/` runs both loads at once. It gained what only the audit had: wrong clocks, lossy links,
