@@ -72,7 +72,7 @@ def _cell(
         return stored_cells.decode(encoded, number)
     if number:
         names, removals, past = legacy
-        return stored_cells.from_names(content, names, removals, past, number)
+        return stored_cells.from_names(content, names, removals, past, number, written)
     return Cell.first(content, written)
 
 

@@ -85,17 +85,19 @@ def from_names(
     removals: bytes | None,
     past: bytes | None,
     number: int,
+    written: int,
     base: Cell = EMPTY,
 ) -> Cell:
     """A revision of format 1 or 2. It supersedes all of its base but its own names and removals.
 
-    Those formats kept no times. So its puts count as early, and its removals as made where they first appear.
+    Those formats kept no times. So its puts count as made when the content was `written`, which is 0 if that is
+    unknown, and its removals as made where they first appear.
     """
     puts, own = dict(base.puts), {*_split(names), *_split(removals)}
     if content:
         for name in _split(names):
             typed = content if content.startswith(name) else name
-            puts.setdefault(typed, Put(content, 0))
+            puts.setdefault(typed, Put(content, written))
             own.add(typed)
     made = {name: Removal(name[:_REMOVED_BYTES], number) for name in _split(removals)}
     return Cell(

@@ -195,10 +195,10 @@ def _linking(
     names, removals, past = legacy
     if encoded:
         return stored_cells.decode(encoded, number, base)
-    if names is not None or how == _OLD:
-        return stored_cells.from_names(
-            content, salt if names is None else names, removals, past, number, base
-        )
+    if names is not None:  # A merge or a revert may have stored it, long after it was written.
+        return stored_cells.from_names(content, names, removals, past, number, 0, base)
+    if how == _OLD:
+        return stored_cells.from_names(content, salt, removals, past, number, number, base)
     if how == _COPY:
         return base
     policy: Policy = "attach" if how == _ATTACH else "replace" if content else "undo"

@@ -103,9 +103,9 @@ class _Route:
 
     async def brought_work(self) -> bool:
         """If the branch had the source's commit already, a revert of the merge leaves nothing out."""
-        if not (
-            self.merge and await self._has_work(await self.engine.commits.version(self.merge.parents[0]))
-        ):
+        if not self.merge:  # Format 2 did not record it.
+            return not _follows(self.revert, self.merged)
+        if not await self._has_work(await self.engine.commits.version(self.merge.parents[0])):
             return True
         return not await _descends(self.engine, self.merge.parents[0], self.merged)
 
