@@ -93,7 +93,7 @@ It also wrote scripts, which were not kept, for what the rig does not reach. The
 2. A replace that 0.4.0 wrote after a removal of the same row was suppressed, and not refused as late work.
 3. A key that a revert of 0.4.0 had only hidden returned with its row, as it did in 0.4.0.
 
-The first two are mended: an old put takes the time of its content's segment, and an old revert bars nothing if the merged commit lies behind it on its own line. The third is what that store holds, and the changelog says how to find it.
+The first two are mended: an old put takes the time of its content's segment, and an old revert bars nothing if the merged commit lies behind it on its own line. Two of the 178 histories still differ: a merge of 0.4.0 had stored the removal again after the replace, so the removal seems the later, and the row is suppressed and counted as 0.4.0 would. Taking every old removal for early would refuse all older branches. The third is what that store holds, and the changelog says how to find it.
 Fixed examples of old stores had shown none of these. Comparing later merges in two stores with one history showed them at once.
 
 A run now fails if work holds the journal's loop for a third of an election timeout. The members count processor time, so no paused node need be excused.

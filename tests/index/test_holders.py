@@ -15,7 +15,7 @@ from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.errors import Unavailable
 from hedgerow.format import segment as segments
 from hedgerow.format.claims import POSITION_BITS, claim_addresses, claim_ids, pack_claims, squeeze, unsqueeze
-from hedgerow.index import table
+from hedgerow.index import crowds, table
 from hedgerow.index.slots import ALL
 
 
@@ -240,18 +240,19 @@ def test_fronts_with_the_old_cluster_file_are_served_while_a_machine_is_added(si
 
 def test_a_crowd_is_listed_only_where_it_matters(simulate):
     async def story(network):
-        front = network.front()
-        for cut in [*range(20), 3, 19]:  # The last two are twins of earlier ones.
+        front, cuts = network.front(), crowds.CROWD + 12
+        for cut in [*range(cuts), 3, cuts - 1]:  # The last two are twins of earlier ones.
             number, claims = await network.write(front, list(range(cut, cut + 3000)))
+            assert number > 16 or not network.sent["crowd"]  # A job's ordinary reruns are no crowd.
         assert network.sent["crowd"]
 
         async def matter(numbers):
-            return np.isin(numbers, [7, 21])
+            return np.isin(numbers, [7, cuts + 1])
 
         whole, thinned = await front.probe(claims, number), await front.probe(claims, number, matter)
-        assert whole.segments().tolist() == thinned.segments().tolist() == list(range(1, 23))
+        assert whole.segments().tolist() == thinned.segments().tolist() == list(range(1, cuts + 3))
         assert set(thinned.numbers().tolist()) == {4, 7}
-        for each in 7, 21:
+        for each in 7, cuts + 1:
             ours, theirs = (
                 sorted(zip(it.queries[it.numbers() == each], it.addresses[it.numbers() == each], strict=True))
                 for it in (whole.spread(), thinned.spread())
