@@ -126,3 +126,17 @@ Writes of 100 rows, alternating on a quiet machine (`--nodes 3 --batch-rows 100 
 The rate is a tenth higher, but at saturation the merge's p99 is 1.65 times as long, and the client takes a quarter more CPU. We did not profile either.
 
 On a busy machine, three runs each: `old-duplicates=10000` gave 0.5, 0.8 and 0.4 times. `crowd=250` gave 0.8 to 1.0 for replaces, 1.4, 1.0 and 1.8 for a shared id, and 0.7 to 0.9 for the same rows.
+
+## The targets for overlap and reads
+
+The most that each multiple above was meant to be.
+
+| target | met | missed |
+| --- | --- | --- |
+| 1.5 | `big-merge`, `old-duplicates`, `wide`, shuffles | `crowd`, once at 250 |
+| 2 | `abandoned`, `changed-keys`, one key of 1,000 | `storm` |
+| 3 | `replace`, `same-rows`, `converge` | `shared-id`, `recut`, scans and diffs of tiny writes |
+| 4 | `long-past`'s bytes | |
+| others | `long-past` in linear time; `clips` storing no audio; small merges within 1 s beside `big-merge`; 1,000 ids level with PostgreSQL | `big-merge` alone in 5 s; scans at 1.5 times Delta's speed (nodes: level); one id in a folder at 5 times Lance's speed; 5,000 small writes a second |
+
+`reruns` was within noise of its target of 1. That `forced-deletes` stays level was not shown.

@@ -1,0 +1,112 @@
+# 0.5.0 on one machine
+
+A record of every run. "New" is `27d02f1`, "Follow the last changes to riding packs and crowds in the manual". 0.4.0 is `805654d`, and the baseline `2b7351b`.
+Each of three sittings had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
+Old and new ran alternately, each with its own `hedgerow bench`, and with no warm-up run. No run gave a wrong answer.
+
+## First sitting: against 0.4.0
+
+```sh
+common="--rows 10000000 --saturate 96 --processes 12 --seconds 10 --check-fraction 0.02"
+hedgerow bench --nodes 3 $common                  # nodes
+hedgerow bench $common                            # folder
+hedgerow bench --nodes 3 $common --mix bad-day    # bad day
+hedgerow bench --nodes 3 --rows 50000000 --rate 100 --seconds 6 --processes 12 --check-fraction 0.002   # 50M
+```
+
+CPU and bytes are for each cycle. Memory is the largest node's, at the end.
+
+| run | figure | 0.4.0 | new |
+| --- | --- | --- | --- |
+| nodes | cycles/s | 440.1, 504.5, 486.0 | 671.7, 687.0, 653.7 |
+| | merge p99, ms | 139, 130, 142 | 102, 120, 146 |
+| | cycle p50, ms | 209, 178, 186 | 135, 127, 133 |
+| | cycle p99, ms | 403, 397, 402 | 255, 387, 573 |
+| | server CPU, ms | 35.0, 23.7, 24.2 | 24.7, 21.2, 21.4 |
+| | client CPU, ms | 3.4, 3.0, 3.0 | 3.7, 3.5, 3.5 |
+| | written, kB | 1,780, 1,773, 1,889 | 1,307, 1,312, 1,294 |
+| | stored, kB | 1,385, 1,333, 1,545 | 1,292, 1,306, 1,287 |
+| | memory, GB | 1.89, 1.94, 1.91 | 2.72, 2.73, 2.63 |
+| folder | cycles/s | 287.2, 274.5, 282.1 | 272.6, 271.9, 272.9 |
+| | merge p99, ms | 405, 459, 474 | 456, 381, 447 |
+| | cycle p99, ms | 705, 708, 782 | 704, 696, 779 |
+| | client CPU, ms | 30.5, 31.3, 29.9 | 32.4, 31.7, 30.5 |
+| bad day | cycles/s | 383.2, 402.2, 386.3 | 547.0, 556.8, 523.5 |
+| | merge p99, ms | 259, 279, 353 | 234, 233, 225 |
+| | cycle p99, ms | 779, 821, 794 | 632, 651, 678 |
+| | server CPU, ms | 37.3, 33.9, 35.2 | 35.0, 33.8, 34.0 |
+| | client CPU, ms | 3.8, 3.6, 3.6 | 4.3, 4.3, 4.4 |
+| | written, kB | 1,830, 1,579, 1,882 | 1,288, 1,305, 1,215 |
+| | stored, kB | 1,385, 1,332, 1,420 | 1,215, 1,249, 1,157 |
+| | memory, GB | 2.08, 2.10, 2.06 | 2.99, 3.05, 2.99 |
+| 50M | merge p99, ms | 36, 942, 35 | 28, 36, 37 |
+| | cycle p99, ms | 103, 1,281, 86 | 79, 78, 75 |
+| | server CPU, ms | 35.8, 40.2, 32.5 | 31.5, 31.5, 30.7 |
+| | client CPU, ms | 3.2, 3.7, 2.9 | 4.8, 4.7, 4.6 |
+| | written, kB | 1,422, 5,123, 1,450 | 1,481, 1,513, 1,523 |
+| | stored, kB | 1,284, 1,353, 1,368 | 1,383, 1,428, 1,427 |
+| | memory, GB | 1.62, 1.65, 1.73 | 2.31, 2.40, 2.34 |
+| all four | seconds that the cores waited for the host | 10, 4, 1 | 5, 5, 10 |
+
+By medians, three nodes carry 1.38 times as much, and 1.42 times on the bad day.
+
+**Worse beyond the range of the runs,** and not profiled: a folder is 3% slower, a client takes a sixth more CPU (half more at 100 cycles a second),
+a node takes 0.7 to 0.9 GB more memory, and the 50M runs stored 5% more. Those runs also wrote more than two of 0.4.0's three.
+Six seconds are too few to compare what the index writes in the long run.
+
+## Second sitting: against the baseline
+
+The first command above. The host was busier.
+
+| figure | baseline | new |
+| --- | --- | --- |
+| cycles/s | 113.1, 217.6, 163.4 | 588.8, 655.2, 684.3 |
+| merge p99, ms | 2,341, 414, 375 | 105, 86, 90 |
+| cycle p99, ms | 3,081, 801, 1,002 | 368, 252, 257 |
+| server CPU, ms | 92.3, 82.1, 82.5 | 27.5, 24.3, 23.3 |
+| client CPU, ms | 4.4, 3.9, 4.3 | 3.9, 3.7, 3.7 |
+| written, kB | 4,344, 3,500, 3,954 | 1,305, 1,306, 1,315 |
+| stored, kB | 521, 646, 522 | 1,229, 1,257, 1,281 |
+| seconds that the cores waited for the host | 10, 45, 92 | 80, 23, 22, with the runs below |
+
+The medians differ 4.0 times, and the best runs 3.1 times. The baseline's waits flatter the new code.
+It reports less stored, and we did not check that it counts the same things.
+
+## Other stores
+
+`python -m benchmarks.peers --ids random`, once. Our limit of 270 s cut it off before hedgerow's two rows.
+Those come from the third sitting, on a quieter host, with `--peer hedgerow --peer folder`. So the table favours them somewhat.
+
+| store | writes/s, by writers | p99, ms | scan, M rows/s | one id, ms | 1,000 ids, ms |
+| --- | --- | --- | --- | --- | --- |
+| Lance | 1: 1.5, 8: 1.5 | 1,063 | 24.6 | 1.46 | 171.3 |
+| Delta Lake | 1: 1.0, 4: 0.9 | 3,134 | 89.8 | 60.07 | 177.6 |
+| DoltLite | 1: 1.3, 4: 1.2 | 1,308 | 0.7 | 0.05 | 19.4 |
+| PostgreSQL | 16: 25.9, 28: 19.7 | 2,349 | 1.7 | 0.22 | 18.6 |
+| DuckDB | 1: 9.6, 8: 13.2 | 1,692 | 40.2 | 1.30 | 215.8 |
+| RocksDB | 1: 17.9 | 103 | 2.3 | 0.03 | 7.4 |
+| MemWAL | 4: 197.8, 16: 557.9 | 55 | 21.1 | 1.78 | 172.3 |
+| three nodes | 16: 254.8, 48: 441.8 | 190 | 48.4 | 1.91 | 16.6 |
+| folder | 4: 119.0, 16: 124.2 | 618 | 53.6 | 0.98 | 25.7 |
+
+## Overlap
+
+`python benchmarks/overlap.py ROW`, under `benchmarks/local_cluster` for three nodes. One run each, of the new code alone.
+
+| row | store | sitting | multiples of the cost without overlap | target |
+| --- | --- | --- | --- | --- |
+| `--seconds 5 storm=32` | nodes | second | p99 of a cycle 3.9 (127.5 ms), of a merge 2.5 (14.7 ms); beside fresh workers 0.8 and 0.5 | 2: missed against quiet |
+| `recut=3000000` | folder | second | write 6.3 (91.5 ms), merge 12.7 (74.7 ms) | 3: missed |
+| `reruns=300` | folder | second | get 1.2 | 1: within noise |
+| `abandoned=1000` | folder | second | get 1.2, attach 0.9, merge 1.3 | 2: met |
+| `shared-id=64` | nodes | third | 3.6 (91.5 ms) | 3: missed |
+| `same-rows=64` | nodes | third | 3.2 (66.5 ms) | 3: missed |
+| `replace=256` | nodes | third | 0.8 (57.0 ms) | 3: met |
+
+The storm is worse than the 1.3 of [crowds](crowds.md), which had smaller nodes and a busy machine. `same-rows` is worse than 0.4.0's 1.7 to 2.3, though not run beside it.
+
+## Runs without figures
+
+- `replace=256 shared-id=64 same-rows=64 big-merge=5000000` was cut off by our limit of 65 s, and its output was lost. The first three later took 49 s, so `big-merge` has no figure.
+- `python -m benchmarks.read_targets --rounds 1` was cut off by our limit of 95 s, before it printed anything.
+- The other rows of `overlap.py`, ordered ids, `--ids paths`, small writes and imports were not run. [0.4.0's figures](round-figures.md) are the latest.
