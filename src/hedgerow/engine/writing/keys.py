@@ -140,6 +140,8 @@ class _Join:
         self.equal, self.takes_theirs, self.suppressed, self.is_changed, self.is_theirs = np.zeros(
             (5, count), bool
         )
+        self.is_old_news = np.zeros(count, bool)
+        """Where the offer only gathers revisions that we have, and so brings no value to hide."""
         self.keeps_ours = self.ours.present.copy()
         self.links = self.ours.links_of_copies()
         """Those of the results. Until one changes, it is a copy of ours."""
@@ -164,7 +166,8 @@ class _Join:
         offered = self.is_offered & ~removed if self.policy == "undo" else brought & ~self.suppressed
         hidden_added, hidden_removed = _count(arrives & ~after), _count(removed & ~before)
         if self.policy in MERGES:
-            draft.counts.suppressed += _count(brought & (self.suppressed | ~after & (in_source | arrives)))
+            is_hidden = ~after & (in_source | arrives) & ~self.is_old_news
+            draft.counts.suppressed += _count(brought & (self.suppressed | is_hidden))
             hidden_added = 0
         draft.counts.added += _count(added) + hidden_added
         draft.counts.removed += _count(removed & shows) + hidden_removed
@@ -267,6 +270,7 @@ class _Join:
         self.equal[at] &= ruled.keeps_ours
         self.keeps_ours[at], self.takes_theirs[at] = ruled.keeps_ours, ruled.takes_theirs
         self.suppressed[at], self.is_changed[at] = ruled.suppressed, ~ruled.is_ours
+        self.is_old_news[at] = ruled.is_ours & ~sides[1].is_first & ~sides[1].is_bare
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
         self.draft.supersedes |= bool(ruled.supersedes.any())
         is_changed, is_theirs = self.is_changed[at], self.is_theirs[at]
