@@ -29,7 +29,8 @@ class Counts:
                 self.added += size * (showed.get(slot) != new)
             elif slot in showed or (old is not None and new is None):
                 self.removed += size
-                self.unneeded += size * arrives_hidden
+                self.unneeded += size * (arrives_hidden and source is not None)
+                self.added += size * (arrives_hidden and source is None)
             elif arrives_hidden and source is not None and old is None:
                 self.suppressed += size
             elif arrives_hidden:
@@ -45,8 +46,16 @@ class Counts:
         brought = theirs.writings - ours.writings
         # Equal rows are kept once, so the source may hold only the copy that this branch has had.
         copies = {w for w in theirs.writings if w.how != "merge" and w.put in names(theirs, value(theirs))}
+        # The same `prefer` or restore, done on both sides, is one revision (law 4).
+        known = {writing.put for writing in ours.writings}
+        news = {
+            w.put.content
+            for w in brought
+            if w.put not in known or w.how == "write" or (w.how == "revert" and w.put.is_first)
+        }
         for content in {writing.put.content for writing in brought}:
-            if content == value(theirs) and not copies & ours.writings and in_force(both, content):
+            is_left_out = content == value(theirs) and content in news and not copies & ours.writings
+            if is_left_out and in_force(both, content):
                 self.suppressed += size
             elif content != value(both) or (not shows and content == value(ours)):
                 self.unneeded += size * (not shows or bool(in_force(both, content)))
