@@ -122,6 +122,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
+| [separate-machines-of-0.5.0](separate-machines-of-0.5.0.md) | 0.5.0 against 0.4.0 on 3, 5 and 15 machines, with every run and the limits. | Record |
 | [a-real-day](a-real-day.md) | A mix with teams, audio, readers and reruns, and counts of what a cycle sends. | Stands |
 | [feature-timings](feature-timings.md) | Timings of the other features, before 0.3.0. | Record |
 | [figures-up-to-0.3.0](figures-up-to-0.3.0.md) | The benchmarks and fault runs of 0.2.0 and 0.3.0. | Record |

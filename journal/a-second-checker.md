@@ -78,8 +78,23 @@ A model that had written none of the store, and did not read its source, ran the
 | --- | --- | --- | --- | --- | --- |
 | "Spare every write that older refs may lack" | 5 | 40 | 45,893 | 1.06 s | None |
 | The same | 3 | 45 | 36,648 | 1.83 s, and 5.36 s across a time with no majority | None |
+| The same source | 5; 3 | 70; 46 | 42,679; 35,386 | 7.5 s; 7.9 s | None |
+| "Hold what 0.4.0 replaced and reverted to the laws too" | 5 | 64 | 43,627 | 10.4 s | Two counts, and a gap of 6.4 s laid to one node |
+| The same | 3; 5 | 43; 58 | 39,077; 42,134 | 8.2 s; 9.3 s | None |
+| The same | 3 | 35 | 36,474 | 6.6 s | One count |
+| Five separate machines, with power cuts: "Let a job's ordinary reruns not count as a crowd" | 5 | 42 | 53,260 | 19.4 s | A `gc` was `Unavailable` |
+| Those machines: "Spare every write that older refs may lack" | 5 | 43 | 92,877 | 14.7 s | One count, and a `gc` was `Unavailable` |
+| Five others: "Hold what 0.4.0 replaced and reverted to the laws too" | 5 | 29 | 43,073 | 11.4 s | None |
 
-It also wrote scripts, which were not kept, for what the rig does not reach. These ran on the same source.
+On separate machines the long gaps began when a third node lost power within seconds of two others, so we take them for cold starts; the logs were not read. No run found a wrong row or value, a lost write or a changed pin.
+
+| finding | verdict |
+| --- | --- |
+| `suppressed` was 4, not 3 | The store's fault: it counted a hidden value again when its source had merged a twin. Mended. **It still does so if the target detached that value,** which may be the last run's "1, not 0". That record was not replayed. |
+| `suppressed` was 0, not 7; `added` was 2, not 1 | The model's faults. The same `prefer` or restore on both sides is one revision (law 4), and a revert counts a value that it puts back hidden (law 5). Another model checked both changes. |
+| The gap of 6.4 s | All nodes had just restarted, and merges waited for the indexes to read the log again. `status` compares indexes only with each other, so the rig took the cluster for whole. **Not mended.** |
+
+The checker also wrote scripts, which were not kept, for what the rig does not reach. These ran on the same source.
 
 | check | result |
 | --- | --- |

@@ -60,7 +60,7 @@ The main job, on 15 machines of eight cores unless it says otherwise:
 | [Three copies in five zones](three-copies.md) | A third of the bytes written, and 559 to 609 a second, on five machines | Yes |
 | [One more try before waiting](crowds-of-merges.md) | Half the time in a simulation. Nothing shown on machines. | Yes, but too noisy to judge |
 
-With those, 15 machines did about 1,400 a second at 35 ms a cycle, where 0.4.0 did 833 at 59. The two were not run in turn.
+With those, [run in turn](separate-machines-of-0.5.0.md) at 800 million rows, 15 machines peaked at 1,093 to 1,408 a second, where 0.4.0 did 525 to 870. On [one machine](one-machine-figures-of-0.5.0.md) it is 1.4 times 0.4.0, and three to four times the baseline.
 
 Other work, on three local nodes:
 
@@ -68,7 +68,7 @@ Other work, on three local nodes:
 | --- | --- | --- |
 | [Audio by hash](audio-by-hash.md) | A rerun and a correction leave one copy of the audio, not three. A cycle's p99 beside two large uploads, 4,990 to 98 ms. One clip by id is slower. | The copies, yes |
 | [Classes of requests](classes-and-costs.md) | A cycle's p99 beside 900 stalled writes, 30 s to 72 ms. Beside many uploads it is still 5 to 18 times the quiet one. | Not alone |
-| [A lane for crowds](crowds.md) | A cycle's p99 in a storm of reruns, 20 to 1.3 times the quiet one. But [the bad day then waited in that lane](crowds-of-merges.md#the-bad-day-still-misses), so its threshold was raised. | Not alone |
+| [A lane for crowds](crowds.md) | A cycle's p99 in a storm of reruns, 20 to 1.3 times the quiet one on a busy machine; 3.9 times in the end, on a quiet one. But [the bad day then waited in that lane](crowds-of-merges.md#the-bad-day-still-misses), so its threshold was raised. | Not alone |
 | [Merges in bulk](merges-in-bulk.md) | A branch 500,000 merges behind, 18 to 2.8 s | Not run in turn |
 | [Pages of the log](pages-of-the-log.md) | 1,000 random rows of a long history, 0.9 to 0.27 s of CPU. In a short one, 0.1 to 0.2. | Not run in turn |
 | [Repair in batches](repair-in-batches.md) | Refilling 300,000 objects, 199 to 18 s. The batches themselves gave 9 s of that. | Yes |
