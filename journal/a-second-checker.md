@@ -82,6 +82,7 @@ A model that had written none of the store, and did not read its source, ran the
 | "Hold what 0.4.0 replaced and reverted to the laws too" | 5 | 64 | 43,627 | 10.4 s | Two counts, and a gap of 6.4 s laid to one node |
 | The same | 3; 5 | 43; 58 | 39,077; 42,134 | 8.2 s; 9.3 s | None |
 | The same | 3 | 35 | 36,474 | 6.6 s | One count |
+| The final source, "Count a hidden value once when its source gathers known revisions", for 120 s | 5 | 35 | 26,631 | 0.98 s | None |
 | Five separate machines, with power cuts: "Let a job's ordinary reruns not count as a crowd" | 5 | 42 | 53,260 | 19.4 s | A `gc` was `Unavailable` |
 | Those machines: "Spare every write that older refs may lack" | 5 | 43 | 92,877 | 14.7 s | One count, and a `gc` was `Unavailable` |
 | Five others: "Hold what 0.4.0 replaced and reverted to the laws too" | 5 | 29 | 43,073 | 11.4 s | None |
