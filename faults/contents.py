@@ -4,7 +4,7 @@ import itertools
 from collections import Counter
 from collections.abc import Iterator
 from graphlib import TopologicalSorter
-from typing import Any
+from typing import Any, NamedTuple
 
 from audit.cells import Moment, value
 from audit.model import NOTHING, Change, Model, Outcome
@@ -15,6 +15,7 @@ from faults.record import Block, Reply
 
 LISTED_CONFLICTS = 1000
 CHECKED_SIDES_STEP = 7
+MOST_DOUBTS = 12
 
 
 def check_contents(history: History) -> None:
@@ -66,8 +67,35 @@ def _best(model: Model, op: Operation) -> Outcome:
     return min(model.outcomes(_change(op), *_rests_on(op)), key=lambda outcome: _misfit(outcome, op.reply))
 
 
+class _Replay(NamedTuple):
+    model: Model
+    blames: list[tuple[str, int, str]]
+    """Each with its commit and its promise."""
+    doubts: list[tuple[str, int]]
+    """The commits whose counts fit another outcome too, which left other hidden values, and that outcome's place."""
+
+
 def _replay(history: History) -> Model:
-    model = Model(lambda block: block.size)
+    """If a commit does not fit, an earlier one may have had another of the outcomes that its counts allow."""
+    picks: dict[str, int] = {}
+    best = _replay_with(history, picks)
+    behind = {each for commit, _, _ in best.blames[:MOST_DOUBTS] for each in _behind(best.model, commit)}
+    for commit, place in [doubt for doubt in reversed(best.doubts) if doubt[0] in behind][:MOST_DOUBTS]:
+        if not best.blames:
+            break
+        if len((trial := _replay_with(history, picks | {commit: place})).blames) < len(best.blames):
+            best, picks[commit] = trial, place
+    for _, promise, what in best.blames:
+        history.blame(promise, what)
+    return best.model
+
+
+def _behind(model: Model, commit: str) -> set[str]:
+    return model.ancestors(commit) if commit in model.commits else set()
+
+
+def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
+    model, blames, doubts = replay = _Replay(Model(lambda block: block.size), [], [])
     for line in history.lines.values():
         if line.heads and not line.created.request.source:
             model.add_root(line.heads[0])
@@ -75,22 +103,29 @@ def _replay(history: History) -> Model:
         op = history.commits.get(commit)
         if op is None:
             if commit not in model.commits:
-                history.blame(2, f"no operation returned {commit}, and yet it has children")
+                blames.append((commit, 2, f"no operation returned {commit}, and yet it has children"))
             continue
         request, reply = op.request, op.reply
         if any(parent not in model.commits for parent in _rests_on(op)):
             continue
-        outcome = _best(model, op)
+        fits = [each for each in model.outcomes(_change(op), *_rests_on(op)) if not any(_misfit(each, reply))]
+        outcome = fits[min(picks.get(commit, 0), len(fits) - 1)] if fits else _best(model, op)
+        doubts += [(commit, at) for at, each in enumerate(fits) if at and _differ(each.state, fits[0].state)]
         state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
         model.add(commit, reply.parents, state, request.source if request.kind == "revert" else None)
         promise = 3 if request.kind == "attach" else 5
         if outcome.error:
-            history.blame(promise, f"{op} should have been {outcome.error}: {(outcome.rivals or [])[:4]}")
+            rivals = (outcome.rivals or [])[:4]
+            blames.append((commit, promise, f"{op} should have been {outcome.error}: {rivals}"))
         elif errors := _misfit(outcome, reply)[1]:
-            history.blame(promise, f"{op} miscounts: {errors}")
+            blames.append((commit, promise, f"{op} miscounts: {errors}"))
         if reply.op_id != request.op_id:
-            history.blame(2, f"{op} got the commit of {reply.op_id}")
-    return model
+            blames.append((commit, 2, f"{op} got the commit of {reply.op_id}"))
+    return replay
+
+
+def _differ(one: State, other: State) -> bool:
+    return any(one[block] != other[block] for block in one.differences(other))
 
 
 def _check_dry_run(history: History, op: Operation, model: Model) -> None:

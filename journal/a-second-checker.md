@@ -93,6 +93,7 @@ On separate machines the long gaps began when a third node lost power within sec
 | --- | --- |
 | `suppressed` was 4, not 3 | The store's fault: it counted a hidden value again when its source had merged a twin. Mended. **It still does so if the target detached that value,** which may be the last run's "1, not 0". That record was not replayed. |
 | `suppressed` was 0, not 7; `added` was 2, not 1 | The model's faults. The same `prefer` or restore on both sides is one revision (law 4), and a revert counts a value that it puts back hidden (law 5). Another model checked both changes. |
+| `suppressed` was 0, not 3, in a short run of the tests | The checker's fault. Two outcomes that the model allows fitted an earlier merge's counts, and differed only in a hidden value. It took the first. It now tries the other before it blames a later commit. |
 | The gap of 6.4 s | All nodes had just restarted, and merges waited for the indexes to read the log again. `status` compares indexes only with each other, so the rig took the cluster for whole. **Not mended.** |
 
 The checker also wrote scripts, which were not kept, for what the rig does not reach. These ran on the same source.
