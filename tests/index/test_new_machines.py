@@ -10,7 +10,7 @@ from test_shard import ModelLog, injure, settled
 from hedgerow.cluster.indexing import copying
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.errors import Unavailable
-from hedgerow.index import cover, run, slots, table
+from hedgerow.index import chain, cover, run, slots, table
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
 
@@ -84,6 +84,19 @@ def test_a_new_machine_copies_its_share_and_nobody_reads_the_log(zone):
         extents = [Extent.of(path.name) for path in zone.files(node)]
         assert all(each.slots & held for each in extents)
         assert any(each.slots.bit_count() == 1 for each in extents)
+
+
+def test_a_run_that_only_the_new_machine_needs_is_kept_for_it(tmp_path):
+    log, kept = ModelLog(0), slots.deal(2)[0]
+    for _ in range(20):
+        log.append(40)
+    shared = [log.save(tmp_path, 1, 10), log.save(tmp_path, 11, 20)]
+    merged = chain.write(shared, kept, tmp_path / "scratch", durable=False)
+
+    shard = Shard(tmp_path, log, kept, checkpointed=False)
+    assert set(shard.offer()) == {Extent.of(each.path.name) for each in (*shared, merged)}
+    shard.delete_others()
+    assert shard.offer() == [Extent.of(merged.path.name)]
 
 
 @pytest.mark.parametrize("trouble", ["down", "damage", "another history"])

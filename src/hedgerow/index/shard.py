@@ -66,6 +66,9 @@ class Shard(Index):
         self._checkpoints = Checkpoints(folder, feed.log.read) if checkpointed else None
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
+        self._spare: set[Path] = set()
+        """Runs that it no longer needs, but that have slots which another machine may want to copy."""
+        self._keeps_spares = True
         self._wanted = 0
         self._workshop = Workshop(is_lasting)
         self._filling: Memtable | None = None
@@ -150,14 +153,15 @@ class Shard(Index):
         """Take in a copy of a run that a shard of the same log has offered."""
         if self._checkpoints:
             await self._checkpoints.add(extent.last)
-        copy.rename(self._folder / extent.name())
+        self._spare.discard(copy.rename(self._folder / extent.name()))
         self._adopt_files()
 
     def delete_others(self) -> None:
-        """Delete the runs that have none of its slots."""
+        """Delete the runs that are of use to other slots only, and keep none from now on."""
         for path in self._files():
-            if not Extent.of(path.name).slots & self._slots:
+            if path in self._spare or not Extent.of(path.name).slots & self._slots:
                 self._unlink(path)
+        self._spare, self._keeps_spares = set(), False
 
     async def advance(self) -> None:
         """Take in the next part of the log."""
@@ -350,7 +354,7 @@ class Shard(Index):
     def _adopt_files(self, *written: Run) -> None:
         """Use the folder's files, and delete those that others make redundant."""
         opened = list(written)
-        for path in self._files() - self._runs.keys() - {each.path for each in written}:
+        for path in self._files() - self._runs.keys() - self._spare - {each.path for each in written}:
             try:
                 if Extent.of(path.name).slots & self._slots:
                     opened.append(Run(path))
@@ -368,7 +372,10 @@ class Shard(Index):
         if opened and self._is_lasting:
             self._start(self._guide)
         for each in useless:
-            self._unlink(each.path)  # That is quick while the file is open.
+            if self._keeps_spares and each.slots & ~self._slots:
+                self._spare.add(each.path)
+            else:
+                self._unlink(each.path)  # That is quick while the file is open.
 
     def _arrange(self, *new: Memtable) -> None:
         tables = [piece for piece in self._cover.pieces if isinstance(piece, Memtable)]
@@ -394,6 +401,7 @@ class Shard(Index):
         if self._checkpoints:
             self._checkpoints.cut(trusted)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
+        self._spare = set()
         self._adopt_files()
 
     def _unlink(self, path: Path) -> None:
