@@ -37,9 +37,9 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     refs = engine.refs
     swept, revision = await keys.load(refs, keys.SWEPT, Swept())
     closed = range(swept.epoch + 1, (await epochs.oldest_open(refs)).epoch)
-    packs, written = await _mark_commits(refs, closed, share)
+    packs, written = await _mark_commits(refs, closed.start, share)
     if look := await sparing.Look.if_due(engine):  # It may be overtaken, so `share` comes first.
-        await look.spare(await _unpublished(engine, swept))
+        await look.spare(await _unpublished(engine, swept, packs, written))
     others = Names()
     others.update([name async for name in roots(refs) if epoch_of(name) in closed])
     others.update(await directory.objects(engine, lambda epoch: epoch in closed))
@@ -81,13 +81,10 @@ def read_op(value: bytes) -> tuple[str | None, list[int]]:
     return None, []
 
 
-async def _unpublished(engine: Engine, swept: Swept) -> set[str]:
+async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[int]) -> set[str]:
     """The objects of the unswept epochs that nothing names yet."""
     later = [epoch for epoch in await engine.objects.epochs() if epoch > swept.epoch]
     names = {name for epoch in later for name in await engine.objects.names(epoch)}
-    packs, written = await _mark_commits(
-        engine.refs, range(swept.epoch + 1, max(later, default=0) + 1), _ignore
-    )
     names.difference_update(*map(packs.of, later), [name async for name in roots(engine.refs)])
     async for number, segment in logparts.entries(engine, swept.log):
         if segment and number in written:
@@ -96,7 +93,7 @@ async def _unpublished(engine: Engine, swept: Swept) -> set[str]:
 
 
 async def _mark_commits(
-    refs: Refs, closed: range, share: Callable[[keys.Page], Awaitable[None]]
+    refs: Refs, first_epoch: int, share: Callable[[keys.Page], Awaitable[None]]
 ) -> tuple[Names, set[int]]:
     names: set[str] = set()
     written: set[int] = set()
@@ -104,7 +101,7 @@ async def _mark_commits(
         for _, entry in page:
             name, segments = read_op(entry.value)
             written.update(segments)
-            if name and epoch_of(name) in closed:
+            if name and epoch_of(name) >= first_epoch:
                 names.add(name)
         await share(page)
     packs = Names()
