@@ -3,7 +3,7 @@
 Three local nodes, with TLS, run all but their fronts. Each worker repeats a read, three commits, an append to the
 log and a real merge into one trunk. The segments are made up and claim nothing. The collector runs.
 
-    python benchmarks/journal.py FOLDER [--processes 3] [--workers 128] [--seconds 10]
+    python benchmarks/journal.py FOLDER [--processes 3] [--fronts 3] [--workers 128] [--seconds 10]
 """
 
 import argparse
@@ -94,7 +94,7 @@ async def watch(file, end):
 
 
 async def work(file, number, workers, begin, end):
-    """The seconds that each cycle took, of those that ended between two times."""
+    """As one front. The seconds that each cycle took, of those that ended between two times."""
     cluster = config.load(file)
     peers = Peers(cluster, me := cluster.nodes[number % 3])
     refs = journal.JournalRefs(cluster, peers, me)
@@ -114,8 +114,11 @@ async def work(file, number, workers, begin, end):
     return taken
 
 
-def run(*arguments):
-    return uvloop.run(work(*arguments))
+def run(file, numbers, *arguments):
+    async def fronts():
+        return await asyncio.gather(*(work(file, number, *arguments) for number in numbers))
+
+    return [seconds for each in uvloop.run(fronts()) for seconds in each]
 
 
 def make_store(folder):
@@ -135,7 +138,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--processes", type=int, default=3)
-    parser.add_argument("--workers", type=int, default=128, help="in each process")
+    parser.add_argument("--fronts", type=int, default=3, help="callers with connections of their own")
+    parser.add_argument("--workers", type=int, default=128, help="in each front")
     parser.add_argument("--seconds", type=float, default=10)
     options = parser.parse_args()
     folder = options.folder.absolute()
@@ -156,11 +160,12 @@ def main():
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
         members += [child for child in children if child.cmdline()[-1] == "home"]
-        members += [child for child in children if child.name() == "etcd"]
+        members += [child for child in children if child.cmdline()[-1] == "keeper"]
         begin = time.monotonic() + 3 + options.processes / 8
         with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as pool:
             arguments = options.workers, begin, begin + options.seconds
-            runs = [pool.submit(run, file, number, *arguments) for number in range(options.processes)]
+            shares = [range(first, options.fronts, options.processes) for first in range(options.processes)]
+            runs = [pool.submit(run, file, numbers, *arguments) for numbers in shares]
             time.sleep(begin - time.monotonic())
             before = [sum(member.cpu_times()[:2]) for member in members]
             calls = [system_calls(member) for member in members]
@@ -180,7 +185,7 @@ def main():
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
         f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
-        f"the queue {max(costs[3:6]):.0f}, all of etcd {sum(costs[6:]):.0f};",
+        f"the queue {max(costs[3:6]):.0f}, the collector {max(costs[6:]):.0f};",
         f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
     )
     print(f"{watched}; the largest member ends with {memory:,.0f} MB")
