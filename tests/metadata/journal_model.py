@@ -2,8 +2,8 @@
 
 It allows more than the code does, so that it needs no messages. Whatever was once sent stays deliverable: a candidate
 never gives up, any member may copy any beginning of any leader's journal at any time, and an acknowledgement counts for
-ever. There is no arbiter, so anyone may stand in any epoch. A harmed disk holds any lower promise and any beginning of
-any journal, and nobody can tell. A batch is named by its epoch, and each epoch has one, which opens it.
+ever. There is no arbiter, so anyone may stand in any term. A harmed disk holds any lower promise and any beginning of
+any journal, and nobody can tell. A batch is named by its term, and each term has one, which opens it.
 
     python tests/metadata/journal_model.py MEMBERS ELECTIONS RESTARTS [RULE TO BREAK]
 """
@@ -14,19 +14,19 @@ from typing import NamedTuple
 
 RULES = {
     "no vote after a restart": "a member that starts is not a voter",
-    "a later fence": "only an epoch that was fenced after the restart makes it one",
-    "same promise": "a fence is refused if the promise has changed since the report",
-    "same life": "a fence is refused if the life has changed since the report",
-    "best journal": "a fence is refused by a better journal",
+    "a later election": "only a term whose votes were asked after the restart makes it one",
+    "same promise": "a vote is refused if the promise has changed since the report",
+    "same life": "a vote is refused if the life has changed since the report",
+    "best journal": "a vote is refused by a better journal",
     "everyone": "a cold start needs all members",
     "voters only": "only a voter's acknowledgement counts",
     "opening batch": "a member votes only once it has the opening batch",
-    "refuse older epochs": "a promise refuses earlier leaders",
-    "own epoch": "a leader counts only batches of its own epoch",
+    "refuse older terms": "a promise refuses earlier leaders",
+    "own term": "a leader counts only batches of its own term",
 }
 
 # What each member has to do with each election.
-FENCEABLE, WAS_VOTER, PROMISED, VOTED, WELCOME, ACKED, ACKED_EARLIER = (1 << bit for bit in range(7))
+MAY_VOTE, WAS_VOTER, PROMISED, VOTED, WELCOME, ACKED, ACKED_EARLIER = (1 << bit for bit in range(7))
 
 
 class Member(NamedTuple):
@@ -38,7 +38,7 @@ class Member(NamedTuple):
 
 
 class Election(NamedTuple):
-    epoch: int
+    term: int
     journal: tuple[int, ...]
     """The candidate's, with the opening batch."""
 
@@ -51,7 +51,7 @@ class State(NamedTuple):
 
 
 class Model:
-    """It starts with every member a voter, in epoch 1, whose opening batch none has synced yet."""
+    """It starts with every member a voter, in term 1, whose opening batch none has synced yet."""
 
     def __init__(self, size, elections, restarts, broken=None):
         self.size, self.majority = size, size // 2 + 1
@@ -87,20 +87,20 @@ class Model:
 
     def _violation(self, state, won):
         for at in won:
-            epoch, journal = state.elections[at]
+            term, journal = state.elections[at]
             others = [state.elections[other] for other in won if other != at]
-            if any(other.epoch == epoch for other in others):
-                return "an epoch has two leaders"
+            if any(other.term == term for other in others):
+                return "a term has two leaders"
             for mark, committed in (ACKED, journal), (ACKED_EARLIER, journal[:-1]):
                 if self._count(state, at, mark) >= self.majority and any(
-                    other.epoch > epoch and other.journal[: len(committed)] != committed for other in others
+                    other.term > term and other.journal[: len(committed)] != committed for other in others
                 ):
                     return "a committed batch is lost"
             if self._count(state, at, ACKED) >= self.majority and any(
-                m.is_voter and m.marks[at] & ACKED and epoch not in m.journal for m in state.members
+                m.is_voter and m.marks[at] & ACKED and term not in m.journal for m in state.members
             ):
                 return "a voter has forgotten a committed batch"
-            if any(m.is_voter and m.marks[at] & PROMISED and m.promise < epoch for m in state.members):
+            if any(m.is_voter and m.marks[at] & PROMISED and m.promise < term for m in state.members):
                 return "a voter could confirm a deposed leader's read"
         return None
 
@@ -115,42 +115,42 @@ class Model:
                     yield State(tuple(sorted([*others, changed])), state.elections, state.restarts + 1)
         if len(state.elections) < self.most_elections:
             for journal in {member.journal for member in state.members}:
-                for epoch in range(max(journal, default=0) + 1, self.most_elections + 1):
-                    members = (_report(member, epoch) for member in state.members)
-                    elections = (*state.elections, Election(epoch, (*journal, epoch)))
+                for term in range(max(journal, default=0) + 1, self.most_elections + 1):
+                    members = (_report(member, term) for member in state.members)
+                    elections = (*state.elections, Election(term, (*journal, term)))
                     yield State(tuple(sorted(members)), elections, state.restarts)
 
     def _follow(self, state, member, won):
-        for at, (epoch, journal) in enumerate(state.elections):
+        for at, (term, journal) in enumerate(state.elections):
             is_no_better = member.journal[-1:] <= journal[-2:-1] or not self.keeps["best journal"]
-            if member.marks[at] & FENCEABLE and member.promise < epoch and is_no_better:
+            if member.marks[at] & MAY_VOTE and member.promise < term and is_no_better:
                 vote = VOTED * bool(member.marks[at] & WAS_VOTER)
-                yield _mark(self._promise(member, epoch), at, PROMISED | vote)
-            if at in won and (member.promise <= epoch or not self.keeps["refuse older epochs"]):
+                yield _mark(self._promise(member, term), at, PROMISED | vote)
+            if at in won and (member.promise <= term or not self.keeps["refuse older terms"]):
                 for length in range(len(journal) + 1):
-                    yield self._sync(self._promise(member, epoch), at, journal, length)
+                    yield self._sync(self._promise(member, term), at, journal, length)
 
-    def _promise(self, member, epoch):
-        if epoch <= member.promise:
+    def _promise(self, member, term):
+        if term <= member.promise:
             return member
-        lapsed = (FENCEABLE | WAS_VOTER) * self.keeps["same promise"]
-        return member._replace(promise=epoch, marks=tuple(mark & ~lapsed for mark in member.marks))
+        lapsed = (MAY_VOTE | WAS_VOTER) * self.keeps["same promise"]
+        return member._replace(promise=term, marks=tuple(mark & ~lapsed for mark in member.marks))
 
     def _sync(self, member, at, journal, length):
         if member.journal[:length] != journal[:length]:
             member = member._replace(journal=journal[:length])
         is_whole = length == len(journal)
-        is_welcome = member.marks[at] & WELCOME or not self.keeps["a later fence"]
+        is_welcome = member.marks[at] & WELCOME or not self.keeps["a later election"]
         if is_welcome and (is_whole or not self.keeps["opening batch"]):
             marks = tuple(mark & ~WELCOME for mark in member.marks)
             member = member._replace(is_voter=True, is_bad=False, marks=marks)
         if member.is_voter or not self.keeps["voters only"]:
-            is_counted = length >= len(journal) - 1 and not self.keeps["own epoch"]
+            is_counted = length >= len(journal) - 1 and not self.keeps["own term"]
             member = _mark(member, at, ACKED * is_whole | ACKED_EARLIER * is_counted)
         return member
 
     def _restart(self, state, member, others, won):
-        lapsed = WELCOME | (FENCEABLE | WAS_VOTER) * self.keeps["same life"]
+        lapsed = WELCOME | (MAY_VOTE | WAS_VOTER) * self.keeps["same life"]
         marks = tuple(mark & ~lapsed for mark in member.marks)
         member = member._replace(is_voter=not self.keeps["no vote after a restart"], marks=marks)
         yield member
@@ -161,8 +161,8 @@ class Model:
                     yield member._replace(promise=promise, journal=journal, is_bad=True)
 
 
-def _report(member, epoch):
-    marks = (FENCEABLE | WAS_VOTER * member.is_voter) * (member.promise < epoch)
+def _report(member, term):
+    marks = (MAY_VOTE | WAS_VOTER * member.is_voter) * (member.promise < term)
     return member._replace(marks=(*member.marks, marks | WELCOME * (not member.is_voter)))
 
 

@@ -15,7 +15,7 @@ import msgspec
 from hedgerow.metadata.arbiter import Nomination
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.member import FAILED, Member, Saved
-from hedgerow.metadata.messages import Ack, Fenced, Snapshot, Standing
+from hedgerow.metadata.messages import Ack, Snapshot, Standing, Vote
 
 TICK = 100
 """Time is in milliseconds."""
@@ -179,7 +179,7 @@ class World:
             node.is_bad = False
             self._check_voter(node)
         if member.replica.leadership:
-            self._won.add((member.replica.leadership.epoch, member.replica._life))
+            self._won.add((member.replica.leadership.term, member.replica._life))
 
     def _check_voter(self, node):
         """A voter knows all that it has ever said, as far as that has counted."""
@@ -187,9 +187,9 @@ class World:
         assert node.member.table.rows == self._history[node.member.applied], "a member's map is wrong"
         for position in node.acked[-30:]:
             assert position not in self._history or position <= replica.chain.tail, "a voter forgot a batch"
-        for fenced in node.promised[-10:]:
-            is_won = (fenced.epoch, fenced.candidate_life) in self._won
-            assert not is_won or fenced.epoch <= replica.standing.promise, "a voter forgot a promise"
+        for vote in node.promised[-10:]:
+            is_won = (vote.term, vote.candidate_life) in self._won
+            assert not is_won or vote.term <= replica.standing.promise, "a voter forgot a promise"
 
     def _tick(self, node):
         node.member.tick()
@@ -225,7 +225,7 @@ class World:
     def _send(self, node, receiver, message):
         if isinstance(message, Ack) and message.stored and message.is_voter:
             node.acked.append(message.stored)
-        if isinstance(message, Fenced):
+        if isinstance(message, Vote):
             node.promised.append(message)
         until, is_kept = self._cut.get((node.name, receiver), (0, True))
         copies = 1 if self.is_calm else self.random.choices([0, 1, 2], [self._late / 2, 1, self._late])[0]
@@ -242,9 +242,9 @@ class World:
     def _arbitrate(self, node, member, after):
         if not self.is_calm and self.random.random() < 0.3:
             self._nomination = Nomination(
-                self.random.randrange(self._nomination.epoch + 1), self.random.choice("ABC")
+                self.random.randrange(self._nomination.term + 1), self.random.choice("ABC")
             )
-        if self._nomination.epoch <= after:
+        if self._nomination.term <= after:
             self._nomination = Nomination(after + 1, node.name)
         nomination = self._nomination if self.is_calm or self.random.random() < 0.9 else None
 
@@ -361,7 +361,7 @@ class World:
             position = new[-1].after
         assert not new or position == self._last, "two histories were committed"
         for batch in reversed(new):
-            self.seen["epochs"] += not batch.body
+            self.seen["terms"] += not batch.body
             for changes in msgspec.msgpack.decode(batch.body) if batch.body else []:
                 revision, rows = self._versions[-1]
                 rows = {**rows, **{key: (value, revision + 1) for key, value in changes.items()}}

@@ -30,8 +30,8 @@ def rows_of(saved):
     return Member("A", "A", 1, saved).table.rows
 
 
-def put(files, after, key, epoch=3):
-    batch = Batch.make(after, epoch, after.revision + 1, encode([{key: key.encode()}]))
+def put(files, after, key, term=3):
+    batch = Batch.make(after, term, after.revision + 1, encode([{key: key.encode()}]))
     files.write([Write(None, STANDING, [batch], BLANK, [])])
     return batch
 
@@ -113,7 +113,7 @@ def test_a_deleted_file_is_noticed_while_running_and_at_the_start(folder, kind):
 
 def test_a_fork_is_cut_off(folder):
     files, saved = load(folder)
-    put(files, saved.chain.between(saved.chain.base, saved.chain.tail)[0].end, "x", epoch=4)
+    put(files, saved.chain.between(saved.chain.base, saved.chain.tail)[0].end, "x", term=4)
     assert set(rows_of(load(folder)[1])) == {"store", "seed", "a", "x"}
 
 

@@ -5,7 +5,7 @@ from journal_model import RULES, Model
 
 BOUNDS = {"same promise": (3, 2, 1)}
 """Members, elections and restarts, for the rules that one election does not need."""
-SLOW = "own epoch"
+SLOW = "own term"
 """Breaking it shows only at (3, 3, 0), after minutes. `test_journal_scenarios.py` holds the code to it."""
 
 

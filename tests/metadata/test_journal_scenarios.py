@@ -7,26 +7,28 @@ from hedgerow.metadata.chain import Batch, Chain, Position
 from hedgerow.metadata.election import Order
 from hedgerow.metadata.leadership import Leadership
 from hedgerow.metadata.member import FAILED, Member
-from hedgerow.metadata.messages import Ack, Append, Fence, Fenced, Standing
+from hedgerow.metadata.messages import Ack, Append, Standing, Vote, VoteRequest
 from hedgerow.storage.refs import REIGN
 
 
-def accepts(member, fence):
-    member.receive("A", fence)
+def accepts(member, request):
+    member.receive("A", request)
     _, write = member.turn()
-    return bool(write) and ("A", Fenced(fence.epoch, fence.candidate_life)) in write.letters
+    return bool(write) and ("A", Vote(request.term, request.candidate_life)) in write.letters
 
 
-def test_a_fence_works_only_on_the_life_and_promise_that_it_names():
-    fence = Fence(epoch=9, candidate_life=1, tail=Position(8, 99, b""), store="ours", life=2, promise=0)
-    assert accepts(Member("B", "ABC", 2, FOUNDED.load()), fence)
-    assert not accepts(Member("B", "ABC", 3, FOUNDED.load()), fence)
+def test_a_vote_request_works_only_on_the_life_and_promise_that_it_names():
+    request = VoteRequest(
+        term=9, candidate_life=1, tail=Position(8, 99, b""), store="ours", life=2, promise=0
+    )
+    assert accepts(Member("B", "ABC", 2, FOUNDED.load()), request)
+    assert not accepts(Member("B", "ABC", 3, FOUNDED.load()), request)
     overtaken = Member("B", "ABC", 2, FOUNDED.load())
     overtaken.receive("C", Append(5, SEED, (), SEED, 0, 0))
-    assert not accepts(overtaken, fence)
+    assert not accepts(overtaken, request)
 
 
-def test_only_voters_commit_and_only_a_batch_of_the_leaders_epoch():
+def test_only_voters_commit_and_only_a_batch_of_the_leaders_term():
     chain = Chain(SEED)
     chain.add(earlier := Batch.make(SEED, 1, 8, b"x"))
     chain.add(opening := Batch.make(earlier.end, 2, 8, b""))

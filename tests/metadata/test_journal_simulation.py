@@ -11,10 +11,10 @@ STORM_MILLISECONDS = 20_000
 
 MUTATIONS = {
     "votes at once after a restart": (replica, "self.is_voter = False", "self.is_voter = standing.is_sound"),
-    "any epoch makes a voter": (replica, "append.welcome == self._life and ", ""),
-    "votes without the opening batch": (replica, " and end.epoch == append.epoch", ""),
-    "follows an older epoch": (replica, "if epoch < self.standing.promise:", "if False:"),
-    "a better journal accepts a fence": (replica, "self.chain.tail <= fence.tail or", "True or"),
+    "any term makes a voter": (replica, "append.welcome == self._life and ", ""),
+    "votes without the opening batch": (replica, " and end.term == append.term", ""),
+    "follows an older term": (replica, "if term < self.standing.promise:", "if False:"),
+    "a better journal gives its vote": (replica, "self.chain.tail <= request.tail or", "True or"),
     "acknowledges before the sync": (
         replica,
         "self._held.append((receiver, message))",
@@ -31,7 +31,7 @@ MUTATIONS = {
         "return bool(store and other and store != other)",
         "return False",
     ),
-    "serves before its opening batch": (leadership, "self._chain.committed.epoch == self.epoch", "True"),
+    "serves before its opening batch": (leadership, "self._chain.committed.term == self.term", "True"),
     "reads are not confirmed": (member, "reads[0].round <= confirmed", "True"),
     "failed guards are not confirmed": (member, " and flights[0].round <= confirmed", ""),
     "guards ignore what is in flight": (key_map, "drafted.get(key) or rows.get(key)", "rows.get(key)"),
@@ -64,7 +64,7 @@ def plant(monkeypatch, module, old, new):
 @pytest.mark.parametrize("first", range(0, 200, 50))
 def test_members_keep_one_history_and_recover_by_themselves(first):
     seen = [storm(seed).seen for seed in range(first, first + 50)]
-    for kind in ("writes", "reads", "epochs", "snapshots", "old", "empty", "damaged", "foreign"):
+    for kind in ("writes", "reads", "terms", "snapshots", "old", "empty", "damaged", "foreign"):
         assert sum(each[kind] for each in seen) >= 50, f"the storms had few {kind}"
 
 

@@ -7,13 +7,13 @@ from typing import NamedTuple, Protocol
 
 
 class Nomination(NamedTuple):
-    epoch: int
+    term: int
     zone: str
 
 
 class Arbiter(Protocol):
     async def nominate(self, after: int, zone: str) -> Nomination:
-        """The stored one, if its epoch exceeds `after`. Or else store `Nomination(after + 1, zone)`, and give that.
+        """The stored one, if its term exceeds `after`. Or else store `Nomination(after + 1, zone)`, and give that.
 
         Raises `Unavailable` within a few seconds if it can do neither.
         """

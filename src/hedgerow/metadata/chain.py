@@ -14,29 +14,29 @@ _OVERHEAD_BYTES = 400
 class Position(NamedTuple):
     """The end of a batch. Of two journals, the one that ends at the greater position is the better."""
 
-    epoch: int
+    term: int
     revision: int
     digest: bytes
     """Covers the whole journal up to here."""
 
 
 BLANK = Position(-1, 0, b"")
-"""Where a member stands that has no journal. Epoch 0 is that of the checkpoint on which a journal is founded."""
+"""Where a member stands that has no journal. Term 0 is that of the checkpoint on which a journal is founded."""
 
 
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     after: Position
     end: Position
     body: bytes
-    """The changes of its transactions. An epoch's opening batch has none."""
+    """The changes of its transactions. A term's opening batch has none."""
 
     @classmethod
-    def make(cls, after: Position, epoch: int, revision: int, body: bytes) -> "Batch":
-        digest = blake3(after.digest + _NUMBERS.pack(epoch, revision) + body).digest(16)
-        return cls(after, Position(epoch, revision, digest), body)
+    def make(cls, after: Position, term: int, revision: int, body: bytes) -> "Batch":
+        digest = blake3(after.digest + _NUMBERS.pack(term, revision) + body).digest(16)
+        return cls(after, Position(term, revision, digest), body)
 
     def is_intact(self) -> bool:
-        return self == Batch.make(self.after, self.end.epoch, self.end.revision, self.body)
+        return self == Batch.make(self.after, self.end.term, self.end.revision, self.body)
 
 
 class Chain:

@@ -1,4 +1,4 @@
-"""One member's attempt to lead: it polls, is named by the arbiter, and fences."""
+"""One member's attempt to lead: it polls, is named by the arbiter, and asks for votes."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -26,12 +26,12 @@ class Election:
     def __init__(self, me: str, members: Sequence[str], order: Order, newcomer: str | None = None) -> None:
         self.order = order
         self.newcomer = newcomer
-        """For a sitting leader, the member for whose sake it wants a new epoch."""
+        """For a sitting leader, the member for whose sake it wants a new term."""
         self.reports: dict[str, Report] = {}
-        """Once the fences are sent, this is the epoch's roster, and no longer changes."""
-        self.epoch = 0
-        """Set when the fences are sent."""
-        self.fenced: set[str] = set()
+        """Once the votes are asked, this is the term's roster, and no longer changes."""
+        self.term = 0
+        """Set when the votes are asked."""
+        self.voted: set[str] = set()
         self.ticks = 0
         self._me = me
         self._members = members
@@ -40,12 +40,12 @@ class Election:
 
     def tick(self) -> None:
         self.ticks += 1
-        if not self.epoch:
+        if not self.term:
             oldest = self.ticks - _REPORT_TICKS
             self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
 
     def hear(self, sender: str, report: Report) -> None:
-        if not self.epoch:
+        if not self.term:
             self.reports[sender], self._heard_at[sender] = report, self.ticks
 
     def highest_promise(self) -> int:
@@ -69,7 +69,7 @@ class Election:
         return any(r.tail > mine.tail and not are_foreign(r.store, mine.store) for r in self.reports.values())
 
     def has_won(self) -> bool:
-        return self._is_quorum(self.fenced)
+        return self._is_quorum(self.voted)
 
     def waiting_for(self) -> str:
         if missing := [name for name in self._needed() if name not in self.reports]:

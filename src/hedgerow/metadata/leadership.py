@@ -1,4 +1,4 @@
-"""What the leader of one epoch knows of each member, and what it sends them."""
+"""What the leader of one term knows of each member, and what it sends them."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -28,9 +28,9 @@ class _Progress:
 
 class Leadership:
     def __init__(
-        self, me: str, members: Sequence[str], epoch: int, roster: Mapping[str, int], chain: Chain
+        self, me: str, members: Sequence[str], term: int, roster: Mapping[str, int], chain: Chain
     ) -> None:
-        self.epoch = epoch
+        self.term = term
         self._chain = chain
         self._majority = len(members) // 2 + 1
         self._members = {name: _Progress(chain.tail, chain.tail, roster.get(name, 0)) for name in members}
@@ -38,10 +38,10 @@ class Leadership:
 
     @property
     def is_established(self) -> bool:
-        return self._chain.committed.epoch == self.epoch
+        return self._chain.committed.term == self.term
 
     def confirmed(self, own_round: int) -> int:
-        """The last round in which a majority of voters had promised no later epoch."""
+        """The last round in which a majority of voters had promised no later term."""
         return sorted([own_round, *(progress.round for progress in self._others.values())])[-self._majority]
 
     def silence(self) -> int:
@@ -67,7 +67,7 @@ class Leadership:
         if ack.stored and ack.stored > progress.stored:
             progress.stored = ack.stored
             held = sorted([each.stored for each in self._members.values()])[-self._majority]
-            if held.epoch == self.epoch:
+            if held.term == self.term:
                 self._chain.commit(held)
 
     def on_missed(self, sender: str, missed: Missed) -> None:
@@ -87,11 +87,11 @@ class Leadership:
         for name, progress in self._others.items():
             if missed := progress.stranded:
                 progress.stranded = None
-                letters.append((name, Snapshot(self.epoch, missed.life, missed.committed, chain.committed)))
+                letters.append((name, Snapshot(self.term, missed.life, missed.committed, chain.committed)))
             after = progress.sent if progress.sent in chain else chain.committed
             batches = chain.between(after, chain.tail, _APPEND_BYTES) if self._has_room(progress) else []
             if batches or progress.is_due or (progress.round_sent < round_ and progress.sent in chain):
-                append = Append(self.epoch, after, tuple(batches), chain.committed, round_, progress.welcome)
+                append = Append(self.term, after, tuple(batches), chain.committed, round_, progress.welcome)
                 letters.append((name, append))
                 progress.is_due, progress.round_sent = False, round_
                 if batches:

@@ -30,10 +30,10 @@ class Report(_Message, frozen=True):
     """Whether it hears no leader, other than the member that asks."""
 
 
-class Fence(_Message, frozen=True):
-    """Asks for a promise to refuse all earlier epochs."""
+class VoteRequest(_Message, frozen=True):
+    """Asks for a promise to refuse all earlier terms."""
 
-    epoch: int
+    term: int
     candidate_life: int
     tail: Position
     store: str
@@ -42,29 +42,29 @@ class Fence(_Message, frozen=True):
     """With `life`, what the receiver reported. If either has changed, it refuses."""
 
 
-class Fenced(_Message, frozen=True):
+class Vote(_Message, frozen=True):
     """The promise is on disk."""
 
-    epoch: int
+    term: int
     candidate_life: int
 
 
 class Append(_Message, frozen=True):
     """Batches from the leader. With none, it is a heartbeat."""
 
-    epoch: int
+    term: int
     after: Position
     batches: tuple[Batch, ...]
     committed: Position
     round: int
     """Goes up when reads wait to hear that the sender still leads."""
     welcome: int
-    """The life of the receiver that had reported when this epoch was fenced, or 0."""
+    """The life of the receiver that had reported when this term's votes were asked, or 0."""
 
 
 class Ack(_Message, frozen=True):
-    epoch: int
-    """The sender's promise. If it exceeds the leader's epoch, this is a refusal."""
+    term: int
+    """The sender's promise. If it exceeds the leader's term, this is a refusal."""
     life: int
     is_voter: bool
     round: int
@@ -75,7 +75,7 @@ class Ack(_Message, frozen=True):
 class Missed(_Message, frozen=True):
     """The sender lacks the batch that an `Append` followed."""
 
-    epoch: int
+    term: int
     life: int
     tail: Position
     committed: Position
@@ -84,7 +84,7 @@ class Missed(_Message, frozen=True):
 class Snapshot(_Message, frozen=True):
     """The whole map, for a member whose journal does not meet the leader's."""
 
-    epoch: int
+    term: int
     life: int
     replaces: Position
     """With `life`, what the receiver said in `Missed`. If either has changed, it refuses."""
@@ -94,14 +94,14 @@ class Snapshot(_Message, frozen=True):
 
 
 class Synced(_Message, frozen=True):
-    """From a member to itself: the journal of this epoch's leader is on its disk up to `position`."""
+    """From a member to itself: the journal of this term's leader is on its disk up to `position`."""
 
-    epoch: int
+    term: int
     position: Position
     is_welcome: bool
 
 
-Message: TypeAlias = Poll | Report | Fence | Fenced | Append | Ack | Missed | Snapshot | Synced
+Message: TypeAlias = Poll | Report | VoteRequest | Vote | Append | Ack | Missed | Snapshot | Synced
 Letter: TypeAlias = tuple[str, Message]
 """A message, and the member that it is for."""
 

@@ -1,30 +1,30 @@
 """Replication and recovery of the journal, as a state machine: messages and ticks in, messages and writes out.
 
-An *epoch* has at most one leader. A member *promises* an epoch, and from then on refuses all earlier ones. The leader
+A *term* has at most one leader. A member *promises* a term, and from then on refuses all earlier ones. The leader
 sends its batches to all, and one is *committed* once a majority of voters have synced it, or a later batch, of the
-leader's own epoch. So far this is Raft. The rest is there because no member trusts its own disk, which may have been
+leader's own term. So far this is Raft. The rest is there because no member trusts its own disk, which may have been
 emptied, damaged, or put back to last week while its process was not running.
 
 1. A member that starts is not a *voter*. It follows the leader, but counts towards no majority.
-2. It becomes one by syncing the opening batch of an epoch that was fenced after it started. Copying the leader of an
-   older epoch is not enough: an acknowledgement from its last life may still be on its way, and count. A sitting
+2. It becomes one by syncing the opening batch of a term whose votes were asked after it started. Copying the leader
+   of an older term is not enough: an acknowledgement from its last life may still be on its way, and count. A sitting
    leader therefore holds a new election for each newcomer.
-3. A candidate first collects reports, and then sends fences that each name a report. A member accepts only if its
+3. A candidate first collects reports, and then sends vote requests that each name a report. A member votes only if its
    life and its promise are still those of the report, and its journal is no better than the candidate's. The new
-   epoch exceeds every reported promise.
+   term exceeds every reported promise.
 4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members, of
    which a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
-   that they have promised no later epoch. A quick read, of `REIGN`, leaves that to the commit that follows it.
+   that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
-can still matter. Its acknowledgements were for epochs that had been won before it started. The epoch that made it a
-voter was fenced later, at a majority that had promised those, so it is a later epoch, whose journal has all that they
+can still matter. Its acknowledgements were for terms that had been won before it started. The term that made it a
+voter was voted for later, by a majority that had promised those, so it is a later term, whose journal has all that they
 can ever commit. Its promises may have gone to a candidate that is still collecting. But that one had all its reports
-before the restart, and needs one of the majority that has been fenced since. Either that member had already promised,
-so the new epoch is higher; or its promise has changed since its report, and it refuses. So majorities of voters behave
-as Raft's do. In a cold start, every committed batch and every won epoch is known to a majority, of which at least one
+before the restart, and needs one of the majority that has voted since. Either that member had already promised,
+so the new term is higher; or its promise has changed since its report, and it refuses. So majorities of voters behave
+as Raft's do. In a cold start, every committed batch and every won term is known to a majority, of which at least one
 is not bad, and that one refuses a candidate that knows less.
 
 Ticks and the arbiter only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively, and
@@ -42,8 +42,6 @@ from hedgerow.metadata.leadership import Leadership
 from hedgerow.metadata.messages import (
     Ack,
     Append,
-    Fence,
-    Fenced,
     Letter,
     Message,
     Missed,
@@ -52,6 +50,8 @@ from hedgerow.metadata.messages import (
     Snapshot,
     Standing,
     Synced,
+    Vote,
+    VoteRequest,
     Write,
 )
 
@@ -62,9 +62,9 @@ _FREE_TICKS = 4
 _RESIGN_TICKS = 10
 _OUTBID_TICKS = 3
 _ORDER_TICKS = 300
-_MOST_FENCE_TICKS = 48
+_MOST_VOTING_TICKS = 48
 _SALVAGE_LEAP = 1 << 32
-"""A salvage skips this many epochs and revisions, so that it does not use again those of the batches that it loses."""
+"""A salvage skips this many terms and revisions, so that it does not use again those of the batches that it loses."""
 
 
 class Replica:
@@ -81,18 +81,18 @@ class Replica:
         self.leadership: Leadership | None = None
         self.election: Election | None = None
         self.wants_nomination: int | None = None
-        """If set, ask the arbiter for a nomination after this epoch, and pass its answer to `named`."""
+        """If set, ask the arbiter for a nomination after this term, and pass its answer to `named`."""
         self._members = members
         self._life = life
         self._silence = ELECTION_TIMEOUT_TICKS
-        self._fence_ticks = ELECTION_TIMEOUT_TICKS
+        self._voting_ticks = ELECTION_TIMEOUT_TICKS
         self._outbid = 0
         self._order, self._order_ticks = Order(), 0
         self._own_round = 0
         self._round = 0
         self._matched = BLANK
         self._stored: Position | None = None
-        """With `_round` and `_matched`, how far this member has followed the leader of the epoch that it promised."""
+        """With `_round` and `_matched`, how far this member has followed the leader of the term that it promised."""
         self._letters: list[Letter] = []
         self._snapshot: Snapshot | None = None
         self._batches: list[Batch] = []
@@ -107,7 +107,7 @@ class Replica:
                 self._on_ack(sender, message)
             case Synced():
                 self._on_synced(message)
-            case Missed() if self.leadership and message.epoch == self.leadership.epoch:
+            case Missed() if self.leadership and message.term == self.leadership.term:
                 self.leadership.on_missed(sender, message)
             case Snapshot():
                 self._on_snapshot(sender, message)
@@ -116,10 +116,10 @@ class Replica:
             case Report() if self.election:
                 self.election.hear(sender, message)
                 self._consider(self.election)
-            case Fence():
-                self._on_fence(sender, message)
-            case Fenced():
-                self._on_fenced(sender, message)
+            case VoteRequest():
+                self._on_vote_request(sender, message)
+            case Vote():
+                self._on_vote(sender, message)
 
     def tick(self) -> None:
         self._silence += 1
@@ -141,13 +141,13 @@ class Replica:
         """Take the arbiter's answer. None means that it gave none."""
         self.wants_nomination = None
         election = self.election
-        if not nomination or not election or election.epoch or self.reign:
+        if not nomination or not election or election.term or self.reign:
             return
         if nomination.zone != self.me:
-            self._outbid, self.election = nomination.epoch, None
+            self._outbid, self.election = nomination.term, None
             self._silence = ELECTION_TIMEOUT_TICKS - _OUTBID_TICKS
         elif election.could_win():
-            self._fence(election, nomination.epoch)
+            self._open_voting(election, nomination.term)
 
     def allow(self, order: Order) -> None:
         """Apply an operator's order to the next cold start, if that comes soon."""
@@ -156,9 +156,9 @@ class Replica:
 
     def propose(self, revision: int, body: bytes) -> Position:
         assert self.leadership
-        epoch = self.leadership.epoch
-        self._add(Batch.make(self.chain.tail, epoch, revision, body))
-        self._once_synced(self.me, Synced(epoch, self.chain.tail, True))
+        term = self.leadership.term
+        self._add(Batch.make(self.chain.tail, term, revision, body))
+        self._once_synced(self.me, Synced(term, self.chain.tail, True))
         return self.chain.tail
 
     def begin_round(self) -> int:
@@ -189,23 +189,23 @@ class Replica:
     # Following
 
     def _on_append(self, sender: str, append: Append) -> None:
-        if not self._follow(sender, append.epoch):
+        if not self._follow(sender, append.term):
             return
         chain = self.chain
         if append.after not in chain:
-            self._letters.append((sender, Missed(append.epoch, self._life, chain.tail, chain.committed)))
+            self._letters.append((sender, Missed(append.term, self._life, chain.tail, chain.committed)))
             return
         for batch in append.batches:
             self._add(batch)
         end = append.batches[-1].end if append.batches else append.after
         chain.commit(min(append.committed, end))
-        self._match(end, append.welcome == self._life and end.epoch == append.epoch)
+        self._match(end, append.welcome == self._life and end.term == append.term)
         if append.round > self._round or not append.batches:
             self._round = max(self._round, append.round)
             self._acknowledge(sender)
 
     def _on_snapshot(self, sender: str, snapshot: Snapshot) -> None:
-        if not self._follow(sender, snapshot.epoch):
+        if not self._follow(sender, snapshot.term):
             return
         if snapshot.position in self.chain:
             self.chain.commit(snapshot.position)
@@ -216,15 +216,15 @@ class Replica:
             return
         self._match(snapshot.position, False)
 
-    def _follow(self, sender: str, epoch: int) -> bool:
-        if epoch < self.standing.promise:
+    def _follow(self, sender: str, term: int) -> bool:
+        if term < self.standing.promise:
             self._acknowledge(sender)
             return False
-        if epoch > self.standing.promise:
-            self._promise(epoch)
+        if term > self.standing.promise:
+            self._promise(term)
         if self.leader != sender or self.election:
             self._stand_down()
-            self.leader, self._fence_ticks = sender, ELECTION_TIMEOUT_TICKS
+            self.leader, self._voting_ticks = sender, ELECTION_TIMEOUT_TICKS
         self._silence = 0
         return True
 
@@ -237,7 +237,7 @@ class Replica:
             self._once_synced(self.me, Synced(self.standing.promise, position, is_welcome))
 
     def _on_synced(self, synced: Synced) -> None:
-        if synced.epoch != self.standing.promise:
+        if synced.term != self.standing.promise:
             return
         self._stored = max(self._stored or BLANK, synced.position)
         if synced.is_welcome and not self.is_voter:
@@ -259,9 +259,9 @@ class Replica:
 
     def _on_ack(self, sender: str, ack: Ack) -> None:
         leadership = self.leadership
-        if not leadership or ack.epoch < leadership.epoch:
+        if not leadership or ack.term < leadership.term:
             return
-        if ack.epoch == leadership.epoch:
+        if ack.term == leadership.term:
             leadership.on_ack(sender, ack)
             if ack.is_voter or not ack.stored or leadership.has_welcomed(sender, ack.life):
                 return
@@ -289,11 +289,11 @@ class Replica:
 
     def _tick_election(self, election: Election) -> None:
         election.tick()
-        if election.epoch and election.ticks >= self._fence_ticks:
-            self._fence_ticks = min(2 * self._fence_ticks, _MOST_FENCE_TICKS)  # The disks may be slow.
+        if election.term and election.ticks >= self._voting_ticks:
+            self._voting_ticks = min(2 * self._voting_ticks, _MOST_VOTING_TICKS)  # The disks may be slow.
             self._stand_down()
-        elif election.epoch:
-            self._send_fences(election)
+        elif election.term:
+            self._request_votes(election)
         elif election.newcomer and election.ticks >= ELECTION_TIMEOUT_TICKS:
             self.election = None
         else:
@@ -301,59 +301,59 @@ class Replica:
 
     def _consider(self, election: Election) -> None:
         election.hear(self.me, self._report(self.me))
-        if self.reign and not election.epoch and election.is_outdone():
-            # A later epoch has been won. Those who still follow us would keep its members from a quorum.
+        if self.reign and not election.term and election.is_outdone():
+            # A later term has been won. Those who still follow us would keep its members from a quorum.
             return self._stand_down()
-        if election.epoch or not election.could_win():
+        if election.term or not election.could_win():
             return
         if self.reign or len(self._members) == 1:
-            self._fence(election, 0)
+            self._open_voting(election, 0)
         elif self.wants_nomination is None:
             self.wants_nomination = max(election.highest_promise(), self._outbid)
 
-    def _fence(self, election: Election, least_epoch: int) -> None:
+    def _open_voting(self, election: Election, least_term: int) -> None:
         election.hear(self.me, self._report(self.me))
         leap = _SALVAGE_LEAP if election.order.salvage else 1
-        election.epoch, election.ticks = max(election.highest_promise() + leap, least_epoch), 0
+        election.term, election.ticks = max(election.highest_promise() + leap, least_term), 0
         self.leadership, self.leader = None, self.me
-        self._promise(election.epoch)
-        self._once_synced(self.me, Fenced(election.epoch, self._life))
-        self._send_fences(election)
+        self._promise(election.term)
+        self._once_synced(self.me, Vote(election.term, self._life))
+        self._request_votes(election)
 
-    def _send_fences(self, election: Election) -> None:
+    def _request_votes(self, election: Election) -> None:
         tail, store = self.chain.tail, self.standing.store
         for name, report in election.reports.items():
             if name != self.me:
-                fence = Fence(election.epoch, self._life, tail, store, report.life, report.promise)
-                self._letters.append((name, fence))
+                request = VoteRequest(election.term, self._life, tail, store, report.life, report.promise)
+                self._letters.append((name, request))
 
-    def _on_fence(self, sender: str, fence: Fence) -> None:
-        if (sender, fence.epoch) == (self.leader, self.standing.promise):
+    def _on_vote_request(self, sender: str, request: VoteRequest) -> None:
+        if (sender, request.term) == (self.leader, self.standing.promise):
             self._silence = 0
-        if (fence.life, fence.promise) != (self._life, self.standing.promise):
+        if (request.life, request.promise) != (self._life, self.standing.promise):
             return
-        counts_for_nothing = not self.is_voter and are_foreign(fence.store, self.standing.store)
-        if self.chain.tail <= fence.tail or counts_for_nothing:
-            self._follow(sender, fence.epoch)
-            self._once_synced(sender, Fenced(fence.epoch, fence.candidate_life))
+        counts_for_nothing = not self.is_voter and are_foreign(request.store, self.standing.store)
+        if self.chain.tail <= request.tail or counts_for_nothing:
+            self._follow(sender, request.term)
+            self._once_synced(sender, Vote(request.term, request.candidate_life))
 
-    def _on_fenced(self, sender: str, fenced: Fenced) -> None:
+    def _on_vote(self, sender: str, vote: Vote) -> None:
         election = self.election
-        if not election or (fenced.epoch, fenced.candidate_life) != (election.epoch, self._life):
+        if not election or (vote.term, vote.candidate_life) != (election.term, self._life):
             return
-        election.fenced.add(sender)
+        election.voted.add(sender)
         if election.has_won():
             roster = {name: report.life for name, report in election.reports.items()}
-            self.leadership = Leadership(self.me, self._members, election.epoch, roster, self.chain)
-            self.reign, self.election = self.reign or election.epoch, None
-            self._fence_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
+            self.leadership = Leadership(self.me, self._members, election.term, roster, self.chain)
+            self.reign, self.election = self.reign or election.term, None
+            self._voting_ticks, self._order_ticks = ELECTION_TIMEOUT_TICKS, 0
             self._mark_sound()
             self.propose(self.chain.tail.revision + _SALVAGE_LEAP * election.order.salvage, b"")
 
     # Writing
 
-    def _promise(self, epoch: int) -> None:
-        self.standing = replace(self.standing, promise=epoch)
+    def _promise(self, term: int) -> None:
+        self.standing = replace(self.standing, promise=term)
         self._round, self._matched, self._stored = 0, BLANK, None
 
     def _mark_sound(self) -> None:

@@ -14,15 +14,15 @@ from hedgerow.cluster.node import operator
 from hedgerow.errors import Unavailable
 
 
-@pytest.mark.parametrize("later_epochs", [0, 8])
+@pytest.mark.parametrize("later_terms", [0, 8])
 @with_rig("abc")
-async def test_a_disk_from_before_a_salvage_comes_back(rig, later_epochs):
+async def test_a_disk_from_before_a_salvage_comes_back(rig, later_terms):
     await rig.serve()
     await rig.write(5)
     await rig.check()
     await rig.save_live_disk("a")
-    kept, epoch = dict(rig.acknowledged), (await rig.member("a")).epoch
-    while (await rig.member("c")).epoch < epoch + later_epochs:
+    kept, term = dict(rig.acknowledged), (await rig.member("a")).term
+    while (await rig.member("c")).term < term + later_terms:
         leader = await rig.leader()
         rig.signal(leader, signal.SIGSTOP)
         await rig.write()

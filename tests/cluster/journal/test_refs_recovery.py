@@ -68,7 +68,7 @@ async def test_a_whole_restart_in_which_one_disk_has_the_last_writes(rig, disk):
 
 
 @with_rig("abcde")
-async def test_a_cold_start_with_members_that_missed_several_epochs(rig):
+async def test_a_cold_start_with_members_that_missed_several_terms(rig):
     await rig.serve()
     rig.kill("c")
     for name in "abde":

@@ -1,4 +1,4 @@
-"""The nodes always get an etcd working again, whatever befalls its members, and it names one leader an epoch."""
+"""The nodes always get an etcd working again, whatever befalls its members, and it names one leader a term."""
 
 import asyncio
 import os
@@ -37,7 +37,7 @@ async def works(rig, names):
             for arbiter in arbiters:
                 if await arbiter.current() != last:
                     return False
-                last = await arbiter.nominate(last.epoch, "next")
+                last = await arbiter.nominate(last.term, "next")
             return True
 
     await eventually(agree)
@@ -52,7 +52,7 @@ async def settled(rig):
 
 
 @with_rig("abc")
-async def test_of_rival_nominations_to_an_epoch_one_stands(rig):
+async def test_of_rival_nominations_to_a_term_one_stands(rig):
     await settled(rig)
     rivals = {name: arbiter_at(rig, name + rig.names) for name in rig.names}
     for after in 0, 1, 9, 10, 99_999:
@@ -110,7 +110,7 @@ async def test_a_bare_majority_founds_an_etcd_and_the_others_join_it(rig):
 @with_rig("abc")
 async def test_a_hung_member_is_replaced_and_the_journal_keeps_its_leader(rig):
     await settled(rig)
-    epoch, hung = (await rig.member("a")).epoch, rig.pid("b", "etcd")
+    term, hung = (await rig.member("a")).term, rig.pid("b", "etcd")
     os.kill(hung, signal.SIGSTOP)
 
     async def writes_until_it_is_gone():
@@ -119,7 +119,7 @@ async def test_a_hung_member_is_replaced_and_the_journal_keeps_its_leader(rig):
 
     await eventually(writes_until_it_is_gone)
     await works(rig, "abc")
-    assert (await rig.member("a")).epoch == epoch
+    assert (await rig.member("a")).term == term
 
 
 @with_rig("abc")

@@ -1,7 +1,7 @@
-"""Names the zone that may lead each epoch of the journal, so that two do not keep deposing each other.
+"""Names the zone that may lead each term of the journal, so that two do not keep deposing each other.
 
 There is no lease: etcd's shortest lasts a second, and starts afresh when etcd elects a leader of its own. A zone
-notices a silent leader by itself and asks for the next epoch, so the two elections run side by side.
+notices a silent leader by itself and asks for the next term, so the two elections run side by side.
 """
 
 import asyncio
@@ -31,7 +31,7 @@ class Arbiter:
         self._key = f"hedgerow-leader/{cluster_id}".encode()
 
     async def nominate(self, after: int, zone: str) -> Nomination:
-        """The nomination that stands, if its epoch is above `after`. Otherwise `zone` gets the epoch `after + 1`.
+        """The nomination that stands, if its term is above `after`. Otherwise `zone` gets the term `after + 1`.
 
         It is safe to repeat, so the members are asked in turn, without waiting for those asked before.
         """
@@ -59,7 +59,7 @@ class Arbiter:
             "key": self._key,
             "target": "VALUE",
             "result": "GREATER",
-            "value": b"%020d" % nomination.epoch,
+            "value": b"%020d" % nomination.term,
         }
         try:
             outcome = await self._client.transact(
@@ -87,8 +87,8 @@ def connect_arbiter(cluster: Cluster, me: Node) -> Arbiter:
 
 
 def _encode(nomination: Nomination) -> bytes:
-    """Values sort by epoch. They end in a checksum, since etcd's database has none."""
-    text = b"%020d %s " % (nomination.epoch, nomination.zone.encode())
+    """Values sort by term. They end in a checksum, since etcd's database has none."""
+    text = b"%020d %s " % (nomination.term, nomination.zone.encode())
     return text + b"%08x" % zlib.crc32(text)
 
 
@@ -96,5 +96,5 @@ def _decode(pairs: list[Pair]) -> Nomination:
     value = pairs[0].value if pairs else b""
     if value[-8:] != b"%08x" % zlib.crc32(value[:-8]):
         raise Unavailable("a member of etcd has a damaged record of the leader")
-    epoch, zone, _ = value.split(b" ")
-    return Nomination(int(epoch), zone.decode())
+    term, zone, _ = value.split(b" ")
+    return Nomination(int(term), zone.decode())

@@ -24,7 +24,7 @@ class Status(msgspec.Struct, frozen=True):
     is_voter: bool
     leader: str | None
     """A zone."""
-    epoch: int
+    term: int
     revision: int
     keys: int
     disk_bytes: int
@@ -56,6 +56,8 @@ SCAN = LeaderMethod[tuple[str, str, int], list[list[tuple[str, Entry]]]]("scan")
 COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
 LEADS = LeaderMethod[None, bool]("leads")
 
+LETTER = "letter"
+"""From one member to another. It has no answer."""
 LEADER = Method[None, Node | None]("journal", "leader")
 GREETING = Method[Node, None]("journal", "greeting")
 STATUS = Method[None, Status]("journal", "status")

@@ -12,7 +12,7 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.holds import Holds
-from hedgerow.cluster.journal.protocol import GREETING, State, Status, folder_of
+from hedgerow.cluster.journal.protocol import GREETING, LETTER, State, Status, folder_of
 from hedgerow.cluster.journal.transfers import Transfers
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
@@ -96,7 +96,7 @@ class Runner:
             state=self._state(),
             is_voter=replica.is_voter,
             leader=replica.leader if self._state() != "waiting" else None,
-            epoch=replica.standing.promise,
+            term=replica.standing.promise,
             revision=member.applied.revision,
             keys=len(member.table.rows),
             disk_bytes=self._files.checkpoint_bytes + self._files.batch_bytes,
@@ -152,7 +152,7 @@ class Runner:
     def _send(self, zone: str, message: Message) -> None:
         node = self._nodes[zone]
         if not isinstance(message, Snapshot):
-            self._peers.tell(node, "journal", "letter", msgpack.encode((self._zone, message)))
+            self._peers.tell(node, "journal", LETTER, msgpack.encode((self._zone, message)))
         elif node not in self.transfers.receivers:
             assert message.position == self.member.applied
             self.transfers.send(node, message, self.member.table)
@@ -207,4 +207,4 @@ class Runner:
         replica = self.member.replica
         if (now := (self._state(), replica.standing.promise, replica.leader)) != self._said:
             self._said = now
-            logger.info("the journal is %s, in epoch %d, under %s", *now)
+            logger.info("the journal is %s, in term %d, under %s", *now)
