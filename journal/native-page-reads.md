@@ -18,10 +18,13 @@ other copies, repair, slow disks and narrower types. So the fast way has no fail
 | 1,000 ids, ms | 85 to 93 | 25 to 31 |
 | one id, ms | 0.87 to 1.22 | 0.54 to 0.69 |
 
-**Our own XXH3.** The `xxhash` package has no C interface, and a call through Python takes the lock. pyarrow ships the header, but
-under `vendored`, and it would become a dependency of the build. We wrote the long form in 60 lines, and leave pages of up to 240
-bytes to the package. Ours takes 2.1 µs for 64 KB against its 1.2. A test compares them at every length to 2,200. If ours
-disagreed, reads would only take the old way.
+**Whose XXH3.** The `xxhash` package documents no C interface, and a call through Python takes the lock. pyarrow ships the header, but
+under `vendored`, and it would become a dependency of the build. So we first wrote the long form in 60 lines, and left pages of up to 240
+bytes to the package. Ours took 2.1 µs for 64 KB against its 1.2.
+
+We had not looked at the package's library. Its wheels of 3.5 and 4.1 both export upstream's `XXH3_64bits`, so the module now finds that with `dlsym`, and ours is gone.
+Reading and checking a cached page of 64 KB went from 4.4–4.5 µs to 3.6–3.8 (the best of 200, three times in turn). Vendoring the header would have added over 7,000 lines.
+The package does not promise the symbol. A test fails without it, and reads would only take the old way.
 
 ## Wrong guesses
 

@@ -16,7 +16,7 @@ from hedgerow.format.segment import Column
 def load(path, size, checksum, offset=0, type=b"t", most_bytes=sys.maxsize):
     column = Column(b"t", [0, 4], [1, 1 + size], [checksum])
     visit = (os.fsencode(path), offset), 64, 68, {"x": column}, [0], [4]
-    return _pages.load((visit,), {"x": type, "y": b"u"}, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+    return _pages.load((visit,), {"x": type, "y": b"u"}, pa.allocate_buffer, most_bytes)
 
 
 @pytest.fixture

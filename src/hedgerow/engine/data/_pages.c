@@ -3,16 +3,17 @@
  */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include "../../values/light.h"
-#include "xxh3.h"
 
 #define READ_BYTES (256 << 10)     /* A read of this size is checked while it is in the processor's cache. */
 #define UNLOCKED_BYTES (512 << 10) /* Handing over the interpreter lock costs more than reading less. */
 #define FILE_BYTES (16 << 10)      /* Opening a file takes as long as reading this much. */
+#define SHORT_BYTES 240             /* A page this short is never cut down. */
 #define MOST_PICKS 32
 #define PICKED_BYTES (16 << 10)
 
@@ -30,6 +31,24 @@ typedef struct {
 } Plan;
 
 static PyObject *TYPE, *STARTS, *OFFSETS, *CHECKSUMS;
+
+/* The xxhash package's own function, since a call through Python would take the interpreter lock. If a build of that
+ * package hides it, no page is found intact here, and the callers read them all the ordinary way. */
+static uint64_t (*xxh3)(const void *data, size_t size);
+
+static void find_xxh3(void) {
+    PyObject *module = PyImport_ImportModule("xxhash._xxhash");
+    PyObject *name = module ? PyModule_GetFilenameObject(module) : NULL;
+    PyObject *path = name ? PyUnicode_EncodeFSDefault(name) : NULL;
+    void *library = path ? dlopen(PyBytes_AS_STRING(path), RTLD_LAZY) : NULL;
+    if (library && !(xxh3 = dlsym(library, "XXH3_64bits_dispatch"))) xxh3 = dlsym(library, "XXH3_64bits");
+    Py_XDECREF(module);
+    Py_XDECREF(name);
+    Py_XDECREF(path);
+    PyErr_Clear();
+}
+
+static int is_intact(const Page *page, const char *data) { return xxh3 && xxh3(data, page->size) == page->checksum; }
 
 /* These give -1 once an exception is set, and the callers look for one when they have done. */
 static i64 item(PyObject *numbers, i64 at) {
@@ -89,7 +108,7 @@ static void add(Plan *plan, Page page) {
 /* Notes the ranges, from `range` on, that lie in a page, if they are a few small parts of it. */
 static void add_picks(Plan *plan, Page *page, i64 base, PyObject *starts, PyObject *stops, i64 range) {
     i64 count = above(starts, page->stop - base - 1, range) - range, taken = 0;
-    if (count > MOST_PICKS || page->size <= XXH3_LONGEST_SHORT ||
+    if (count > MOST_PICKS || page->size <= SHORT_BYTES ||
         !make_room(&plan->picks, &plan->pick_room, plan->pick_count + MOST_PICKS, sizeof(Pick)))
         return;
     for (Pick *pick = plan->picks + plan->pick_count, *end = pick + count; pick < end; pick++, range++) {
@@ -164,7 +183,7 @@ static int cut_down(Page *page, Pick *picks, char *at) {
     return 1;
 }
 
-/* Reads the pages one after another into `to`. Returns whether all were there and fitted, and the long ones intact. */
+/* Reads the pages one after another into `to`. Returns whether all were there, fitted and were intact. */
 static int read_all(Plan *plan, char *to, char *limit) {
     const char *opened = NULL;
     int file = -1, is_sound = 1;
@@ -184,7 +203,7 @@ static int read_all(Plan *plan, char *to, char *limit) {
             size += next++->size;
         is_sound = file >= 0 && size <= limit - to && read_without_waiting(file, to, size, page->offset);
         for (; is_sound && page < next; to += page++->size) {
-            is_sound = page->size <= XXH3_LONGEST_SHORT || xxh3_long(to, page->size) == page->checksum;
+            is_sound = is_intact(page, to);
             if (is_sound && page->picks && !cut_down(page, plan->picks + page->first_pick, to)) page->picks = 0;
         }
     }
@@ -200,8 +219,8 @@ static int list_one(PyObject *list, long long start, long long stop, PyObject *d
     return is_listed;
 }
 
-/* Lists the pages by column. Returns whether the short ones are intact. */
-static int list_all(const Plan *plan, PyObject *view, PyObject *checksum, PyObject *lists) {
+/* Lists the pages by column. */
+static int list_all(const Plan *plan, PyObject *view, PyObject *lists) {
     i64 at = 0;
     for (const Page *page = plan->pages; page < plan->pages + plan->count; at += page++->size) {
         PyObject *list = PyList_GET_ITEM(lists, page->column);
@@ -213,20 +232,14 @@ static int list_all(const Plan *plan, PyObject *view, PyObject *checksum, PyObje
         if (page->picks) continue;
         PyObject *data = page->path ? PySequence_GetSlice(view, at, at + page->size) : Py_NewRef(Py_None);
         if (!list_one(list, page->start, page->stop, data)) return 0;
-        if (!page->path || page->size > XXH3_LONGEST_SHORT) continue;
-        PyObject *sum = PyObject_CallOneArg(checksum, data);
-        int is_intact = sum && PyLong_AsUnsignedLongLongMask(sum) == page->checksum;
-        Py_XDECREF(sum);
-        if (!is_intact) return 0;
     }
     return 1;
 }
 
 static PyObject *load(PyObject *module, PyObject *args) {
-    PyObject *visits, *wanted, *allocate, *checksum, *room = NULL, *view = NULL, *lists = NULL;
+    PyObject *visits, *wanted, *allocate, *room = NULL, *view = NULL, *lists = NULL;
     long long most;
-    if (!PyArg_ParseTuple(args, "O!O!OOL", &PyTuple_Type, &visits, &PyDict_Type, &wanted, &allocate, &checksum, &most))
-        return NULL;
+    if (!PyArg_ParseTuple(args, "O!O!OL", &PyTuple_Type, &visits, &PyDict_Type, &wanted, &allocate, &most)) return NULL;
     Plan plan = {0};
     int is_sound = 1;
     for (i64 at = 0; is_sound && at < PyTuple_GET_SIZE(visits); at++)
@@ -244,7 +257,7 @@ static PyObject *load(PyObject *module, PyObject *args) {
         is_sound = read_all(&plan, to, to + most);
         if (unlocked) PyEval_RestoreThread(unlocked);
     }
-    if (!is_sound || !list_all(&plan, view, checksum, lists)) Py_CLEAR(lists);
+    if (!is_sound || !list_all(&plan, view, lists)) Py_CLEAR(lists);
     PyMem_Free(plan.pages);
     PyMem_Free(plan.picks);
     Py_XDECREF(view);
@@ -280,9 +293,8 @@ static PyObject *fill(PyObject *module, PyObject *args) {
                 if (file >= 0) close(file);
                 file = open(opened = page->path, O_RDONLY | O_CLOEXEC);
             }
-            if (page->path && (file < 0 || page->size <= XXH3_LONGEST_SHORT ||
-                               !read_without_waiting(file, to, page->size, page->offset) ||
-                               xxh3_long(to, page->size) != page->checksum))
+            if (page->path &&
+                (file < 0 || !read_without_waiting(file, to, page->size, page->offset) || !is_intact(page, to)))
                 page->path = NULL;
         }
         if (file >= 0) close(file);
@@ -307,6 +319,7 @@ static PyMethodDef methods[] = {{"holding", holding, METH_VARARGS, NULL},
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__pages(void) {
+    find_xxh3();
     int is_ready = (TYPE = PyUnicode_InternFromString("type")) && (STARTS = PyUnicode_InternFromString("starts")) &&
                    (OFFSETS = PyUnicode_InternFromString("offsets")) &&
                    (CHECKSUMS = PyUnicode_InternFromString("checksums"));

@@ -13,7 +13,6 @@ def load(
     visits: tuple[_Visit, ...],
     types: dict[str, bytes],
     allocate: Callable[[int], Any],
-    checksum: Callable[[memoryview], int],
     most_bytes: int,
 ) -> list[list[Page]] | None: ...
 def fill(room: memoryview, wanted: tuple[tuple[Place | None, int, int, int, int], ...]) -> list[int]: ...

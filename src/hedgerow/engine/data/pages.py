@@ -9,7 +9,6 @@ from typing import TypeAlias
 
 import msgspec
 import pyarrow as pa
-from xxhash import xxh3_64_intdigest
 
 from hedgerow.engine.data import _pages
 from hedgerow.format.segment import PAGE_BYTES, Column, Header, Segment, pages_span
@@ -76,7 +75,7 @@ class Pages:
             placed.append((place, visit.base, stop, header.columns, visit.starts, visit.stops))
 
         def load() -> dict[str, list[Page]] | None:
-            found = _pages.load(tuple(placed), types, pa.allocate_buffer, xxh3_64_intdigest, most_bytes)
+            found = _pages.load(tuple(placed), types, pa.allocate_buffer, most_bytes)
             return dict(zip(types, found, strict=True)) if found else None
 
         return load
