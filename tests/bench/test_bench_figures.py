@@ -1,4 +1,4 @@
-"""Figures from made-up journals, whose right values are plain."""
+"""Figures from made-up accounts, whose right values are plain."""
 
 from itertools import count
 from types import SimpleNamespace
@@ -8,7 +8,7 @@ import pytest
 
 from hedgerow.bench.driver import _read_nodes
 from hedgerow.bench.figures import Wire, measure
-from hedgerow.bench.records import CYCLE, Journal, NodeUsage, Outcome, Usage
+from hedgerow.bench.records import CYCLE, Account, NodeUsage, Outcome, Usage
 from hedgerow.bench.report import Report, headline, render
 from hedgerow.bench.settings import Settings
 
@@ -16,18 +16,18 @@ SETTINGS = Settings(run="r", base="b", rate=10, seconds=10, open_branches=0)
 DUE = np.arange(100) / 10
 
 
-def journal(answered, overlaps=False, **fields):
+def account(answered, overlaps=False, **fields):
     cycles = np.zeros(100, CYCLE)
     cycles["job"], cycles["outcome"] = np.arange(100), Outcome.MERGED
     cycles["due"], cycles["answered"] = DUE, answered
     cycles["overlaps"] = overlaps
     cycles["merge"] = cycles["cycle"] = answered - DUE
-    return Journal(cycles.tobytes(), [Usage(1, 0.5, 10), Usage(4, 1.5, 1010)], **fields)
+    return Account(cycles.tobytes(), [Usage(1, 0.5, 10), Usage(4, 1.5, 1010)], **fields)
 
 
 def test_a_stall_shows_in_the_gap_and_the_tail():
     stalled = (DUE >= 4) & (DUE < 6)
-    figures = measure(SETTINGS, [journal(np.where(stalled, 6.0, DUE) + 0.05)])
+    figures = measure(SETTINGS, [account(np.where(stalled, 6.0, DUE) + 0.05)])
     assert figures.whole.cycles_per_second == 10
     assert figures.longest_gap_ms == pytest.approx(2100, abs=1)
     assert figures.whole.merge.p50_ms == pytest.approx(50, abs=1)
@@ -38,12 +38,12 @@ def test_a_stall_shows_in_the_gap_and_the_tail():
 
 def test_clean_merges_are_timed_apart_from_overlapping_ones():
     overlaps = np.arange(100) % 2 == 1
-    figures = measure(SETTINGS, [journal(DUE + np.where(overlaps, 0.7, 0.05), overlaps)])
+    figures = measure(SETTINGS, [account(DUE + np.where(overlaps, 0.7, 0.05), overlaps)])
     assert (figures.clean_merges.p99_ms, figures.overlapping_merges.p50_ms) == pytest.approx((50, 700))
 
 
 def test_a_store_at_half_the_rate_is_overloaded():
-    figures = measure(SETTINGS, [journal(DUE * 2 + 0.05)])
+    figures = measure(SETTINGS, [account(DUE * 2 + 0.05)])
     assert (figures.first_fifth.backlog, figures.last_fifth.backlog) == (10, 50)
     assert headline(figures).startswith("OVERLOADED: 5.0 cycles/s")
 
@@ -51,7 +51,7 @@ def test_a_store_at_half_the_rate_is_overloaded():
 def test_costs_leave_out_the_generator_and_restarted_nodes():
     before = [NodeUsage("a", 10, 5, 1000, 100), NodeUsage("restarted", 50)]
     after = [NodeUsage("a", 13, 7, 9000, 600), NodeUsage("restarted", 2)]
-    costs = measure(SETTINGS, [journal(DUE + 0.05, nodes=[before, after])]).costs
+    costs = measure(SETTINGS, [account(DUE + 0.05, nodes=[before, after])]).costs
     assert (costs.client_cpu_ms, costs.generator_cpu_ms, costs.sent_bytes) == pytest.approx((20, 10, 10))
     server = costs.server
     assert (server.nodes, server.cpu_ms, server.written_bytes, server.stored_bytes) == (1, 30, 80, 5)
@@ -65,14 +65,14 @@ def test_the_leader_is_counted_apart_and_the_wire_includes_the_clients():
         )
 
     nodes = [[node("a", 1), node("b", 1)], [node("a", 4, leading=True), node("b", 2)]]
-    server = measure(SETTINGS, [journal(DUE + 0.05, nodes=nodes)]).costs.server
+    server = measure(SETTINGS, [account(DUE + 0.05, nodes=nodes)]).costs.server
     assert server.cpu_ms_by_role == {"front": 80, "leader": 30, "journal": 10}
     assert server.wire == Wire(packets=4, bytes=40 + 10, sends=2, round_trips=1)
 
 
 @pytest.mark.parametrize("nodes", [[], [[NodeUsage("a")]], [[], [NodeUsage("a")]]])
 def test_the_report_says_when_the_servers_were_not_measured(nodes):
-    figures = measure(SETTINGS, [journal(DUE + 0.05, nodes=nodes)])
+    figures = measure(SETTINGS, [account(DUE + 0.05, nodes=nodes)])
     assert "server/cycle not measured" in render(Report(SETTINGS, figures, [], 0, 0, []))
 
 

@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from hedgerow.bench.audit import _check_order
 from hedgerow.bench.calls import WrongAnswer
 from hedgerow.bench.oracle import Oracle, Target
 from hedgerow.bench.plan import Kind, plan_of
 from hedgerow.bench.records import CYCLE, Outcome
+from hedgerow.bench.review import _check_order
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import MOST_ATTEMPTS, Twist
 from hedgerow.bench.settings import Settings

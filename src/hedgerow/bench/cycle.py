@@ -14,7 +14,7 @@ from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import KEY, seed_of
 from hedgerow.bench.meter import Meter
 from hedgerow.bench.plan import Kind, Plan
-from hedgerow.bench.records import CYCLE, Journal, Outcome
+from hedgerow.bench.records import CYCLE, Account, Outcome
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import Fate, Twist, Version
 from hedgerow.bench.teams import as_team, token_name
@@ -34,7 +34,7 @@ class Session:
     origin: float
     """The run's start, on the monotonic clock."""
     meter: Meter = field(default_factory=Meter)
-    journal: Journal = field(default_factory=Journal)
+    account: Account = field(default_factory=Account)
 
     def now(self) -> float:
         return time.monotonic() - self.origin
@@ -50,7 +50,7 @@ class Session:
         return as_team(self.store, self.plan.settings, trunk)
 
     def note_step(self, kind: str, began: float, size: int = 0) -> None:
-        self.journal.steps.setdefault(kind, []).append((began, self.now(), size))
+        self.account.steps.setdefault(kind, []).append((began, self.now(), size))
 
     def call(self, call: Callable[[], T]) -> T:
         return persist(call, self.seconds_left())
@@ -63,7 +63,7 @@ class Session:
         except Unavailable:
             pass
         except (WrongAnswer, HedgerowError) as error:
-            self.journal.complain(f"{what}: {type(error).__name__}: {error}")
+            self.account.complain(f"{what}: {type(error).__name__}: {error}")
 
 
 class Cycle:
@@ -159,7 +159,7 @@ class Cycle:
             return conflict
 
     def _check_merge(self, rules: Rules, merged: Commit, written: Commit) -> None:
-        """The counts of a merge that races others depend on their order, which the audit reads in the log."""
+        """The counts of a merge that races others depend on their order, which the review reads in the log."""
         if not rules.races(self.number):
             rules.check_merge(self.number, rules.earlier(self.number), (merged.added, merged.unchanged))
         expect("the merge's op id", merged.op_id, f"{self.name}/merge")

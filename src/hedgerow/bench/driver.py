@@ -17,7 +17,7 @@ from hedgerow.bench.data import seed_of
 from hedgerow.bench.neighbours import be_neighbours
 from hedgerow.bench.plan import plan_of
 from hedgerow.bench.pool import tick
-from hedgerow.bench.records import Crossing, Journal, NodeUsage, Outcome, Pinned
+from hedgerow.bench.records import Account, Crossing, NodeUsage, Outcome, Pinned
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import Fate
 from hedgerow.bench.settings import Settings
@@ -29,12 +29,12 @@ LATE_READING_SHARE = 0.02
 """Of the measured window. A reading of the nodes that is this late skews their costs by as much."""
 
 
-def drive(store: Store, settings: Settings, number: int, start: float) -> Journal:
+def drive(store: Store, settings: Settings, number: int, start: float) -> Account:
     """Runs the jobs of driver `number` from the Unix time `start`."""
     session = Session(store, plan_of(settings), time.monotonic() + start - time.time())
     if number >= settings.drivers:
         be_neighbours(session, number)
-        return session.journal
+        return session.account
     driver = _Driver(session, number)
     chores = [_watch_self, _connect_teams, *([_watch_nodes, _pin, _cross] if number == 0 else [])]
     with ThreadPoolExecutor(len(chores)) as pool:
@@ -46,7 +46,7 @@ def drive(store: Store, settings: Settings, number: int, start: float) -> Journa
     for chore in running:
         chore.result()
     driver.close()
-    return session.journal
+    return session.account
 
 
 class _Driver:
@@ -108,14 +108,14 @@ class _Driver:
         self._hands.shutdown()
         gave_up = session.now()
         records = [cycle.record for cycle in self._cycles if cycle.attempt.fate == Fate.MERGE]
-        session.journal.abandoned = sum(c.done for c in self._cycles if c.attempt.fate != Fate.MERGE)
+        session.account.abandoned = sum(c.done for c in self._cycles if c.attempt.fate != Fate.MERGE)
         due = [record for record in records if record["due"] < self._settings.window[1]]
         for record in due:
             if not record["cycle"]:
                 record["cycle"] = gave_up - record["due"]
             if record["outcome"] < Outcome.MERGED:
                 record["merge"] = record["cycle"]
-        session.journal.cycles = np.array(due).tobytes()
+        session.account.cycles = np.array(due).tobytes()
 
         def discard(cycle: Cycle) -> None:
             if session.now() < gave_up + CLEAN_UP_SECONDS:
@@ -190,7 +190,7 @@ def _watch_self(session: Session) -> None:
             session.meter.read()
             time.sleep(1)
         session.sleep_until(edge)
-        session.journal.usage.append(session.meter.read())
+        session.account.usage.append(session.meter.read())
 
 
 def _watch_nodes(session: Session) -> None:
@@ -198,7 +198,7 @@ def _watch_nodes(session: Session) -> None:
     for edge in settings.window:
         session.sleep_until(edge)
         with session.checking("status"):
-            session.journal.nodes.append(_read_nodes(session, edge + LATE_READING_SHARE * settings.seconds))
+            session.account.nodes.append(_read_nodes(session, edge + LATE_READING_SHARE * settings.seconds))
 
 
 def _read_nodes(session: Session, retry_until: float) -> list[NodeUsage]:
@@ -218,7 +218,7 @@ def _pin(session: Session) -> None:
     with session.checking(name):
         pin = session.call(lambda: session.store.pin(settings.trunk(0), name, op_id=name))
         answered = session.now()
-        session.journal.pinned = Pinned(name, pin.id, session.call(pin.count), asked, answered)
+        session.account.pinned = Pinned(name, pin.id, session.call(pin.count), asked, answered)
 
 
 def _cross(session: Session) -> None:
@@ -236,7 +236,7 @@ def _cross(session: Session) -> None:
         store = session.store_of(source or into)
         merge = partial(store.merge, settings.trunk(source), into=settings.trunk(into), op_id=op_id)
         with session.checking(op_id):
-            session.journal.crossings.append(Crossing(source, into, session.call(merge).id, asked))
+            session.account.crossings.append(Crossing(source, into, session.call(merge).id, asked))
             session.note_step("merges-down" if into else "merges-up", asked)
         session.sleep_until(asked + interval)
 

@@ -1,4 +1,4 @@
-"""The arithmetic that turns the drivers' journals into figures."""
+"""The arithmetic that turns the drivers' accounts into figures."""
 
 from collections import defaultdict
 
@@ -8,7 +8,7 @@ import numpy.typing as npt
 
 from hedgerow.bench.neighbours import NEIGHBOURS
 from hedgerow.bench.plan import Kind, plan_of
-from hedgerow.bench.records import STEPS, Cycles, Journal, NodeUsage, Outcome, cycles_of
+from hedgerow.bench.records import STEPS, Account, Cycles, NodeUsage, Outcome, cycles_of
 from hedgerow.bench.scripts import Twist, Version
 from hedgerow.bench.settings import Settings
 
@@ -106,8 +106,8 @@ class Figures(msgspec.Struct, frozen=True):
     lab_day: LabDay | None
 
 
-def measure(settings: Settings, journals: list[Journal]) -> Figures:
-    plan, cycles = plan_of(settings), cycles_of(journals)
+def measure(settings: Settings, accounts: list[Account]) -> Figures:
+    plan, cycles = plan_of(settings), cycles_of(accounts)
     begin, end = settings.window
     measured = _due(cycles, begin, end)
     answered = _answered(cycles, begin, end)
@@ -121,9 +121,9 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
         "resubmitted": (merged & (twists == Twist.RESUBMIT)).sum(),
         "duplicates": (cycles["unchanged"] > 0).sum(),
         "replaces": (merged & (plan.versions(cycles["job"], cycles["attempt"]) == Version.REPLACING)).sum(),
-        "abandoned": sum(journal.abandoned for journal in journals),
+        "abandoned": sum(account.abandoned for account in accounts),
         "conflicts": (cycles["outcome"] == Outcome.REFUSED).sum(),
-        "trunk_merges": len(journals[0].crossings),
+        "trunk_merges": len(accounts[0].crossings),
         "unanswered": (cycles["outcome"] < Outcome.MERGED).sum(),
     }
     one_job = max(2, int(plan.cycles.max()))
@@ -142,26 +142,26 @@ def measure(settings: Settings, journals: list[Journal]) -> Figures:
             for kind in Kind
             if len(chosen := measured["cycle"][plan.kind[measured["job"]] == kind])
         },
-        costs=_costs(journals[: settings.drivers], answered),
+        costs=_costs(accounts[: settings.drivers], answered),
         counts={name: int(count) for name, count in counts.items()},
         answers_each_second=np.bincount(
             (answered["answered"] - begin).astype(int), minlength=int(settings.seconds)
         ).tolist(),
-        lab_day=_lab_day(settings, journals, cycles) if settings.teams else None,
+        lab_day=_lab_day(settings, accounts, cycles) if settings.teams else None,
     )
 
 
-def _lab_day(settings: Settings, journals: list[Journal], cycles: Cycles) -> LabDay:
+def _lab_day(settings: Settings, accounts: list[Account], cycles: Cycles) -> LabDay:
     def beside(chosen: Cycles) -> Beside:
         quiet, busy = (_due(chosen, *each)["cycle"] for each in (settings.first_window, settings.window))
         return Beside(_delays(quiet), _delays(busy), len(busy))
 
     def neighbour(kind: str) -> Neighbour:
-        steps = [step for journal in journals for step in journal.steps.get(kind, [])]
+        steps = [step for account in accounts for step in account.steps.get(kind, [])]
         began, ended, sizes = np.reshape(steps, (-1, 3)).T
         rate = float(sizes[ended < settings.window[1]].sum()) / settings.seconds
         return Neighbour(
-            len(steps), _delays(ended - began), rate, sum(j.stopped.count(kind) for j in journals)
+            len(steps), _delays(ended - began), rate, sum(each.stopped.count(kind) for each in accounts)
         )
 
     trunks = plan_of(settings).trunk[cycles["job"]]
@@ -197,18 +197,21 @@ def _delays(seconds: npt.NDArray[np.float32]) -> Delays:
     return Delays(*(1e3 * float(x) for x in np.percentile(seconds, [50, 99, 100], method="higher")))
 
 
-def _costs(journals: list[Journal], answered: Cycles) -> Costs:
+def _costs(accounts: list[Account], answered: Cycles) -> Costs:
     count = max(1, len(answered))
 
     def used(name: str) -> float:
-        return float(sum(getattr(j.usage[1], name) - getattr(j.usage[0], name) for j in journals)) / count
+        return (
+            float(sum(getattr(each.usage[1], name) - getattr(each.usage[0], name) for each in accounts))
+            / count
+        )
 
     return Costs(
         client_cpu_ms=1e3 * (used("cpu_seconds") - used("generator_seconds")),
         generator_cpu_ms=1e3 * used("generator_seconds"),
         arrow_bytes=float(answered["arrow_bytes"].sum()) / count,
         sent_bytes=used("sent_bytes"),
-        server=_server(journals[0].nodes, count, Wire(used("sent_packets"), used("sent_bytes"))),
+        server=_server(accounts[0].nodes, count, Wire(used("sent_packets"), used("sent_bytes"))),
     )
 
 

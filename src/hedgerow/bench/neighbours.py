@@ -204,4 +204,4 @@ def _work(session: Session, kind: str, number: int) -> None:
                 session.sleep_until(min(end, began + max(neighbour.least_seconds, size / neighbour.link)))
                 began = session.now()
             return
-        session.journal.stopped.append(kind)
+        session.account.stopped.append(kind)

@@ -72,7 +72,7 @@ class Crossing(msgspec.Struct, frozen=True):
     asked: float
 
 
-class Journal(msgspec.Struct):
+class Account(msgspec.Struct):
     """One driver's account of a run. Only the first driver pins, crosses trunks and watches the nodes."""
 
     cycles: bytes = b""
@@ -94,5 +94,5 @@ class Journal(msgspec.Struct):
             self.problems.append(problem)
 
 
-def cycles_of(journals: list[Journal]) -> Cycles:
-    return np.frombuffer(b"".join(journal.cycles for journal in journals), CYCLE)
+def cycles_of(accounts: list[Account]) -> Cycles:
+    return np.frombuffer(b"".join(account.cycles for account in accounts), CYCLE)

@@ -11,15 +11,15 @@ import msgspec
 
 from hedgerow import Store
 from hedgerow.bench import load
-from hedgerow.bench.audit import Audit, audit_history, audit_scans
 from hedgerow.bench.driver import drive
 from hedgerow.bench.figures import Figures, measure
 from hedgerow.bench.neighbours import pin_clips
 from hedgerow.bench.oracle import Finding, oracle_of, scan_shard
 from hedgerow.bench.pool import Processes, say, start_processes
-from hedgerow.bench.records import MOST_PROBLEMS, Journal
+from hedgerow.bench.records import MOST_PROBLEMS, Account
 from hedgerow.bench.rendezvous import Rendezvous
 from hedgerow.bench.report import Report, headline
+from hedgerow.bench.review import Review, review_history, review_scans
 from hedgerow.bench.settings import BenchError, Settings
 from hedgerow.bench.teams import make_tokens
 
@@ -77,7 +77,7 @@ class _Member:
         self.rendezvous.agree("load", None, lambda _: load.pin_base(self.store, self.settings), (None, None))
         say(f"{self.settings.base_pin} is ready after {time.monotonic() - began:.1f} s")
 
-    def drive(self) -> tuple[Figures, Audit]:
+    def drive(self) -> tuple[Figures, Review]:
         settings = self.settings
 
         def choose_start(_: list[None]) -> float:
@@ -87,11 +87,11 @@ class _Member:
                 pin_clips(self.store, settings)
             return time.time() + 0.3 + 5 * self.rendezvous.poll_seconds
 
-        def review(parts: list[list[Journal]]) -> tuple[Figures, Audit]:
-            journals = list(chain.from_iterable(parts))
-            figures = measure(settings, journals)
+        def sum_up(parts: list[list[Account]]) -> tuple[Figures, Review]:
+            accounts = list(chain.from_iterable(parts))
+            figures = measure(settings, accounts)
             say(f"Not yet checked: {headline(figures)}")
-            return figures, audit_history(self.store, settings, journals)
+            return figures, review_history(self.store, settings, accounts)
 
         start = self.rendezvous.agree("start", None, choose_start, (None, float))
         phases = ", quiet and then busy" if settings.teams else ""
@@ -99,12 +99,12 @@ class _Member:
             f"Warming up for {settings.first_window[0]:.0f} s, then measuring for {settings.seconds:g} s{phases}"
         )
         first = self.machine * settings.processes
-        journals = self.processes.run(
+        accounts = self.processes.run(
             "cycles", drive, [(first + n, start) for n in range(settings.processes)]
         )
-        return self.rendezvous.agree("drive", journals, review, (list[Journal], tuple[Figures, Audit]))
+        return self.rendezvous.agree("drive", accounts, sum_up, (list[Account], tuple[Figures, Review]))
 
-    def check(self, figures: Figures, audit: Audit) -> Report:
+    def check(self, figures: Figures, review: Review) -> Report:
         settings = self.settings
 
         def conclude(parts: list[list[Finding]]) -> Report:
@@ -112,13 +112,13 @@ class _Member:
             return Report(
                 settings=settings,
                 figures=figures,
-                checked=[target.name for target in audit.targets],
-                rows_held=sum(oracle_of(settings, target).rows for target in audit.targets),
+                checked=[target.name for target in review.targets],
+                rows_held=sum(oracle_of(settings, target).rows for target in review.targets),
                 rows_scanned=sum(finding.rows for finding in findings),
-                problems=(audit.problems + audit_scans(settings, audit, findings))[:MOST_PROBLEMS],
+                problems=(review.problems + review_scans(settings, review, findings))[:MOST_PROBLEMS],
             )
 
-        mine = audit.shards[self.machine :: settings.machines]
+        mine = review.shards[self.machine :: settings.machines]
         say(f"Checking the contents; this machine scans {len(mine):,} shards")
-        findings = self.processes.run("shards", scan_shard, [(audit.targets[s.target], s) for s in mine])
+        findings = self.processes.run("shards", scan_shard, [(review.targets[s.target], s) for s in mine])
         return self.rendezvous.agree("check", findings, conclude, (list[Finding], Report))

@@ -143,7 +143,7 @@ class Snapshot:
 
     def to_polars(self) -> polars.LazyFrame:
         """A `LazyFrame`. Each query reads only the columns and rows that it needs."""
-        from hedgerow.client.reading.frames import lazy_frame
+        from hedgerow.client.reading.to_polars import lazy_frame
 
         return lazy_frame(self)
 

@@ -6,7 +6,6 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 from hedgerow.values.assembly import Page, as_page, assemble
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
-from hedgerow.values.frames import without_index
 from hedgerow.values.hashing import (
     Hasher,
     content_names,
@@ -20,6 +19,7 @@ from hedgerow.values.hashing import (
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
 from hedgerow.values.light import Paged, light_pages, read_light_page
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
+from hedgerow.values.pandas_index import without_index
 from hedgerow.values.sparse import restore, thin
 from hedgerow.values.text import as_text
 

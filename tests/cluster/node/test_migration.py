@@ -16,7 +16,7 @@ from hedgerow.errors import Unavailable
 STEPS = [
     "folder.Folder.take",
     "node.migration.wal.commit",
-    "node.migration.audit.contradicts_itself",
+    "node.migration.damage.contradicts_itself",
     "node.migration.choice._has_every_write",
     "node.founding.files.Files.begin_checkpoint",
     "node.founding.files.found",

@@ -9,7 +9,7 @@ from pathlib import Path
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.etcd_process import EtcdProcess
-from hedgerow.cluster.node.migration import audit, dump, wal
+from hedgerow.cluster.node.migration import damage, dump, wal
 from hedgerow.cluster.node.protocol import OldCopy
 from hedgerow.cluster.settings.config import Node, available_cores
 from hedgerow.cluster.settings.secrets import Secrets
@@ -85,9 +85,9 @@ class OpenCopy:
             raise Unavailable(f"etcd does not open it: {self._process.last_words or 'it gives no reason'}")
 
     def _make_copy(self, log: wal.Log) -> bool:
-        """Returns whether its database passes the audit."""
+        """Returns whether its database shows no damage."""
         shutil.rmtree(self._copy, ignore_errors=True)
         shutil.copytree(self._original, self._copy, ignore=shutil.ignore_patterns("*.tmp"))
         # etcd drops what it does not know to be committed, and another member may have acknowledged that.
         wal.commit(self._copy, log.position[1])
-        return not any(map(audit.contradicts_itself, self._copy.glob("member/snap/*db")))
+        return not any(map(damage.contradicts_itself, self._copy.glob("member/snap/*db")))

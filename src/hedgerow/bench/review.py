@@ -14,7 +14,7 @@ from hedgerow.bench.calls import WrongAnswer, expect, persist
 from hedgerow.bench.data import seed_of
 from hedgerow.bench.oracle import Finding, Shard, Target, oracle_of
 from hedgerow.bench.plan import plan_of
-from hedgerow.bench.records import Cycles, Journal, Outcome, Pinned, cycles_of
+from hedgerow.bench.records import Account, Cycles, Outcome, Pinned, cycles_of
 from hedgerow.bench.rules import Rules
 from hedgerow.bench.scripts import MOST_ATTEMPTS
 from hedgerow.bench.settings import Settings
@@ -22,35 +22,35 @@ from hedgerow.bench.settings import Settings
 SHARD_ROWS = 4_000_000
 
 
-class Audit(msgspec.Struct):
+class Review(msgspec.Struct):
     targets: list[Target] = []
     shards: list[Shard] = []
     problems: list[str] = []
 
 
-def audit_history(store: Store, settings: Settings, journals: list[Journal]) -> Audit:
-    auditor = _Auditor(store, settings, journals)
-    checks = {settings.trunk(n): partial(auditor.check_trunk, n) for n in range(settings.trunks)}
-    if pinned := journals[0].pinned:
-        checks[pinned.name] = partial(auditor.check_pin, pinned)
-    audit = Audit(problems=[problem for journal in journals for problem in journal.problems])
+def review_history(store: Store, settings: Settings, accounts: list[Account]) -> Review:
+    reviewer = _Reviewer(store, settings, accounts)
+    checks = {settings.trunk(n): partial(reviewer.check_trunk, n) for n in range(settings.trunks)}
+    if pinned := accounts[0].pinned:
+        checks[pinned.name] = partial(reviewer.check_pin, pinned)
+    review = Review(problems=[problem for account in accounts for problem in account.problems])
     for name, check in checks.items():
         try:
             target = persist(check)
             oracle = oracle_of(settings, target)
             persist(partial(oracle.check_totals, store.snapshot(target.commit)))
         except WrongAnswer as error:
-            audit.problems.append(f"{name}: {error}")
+            review.problems.append(f"{name}: {error}")
         else:
-            audit.shards += _shards(settings, len(audit.targets), oracle.rows)
-            audit.targets.append(target)
-    return audit
+            review.shards += _shards(settings, len(review.targets), oracle.rows)
+            review.targets.append(target)
+    return review
 
 
-def audit_scans(settings: Settings, audit: Audit, findings: list[Finding]) -> list[str]:
+def review_scans(settings: Settings, review: Review, findings: list[Finding]) -> list[str]:
     problems = [finding.problem for finding in findings if finding.problem]
     if settings.check_fraction == 1 and not problems:
-        for number, target in enumerate(audit.targets):
+        for number, target in enumerate(review.targets):
             oracle, mine = oracle_of(settings, target), [f for f in findings if f.target == number]
             got = sum(f.rows for f in mine), sum(f.checksum for f in mine) % 2**64
             if got != (oracle.rows, oracle.checksum()):
@@ -67,19 +67,19 @@ def _shards(settings: Settings, target: int, rows: int) -> list[Shard]:
     return [Shard(target, (2 * n + 1) * count // (2 * read), count) for n in range(read)]
 
 
-class _Auditor:
-    """Works out which jobs a ref holds from its log, having checked the log against the journals.
+class _Reviewer:
+    """Works out which jobs a ref holds from its log, having checked the log against the accounts.
 
     A cycle is known here by its key: its job times `MOST_ATTEMPTS`, plus its attempt.
     """
 
-    def __init__(self, store: Store, settings: Settings, journals: list[Journal]) -> None:
+    def __init__(self, store: Store, settings: Settings, accounts: list[Account]) -> None:
         self._store = store
         self._settings = settings
         self._plan = plan_of(settings)
-        self._cycles = cycles_of(journals)
-        self._first = journals[0]
-        self._first_cycles = cycles_of(journals[:1])
+        self._cycles = cycles_of(accounts)
+        self._first = accounts[0]
+        self._first_cycles = cycles_of(accounts[:1])
         """Those that share a clock with the pin and the crossings."""
         self._merge_op = re.compile(re.escape(settings.name("")) + r"job-(\d+)(?:-(\d+))?/merge")
         self._base = store.snapshot(settings.base_pin).id
