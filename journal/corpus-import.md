@@ -72,7 +72,12 @@ each id, reads again only if one repeats, and stops if it has other audio. Rows 
 
 Taking `segment_id` as the id, or nested clips as rows, gives other ids than before, and a rerun would have doubled the corpus. So the
 branch is asked whether it holds the first row with that column as an ordinary one, and if so it stays one. An older import that lacks
-that very row is not recognised.
+that very row is not recognised. A folder with a list such as `train.scp` is asked about in the same way, by its clips' paths, before any pass.
+That once took three passes: one by the list, and two as a folder. Choosing one reading for the whole corpus would be simpler still, but two tables
+that were imported apart, one in each way, would then be doubled by a rerun of both.
+
+A manifest may come from a stranger. So its shell commands run only with `--run-commands`, and a file that is not audio must lie within the corpus.
+That check first covered whole payloads only. Reading the importer again showed two ways round it, NeMo's `text_filepath` and fairseq's `x.zip:offset:size`.
 
 A list of ids is first tried as it stands, since an id may hold a comma or be `id`. Only if the store refuses that is it read as a table.
 Variants of a table of segments found a fault that we had not known of: `NaN` in the first row hid the column of starts, and every row got its whole recording.

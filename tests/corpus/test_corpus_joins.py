@@ -172,6 +172,18 @@ def test_a_rerun_keeps_the_ids_that_the_branch_has(lab, files, first):
     assert (lab.load({}), lab.report.unchanged) == (rows, 1)
 
 
+def test_a_rerun_keeps_the_ids_of_each_table(lab):
+    files = {f"{n}.csv": f"segment_id,path\n{n}_1,{n}.wav\n" for n in "ab"} | {"a.wav": "a", "b.wav": "b"}
+    lab.load(files, "a.csv", id_column="path")
+    assert sorted(lab.load({}, "b.csv")) == sorted(lab.load({})) == ["a.wav", "b_1"]
+
+
+def test_a_folder_that_gains_a_list_and_a_clip_keeps_its_ids(lab):
+    lab.load({"d/r.wav": "r"}, id_prefix="x/")
+    rows = lab.load({"train.scp": "t a.wav\nu d/r.wav\n", "a.wav": "a"}, id_prefix="x/")
+    assert sorted(rows) == ["x/a.wav", "x/d/r.wav"]
+
+
 @pytest.mark.parametrize(
     ("scp", "text"), [("val_wav.scp", "val_text.txt"), ("wav.val.scp", "text.val"), ("noisy.scp", "text")]
 )

@@ -15,6 +15,7 @@ def run(tmp_path):
     files = {
         "home/.ssh/key": b"secret",
         "home/notes.txt": b"secret",
+        "home/mail.zip": b"secret",
         "home/clip": WAV,
         "home/clip.amr": b"an unknown kind",
         "corpus/.env": b"secret",
@@ -35,12 +36,26 @@ def run(tmp_path):
     return run
 
 
-@pytest.mark.parametrize("path", ["{}/home/.ssh/key", "../home/notes.txt", "link.wav", ".env"])
+@pytest.mark.parametrize(
+    "path", ["{}/home/.ssh/key", "../home/notes.txt", "link.wav", ".env", "../home/mail.zip:0:6"]
+)
 def test_a_private_file_is_reported_and_not_stored(run, tmp_path, path, caplog):
     report, payloads = run("feats/a.npy", path.format(tmp_path))
     assert payloads == [b"features"]
     assert [(each.id, "is not audio" in each.message) for each in report.problems] == [("r1", True)]
     assert "left out" in caplog.text
+
+
+@pytest.mark.parametrize("path", ["../home/notes.txt", "link.wav", ".env"])
+def test_a_private_file_is_no_transcript(run, tmp_path, path):
+    line = {"audio_filepath": "../home/clip", "text_filepath": path}
+    (manifest := tmp_path / "corpus/nemo.json").write_text(json.dumps(line))
+    store = hedgerow.connect(tmp_path / "store")
+    [problem] = import_corpus(store, manifest, "main").problems
+    assert ("text_filepath is hidden, or outside" in problem.message, len(store.snapshot("main"))) == (
+        True,
+        0,
+    )
 
 
 def test_audio_may_lie_anywhere(run):

@@ -36,7 +36,7 @@ def chunks(
             yield group
             continue
         chunk = group if isinstance(group, Chunk) else _to_chunk(group, str(path), reading, untyped, fixed)
-        yield from _with_ids(_with_columns(timing(chunk), reading), path, reading.options.id_prefix)
+        yield from _with_ids(_with_columns(timing(chunk), reading), reading.options.prefix_for(path))
 
 
 def _groups(items: Iterable[Item], by_keys: bool) -> Iterator[list[Row] | Chunk | Problem]:
@@ -180,13 +180,10 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
     return replace(chunk, table=pa.table(columns))
 
 
-def _with_ids(chunk: Chunk, path: Path, prefix: str) -> Iterator[Chunk | Problem]:
+def _with_ids(chunk: Chunk, prefix: str) -> Iterator[Chunk | Problem]:
     ids = chunk.table["id"]
     lengths = pc.binary_length(ids).fill_null(0).to_numpy()
     if prefix:
-        prefix = prefix.replace("{file}", path.name.partition(".")[0]).replace(
-            "{folder}", path.absolute().parent.name
-        )
         chunk = replace(
             chunk, table=chunk.table.set_column(0, "id", pc.binary_join_element_wise(prefix, ids, ""))
         )

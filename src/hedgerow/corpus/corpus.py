@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import io
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from pathlib import Path
 
@@ -13,9 +13,8 @@ import pyarrow as pa
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import find_sources
 from hedgerow.corpus.formats import FORMATS
-from hedgerow.corpus.formats.kaldi import is_other_list
 from hedgerow.corpus.inventory import Inventory
-from hedgerow.corpus.model import Chunk, Options, Problem, Reading, Report
+from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report
 from hedgerow.corpus.names import DURATION_KEY
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.repeats import Repeats
@@ -38,19 +37,20 @@ class Corpus:
         paths: PathLike | Iterable[PathLike],
         options: Options,
         existing: Mapping[str, pa.DataType],
+        naming: Naming,
         keys: bool = False,
-        is_ordinary: Callable[[str, tuple[str, str]], bool] = lambda *_: False,
     ) -> None:
         """`existing` is the types that the branch has."""
         _check(options)
         named = [paths] if isinstance(paths, str | os.PathLike) else paths
-        self._reading = Reading(options, Path(), {}, keys=keys, is_ordinary=is_ordinary)
+        self._reading = Reading(options, Path(), {}, keys=keys, naming=naming)
         self._sources = find_sources([os.fspath(path) for path in named], self._reading)
         self._reading.manifests.extend(source.path for source in self._sources)
         repeats = Repeats(self._reading)
         folders = [] if keys else [source.root for source in self._sources if source.in_folder]
         self.inventory = Inventory(list(dict.fromkeys(folders)), self._reading)
         self.bounds = Bounds(filter(None, [options.audio_root, *(source.root for source in self._sources)]))
+        self._reading = replace(self._reading, owns=self.bounds.holds)
         self._types = Types(options.types, existing)
         self._total = 0
         self.has_audio = False
@@ -76,18 +76,10 @@ class Corpus:
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
         for name in set(options.time_columns or ()) - self._reading.columns:
             raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
-        repeats.check(self._read(final=False) if self._kept is None else self._kept)
-        self.inventory.close(
-            self._read(final=False) if self._kept is None else self._kept,
-            silent=has_rows and not self.has_audio,
-        )
+        repeats.check(self._again(final=False))
+        self.inventory.close(self._again(final=False), silent=has_rows and not self.has_audio)
         if options.audio and not self.has_audio and not keys:
             self._reading.note("this corpus names no audio, so its rows have no payload; see --audio-root")
-
-    @property
-    def is_named_by_a_loose_list(self) -> bool:
-        """Whether its ids come from a list such as train.scp, which was merely found in a folder of clips."""
-        return any(source.in_folder and is_other_list(source.path.name) for source in self._sources)
 
     def settle(self) -> Report:
         """Fixes the types, and starts the report."""
@@ -103,9 +95,12 @@ class Corpus:
         return [*self._reading.notes, *self._types.notes(), *self.inventory.notes()]
 
     def __iter__(self) -> Iterator[Chunk | Problem]:
-        for item in self._read(final=True) if self._kept is None else self._kept:
+        for item in self._again(final=True):
             self._reading.used.clear()
             yield item if isinstance(item, Problem) else self._types.conform(item)
+
+    def _again(self, final: bool) -> Iterable[Chunk | Problem]:
+        return self._read(final) if self._kept is None else self._kept
 
     def _read(self, final: bool) -> Iterator[Chunk | Problem]:
         for name, path, root, in_folder in self._sources:

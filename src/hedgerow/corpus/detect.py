@@ -6,10 +6,12 @@ import os
 import re
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
 from hedgerow.corpus import text, tree
+from hedgerow.corpus.chunks import CHUNK_ROWS
 from hedgerow.corpus.formats import (
     FORMATS,
     JSON,
@@ -102,7 +104,8 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
     if len(kinds) > 1:
         examples = " and ".join(f"{kind} ({dict(found)[kind]})" for kind in kinds)
         raise InvalidInput(f"{root}: it holds {examples}; name the files to import, or use --format")
-    if found:
+    is_loose = kind is None and any(kaldi.is_other_list(path.name) for _, path in found)
+    if found and not (is_loose and _was_imported_bare(root, reading)):
         return found
     if (
         kind not in (None, "folder", "audiofolder")
@@ -113,6 +116,18 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         cause = next((f"; {cause}" for path, cause in reading.refused.items() if path.suffix != ".txt"), "")
         raise InvalidInput(f"{root}: it holds no {lacks}{cause}")
     return [("folder", root)]
+
+
+def _was_imported_bare(root: Path, reading: Reading) -> bool:
+    """Whether the branch has clips of this folder under their paths, and not as a list such as train.scp names them."""
+    prefix = reading.options.prefix_for(root)
+    bases = ((place.relative_to(root).parts, files) for place, files in tree.walk(root, reading.options))
+    paths = ("/".join((*base, name)) for base, files in bases for name in files if is_audio_file(name))
+    ids = (prefix + path for path in paths if text.is_text(path))
+    while lot := list(islice(ids, CHUNK_ROWS)):
+        if reading.naming.holds("id", lot, "id"):
+            return True
+    return False
 
 
 def _manifests(folder: Path, reading: Reading) -> Iterator[tuple[str, Path]]:

@@ -30,11 +30,19 @@ class Options:
     times: str | None = None
     time_columns: Sequence[str] | None = None
     whole_recordings: bool = False
+    """Stores a segment's file undecoded, for audio that cannot be cut or must keep its bytes. It is off since a
+    trainer that reads only `payload` would get the wrong audio. See `journal/corpus-import.md`."""
     run_commands: bool = False
+    """Reads Kaldi's and Lhotse's piped audio. It is off since it runs a manifest's text: turn it on only for a
+    manifest that you trust. See `journal/corpus-import.md`."""
     types: Mapping[str, str] = field(default_factory=dict)
     header: Sequence[str] | None = None
     quoting: bool | None = None
     encoding: str = "utf-8"
+
+    def prefix_for(self, path: Path) -> str:
+        file, folder = path.name.partition(".")[0], path.absolute().parent.name
+        return self.id_prefix.replace("{file}", file).replace("{folder}", folder)
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -169,6 +177,22 @@ class Chunk:
         return Problem(self.file, self.lines[row], message, self.table["id"][row].as_py())
 
 
+@dataclass
+class Naming:
+    """Some rows can be named in two ways. A rerun must give the same ids, so the way that the branch has is kept."""
+
+    holds: Callable[[str, list[str], str], bool] = lambda *_: False
+    """Whether a row of the branch has one of these values in the first column, and any in the second."""
+    repeating: set[str] = field(default_factory=set)
+    _answers: dict[tuple[str, str, str], bool] = field(default_factory=dict)  # both passes must get the same
+
+    def is_ordinary(self, name: str, column: str, value: str) -> bool:
+        """Whether the column `name`, in the row with this value, stays one instead of naming or holding clips."""
+        if (key := (name, column, value)) not in self._answers:
+            self._answers[key] = self.holds(column, [value], name)
+        return name in self.repeating or self._answers[key]
+
+
 @dataclass(frozen=True)
 class Reading:
     """One pass over a corpus."""
@@ -187,11 +211,9 @@ class Reading:
     clips: dict[tuple[Path, bool], Any] = field(default_factory=dict)  # a cache of `Clips`
     manifests: list[Path] = field(default_factory=list)
     in_folder: bool = False  # the user named the root
-    guessed_ids: dict[str, tuple[str, str | None]] = field(
-        default_factory=dict
-    )  # file -> id and audio column
-    # Whether a column, in the row with this column and value, stays an ordinary one instead of naming or holding clips.
-    is_ordinary: Callable[[str, tuple[str, str]], bool] = lambda *_: False
+    owns: Callable[[str], bool] = lambda _: False  # whether a file is within the corpus's `Bounds`
+    guessed_ids: dict[str, tuple[str, str | None]] = field(default_factory=dict)  # id and audio columns
+    naming: Naming = field(default_factory=Naming)
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
 
     def wants_audio_in(self, file: Path) -> bool:

@@ -11,17 +11,9 @@ from hedgerow.ordering import DURATION_KEY as DURATION_KEY
 ID_COLUMNS = ("id", "utt_id", "utterance_id", "sample_id", "clip_id", "uttid", "utt", "key")
 CLIP_ID_COLUMNS = ("segment_id", "seg_id", "sid")  # also a count within a recording, or a speaker
 AUDIO_COLUMNS = (
-    *(
-        "payload",
-        "audio",
-        "audio_filepath",
-        "file_name",
-        "file_names",
-        "audio_file_name",
-        "wav",
-        "audio_path",
-    ),
-    *("wav_path", "wav_filename", "audio_file", "path", "file", "filename", "filepath", "file_path"),
+    *("payload", "audio", "audio_filepath", "file_name", "file_names", "audio_file_name", "wav"),
+    *("audio_path", "wav_path", "wav_filename", "audio_file"),
+    *("path", "file", "filename", "filepath", "file_path"),
 )
 TRANSCRIPT_COLUMNS = (
     *("text", "sentence", "transcript", "transcription", "normalized_text", "raw_transcription", "txt"),
@@ -47,13 +39,17 @@ _TEXT_WORDS = re.compile(
 
 def is_text_column(name: str) -> bool:
     """Whether a column of a CSV file stays text even if every cell looks like a number."""
-    name = re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower()
+    name = _snake_case(name)
     return name in TRANSCRIPT_COLUMNS or name in AUDIO_COLUMNS or _TEXT_WORDS.search(name) is not None
 
 
 def words_of(name: str) -> list[str]:
     """`startTime` and `Start time (s)` both begin with "start" and "time"."""
-    return re.findall(r"[^\W_]+", re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower())
+    return re.findall(r"[^\W_]+", _snake_case(name))
+
+
+def _snake_case(name: str) -> str:
+    return re.sub("(?<=[a-z])(?=[A-Z])", "_", name).lower()
 
 
 def is_named_text(name: str) -> bool:

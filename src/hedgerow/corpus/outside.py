@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from hedgerow.corpus import sound
-from hedgerow.corpus.model import Audio, recording_of
+from hedgerow.corpus.model import Audio, Span, recording_of
 from hedgerow.corpus.names import is_audio_file
 
 
@@ -16,15 +16,19 @@ class Bounds:
         self._roots = {Path(os.path.realpath(root)) for root in roots}
 
     def objection(self, audio: Audio, payload: bytes | memoryview) -> str | None:
-        if sound.suffix_of(payload) or not isinstance(path := recording_of(audio), str):
+        path = recording_of(audio)
+        if isinstance(path, Span) and path.path.endswith(".zip"):  # A manifest names it. Tars are found.
+            path = path.path
+        if sound.suffix_of(payload) or not isinstance(path, str):
             return None
         real = os.path.realpath(path)
-        if is_audio_file(real) or self._holds(Path(real)):
+        if is_audio_file(real) or self.holds(real):
             return None
         return f"its file is not audio, and is hidden or outside the corpus's folder and --audio-root: {real}"
 
-    def _holds(self, file: Path) -> bool:
+    def holds(self, path: str) -> bool:
         """Hidden files do not count, since a manifest may have been saved in a home folder."""
+        file = Path(os.path.realpath(path))
         for below in file, *file.parents:
             if below.name.startswith("."):
                 return False

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 from collections.abc import Collection
 from pathlib import Path
 from typing import Any
@@ -89,8 +90,5 @@ def file_name(manifest: str) -> str:
 def _digest(manifest: Path | None) -> str:
     if manifest is None:
         return ""
-    digest = xxhash.xxh3_128()
     with manifest.open("rb") as file:
-        while block := file.read(1 << 20):
-            digest.update(block)
-    return digest.hexdigest()
+        return hashlib.file_digest(file, xxhash.xxh3_128).hexdigest()

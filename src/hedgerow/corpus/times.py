@@ -253,14 +253,8 @@ class Timing:
                 plain = False
         if duration is not None and duration <= 0:
             return Unreadable("it does not end after its start")
-        return Segment(
-            row.recording,
-            start,
-            duration,
-            maybe_cut=not shared,
-            slack=0 if shared else self._slack,
-            in_columns=plain,
-        )
+        slack = 0 if shared else self._slack
+        return Segment(row.recording, start, duration, maybe_cut=not shared, slack=slack, in_columns=plain)
 
     def _is_all(self, head: Head) -> bool:
         shape = self._shape(head.recording)

@@ -2,24 +2,21 @@
 
 from __future__ import annotations
 
-import dataclasses
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
-from functools import cache, partial
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow import Branch, Commit, Snapshot, Store, values
+from hedgerow import Branch, Commit, Store, values
 from hedgerow.corpus.corpus import Corpus, PathLike
 from hedgerow.corpus.corrections import corrections
 from hedgerow.corpus.durations import Durations, unstated
-from hedgerow.corpus.model import Chunk, Options, Problem, Report, Tally
+from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
@@ -55,7 +52,8 @@ def import_corpus(
     A row that cannot be imported does not stop the others: check `left_out` in the report.
     It is safe to run again, after a crash too: rows that are already there count as `unchanged`.
     With `replace`, the corpus's columns correct the branch's rows, and restore those that were removed.
-    Batches are written several at a time, and land in any order unless `in_order` is set.
+    Batches land in any order. `in_order` keeps the corpus's, for a repeatable digest, and halves the memory. It is
+    off since it takes up to twice as long: see `journal/corpus-import.md`.
     """
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
@@ -124,7 +122,7 @@ def attach_file(
     """
     branch = store.branch(into)
     corpus = Corpus(
-        path, Options(**options, audio=False), _column_types(store, into, f"{producer}/"), keys=True
+        path, Options(**options, audio=False), _column_types(store, into, f"{producer}/"), Naming(), keys=True
     )
     report = corpus.settle()
     if not report.columns and report.total == 0:
@@ -148,37 +146,24 @@ def attach_file(
 
 
 def _corpus(store: Store, into: str, path: PathLike | list[PathLike], options: Options) -> Corpus:
-    """A clip's name is no id if it repeats. Nor if the branch has it as a column: a rerun must give the same ids."""
-    types, repeating = _column_types(store, into), set[str]()
+    """A clip's name is no id if it repeats, which only a whole pass shows."""
+    types = _column_types(store, into)
 
-    @cache
-    def is_stored(name: str, key: str, value: str) -> bool:
-        if name not in types or types.get(key) != pa.string():
+    def holds(column: str, wanted: list[str], beside: str) -> bool:
+        if beside not in types or types.get(column) != pa.string():
             return False
-        return store.snapshot(into).count(where=(pc.field(key) == value) & pc.field(name).is_valid()) > 0
+        return (
+            store.snapshot(into).count(where=pc.field(column).isin(wanted) & pc.field(beside).is_valid()) > 0
+        )
 
+    naming = Naming(holds)
     while True:
         try:
-            corpus = Corpus(
-                path, options, types, is_ordinary=lambda name, row: name in repeating or is_stored(name, *row)
-            )
-            break
+            return Corpus(path, options, types, naming)
         except NotAnId as error:
-            if error.column.lower() not in CLIP_ID_COLUMNS or error.column in repeating:
+            if error.column.lower() not in CLIP_ID_COLUMNS or error.column in naming.repeating:
                 raise
-            repeating.add(error.column)
-    if types and options.format is None and corpus.is_named_by_a_loose_list:
-        with suppress(InvalidInput):  # The folder may hold no clips.
-            as_folder = partial(Corpus, path, dataclasses.replace(options, format="folder"), types)
-            if _holds_any(store.snapshot(into), as_folder()):
-                return as_folder()
-    return corpus
-
-
-def _holds_any(snapshot: Snapshot, corpus: Corpus) -> bool:
-    corpus.settle()
-    ids = (item.table["id"] for item in corpus if isinstance(item, Chunk))
-    return any(snapshot.count(where=pc.field("id").isin(each)) for each in ids)
+            naming.repeating.add(error.column)
 
 
 def _column_types(store: Store, branch: str, prefix: str = "") -> dict[str, pa.DataType]:

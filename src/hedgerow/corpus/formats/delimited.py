@@ -120,14 +120,8 @@ def read_table(path: Path, reading: Reading) -> Iterator[Item]:
     names = header_of(dialect, path, reading)
     require_header(columns := first_values(dialect, names, path, reading), path, reading)
     roles = Roles(columns, path, reading, Finder([path.parent], path, reading))
-    return _rows(
-        path,
-        reading,
-        _with_quoting(dialect, path, reading),
-        names,
-        roles.row,
-        header=not reading.options.header,
-    )
+    dialect = _with_quoting(dialect, path, reading)
+    return _rows(path, reading, dialect, names, roles.row, header=not reading.options.header)
 
 
 def read_common_voice(path: Path, reading: Reading) -> Iterator[Item]:

@@ -59,7 +59,7 @@ class Nesting:
         ):
             return
         [(key, clips)] = lists.items()
-        if not reading.is_ordinary(key, (audio, str(columns[audio]))):
+        if not reading.naming.is_ordinary(key, audio, str(columns[audio])):
             self.key = key
             # The recording's would be taken for the clip's.
             self._taken = {*clips[0], *TimeColumns(columns, reading).names}

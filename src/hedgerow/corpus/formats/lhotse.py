@@ -114,9 +114,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                     )
 
         def make(record: dict[str, Any], line: int) -> Row:
-            if (
-                stamp and "audio_filepath" not in record
-            ):  # its paths are absolute, but its folder may have moved
+            if stamp and "audio_filepath" not in record:  # its folder may have moved
                 clip = "/".join(record["recording"]["sources"][0]["source"].split("/")[-3:])
                 return stamp.row(record["id"], record["custom"], here(clip), line, reading)
             if kind == "recordings":

@@ -62,7 +62,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         elif duration:
             audio = Head(recording, duration, doubt if start and record.get(start) else "")
         if record.get("text") is None and record.get("text_filepath"):
-            record["text"] = _read_text(file := locate(record["text_filepath"]))
+            record["text"] = _read_text(file := locate(record["text_filepath"]), reading)
             reading.used.append(str(file))
         if "_skipme" in record:  # a flag on some lines, a reason on others
             record["_skipme"] = str(record["_skipme"]) if record["_skipme"] else None
@@ -77,9 +77,11 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         yield from rows_of(path, reading, make)
 
 
-def _read_text(file: Recording) -> str:
+def _read_text(file: Recording, reading: Reading) -> str:
     if not isinstance(file, str) or not os.path.isfile(file):
         raise BadRow("its text_filepath is not a file that exists")
+    if not reading.owns(file):
+        raise BadRow(f"its text_filepath is hidden, or outside the corpus's folder and --audio-root: {file}")
     try:
         return text.decode(Path(file).read_bytes()).rstrip("\r\n")
     except (OSError, ValueError) as error:

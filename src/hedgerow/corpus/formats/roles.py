@@ -108,7 +108,7 @@ def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     is_speaker = (
         clip.lower() == "sid" and not start_column(columns) and value != tree.stem(str(columns[file]))
     )
-    return clip if is_name and not is_speaker and not reading.is_ordinary(clip, (clip, value)) else file
+    return clip if is_name and not is_speaker and not reading.naming.is_ordinary(clip, clip, value) else file
 
 
 def require_columns(columns: Columns, path: Path, reading: Reading) -> None:
