@@ -13,15 +13,14 @@ import hedgerow
 from hedgerow.api.outcomes import Copied
 from hedgerow.cli.novelty import making_store
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import echo_json, safe
+from hedgerow.cli.output import echo_result, safe
 
 
 @click.command()
 @click.option("--to", "folder", required=True, metavar="FOLDER", help="A new folder, or an earlier backup.")
+# It is off since a nightly run would then read the whole backup: see journal/backups.md.
 @click.option(
-    "--verify",
-    is_flag=True,
-    help="Also read the files that have not changed, to find a disk's silent damage.",
+    "--verify", is_flag=True, help="Read unchanged files too: use it now and then, for silent damage."
 )
 @partial(store_option, connects=False)
 @json_option
@@ -54,7 +53,4 @@ def _progress() -> Iterator[Callable[[int], object]]:
 
 
 def _report(copied: Copied, as_json: bool, ending: str) -> None:
-    if as_json:
-        echo_json(copied)
-    else:
-        click.echo(f"Copied {copied.objects:,} objects, {copied.bytes / 1e6:,.1f} MB. {ending}")
+    echo_result(as_json, copied, f"Copied {copied.objects:,} objects, {copied.bytes / 1e6:,.1f} MB. {ending}")

@@ -19,7 +19,7 @@ from hedgerow.cli.options import (
     parse_age,
     store_option,
 )
-from hedgerow.cli.output import echo_json, echo_table, exact
+from hedgerow.cli.output import echo_json, echo_result, echo_table, exact
 from hedgerow.client.admin.pruning import delete_merged
 
 
@@ -69,10 +69,7 @@ def create(
     """Create the branch NAME."""
     with making_branch(store, name):
         store.create_branch(name, source=source, exist_ok=exist_ok, op_id=op_id)
-    if as_json:
-        echo_json({"branch": name})
-    else:
-        click.echo(f"Branch {exact(name)} is ready.")
+    echo_result(as_json, {"branch": name}, f"Branch {exact(name)} is ready.")
 
 
 @branch.command("list")
@@ -102,10 +99,7 @@ def list_(
 def delete(store: Store, name: str, force: bool, op_id: str | None, as_json: bool) -> None:
     """Delete the branch NAME, unless it holds commits that were never merged."""
     store.delete_branch(name, force=force, op_id=op_id)
-    if as_json:
-        echo_json({"deleted": [name]})
-    else:
-        click.echo(f"Deleted {exact(name)}")
+    echo_result(as_json, {"deleted": [name]}, f"Deleted {exact(name)}")
 
 
 @branch.command()
@@ -164,7 +158,5 @@ def unprotect(store: Store, name: str, message: str, op_id: str | None, as_json:
 
 
 def _echo_protection(name: str, is_protected: bool, as_json: bool) -> None:
-    if as_json:
-        echo_json({"branch": name, "protected": is_protected})
-    else:
-        click.echo(f"Branch {exact(name)} is {'protected' if is_protected else 'not protected'}.")
+    state = "protected" if is_protected else "not protected"
+    echo_result(as_json, {"branch": name, "protected": is_protected}, f"Branch {exact(name)} is {state}.")

@@ -20,13 +20,7 @@ _VALUE_CHARACTERS = 60
 @click.command()
 @click.argument("old")
 @click.argument("new")
-@click.option(
-    "-n",
-    "--limit",
-    type=click.IntRange(0),
-    default=20,
-    help="How many to list above the totals. Default: 20.",
-)
+@click.option("-n", "--limit", type=click.IntRange(0), default=20, help="How many to list. Default: 20.")
 @store_option
 @json_option
 def diff(store: Store, old: str, new: str, limit: int, as_json: bool) -> None:

@@ -87,11 +87,9 @@ def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None
     """Start refs that are waiting for members or disks that will not return."""
     asyncio.run(operator.recover(described := config.load(cluster_file), without, salvage))
     if salvage:
-        from hedgerow.cluster.node.identity import (
-            note_salvage,  # `hedgerow node` does without NumPy and Arrow.
-        )
+        from hedgerow.cluster.node import identity  # `hedgerow node` does without NumPy and Arrow.
 
-        asyncio.run(note_salvage(described))
+        asyncio.run(identity.note_salvage(described))
     click.echo("The refs are serving again. The other members will catch up by themselves.")
 
 

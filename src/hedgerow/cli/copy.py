@@ -9,10 +9,8 @@ from tqdm import tqdm
 
 import hedgerow
 from hedgerow.cli import novelty
-from hedgerow.cli.options import json_option, read_token, store_option
-from hedgerow.cli.output import echo_json, safe
-
-_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+from hedgerow.cli.options import FILE, json_option, read_token, store_option
+from hedgerow.cli.output import echo_result, safe
 
 
 @click.command()
@@ -21,8 +19,8 @@ _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
     "--to", "target", required=True, metavar="TARGET", help="The folder or cluster that receives it."
 )
 @click.option("--as", "name", metavar="NAME", help="The name of the copy. Default: the same.")
-@click.option("--to-token-file", type=_FILE, help="The receiver's token. Default: as for --store.")
-@click.option("--to-ca-file", type=_FILE, help="The receiver's certificate authority. Default: HEDGEROW_CA.")
+@click.option("--to-token-file", type=FILE, help="The receiver's token. Default: as for --store.")
+@click.option("--to-ca-file", type=FILE, help="The receiver's certificate authority. Default: HEDGEROW_CA.")
 @store_option
 @json_option
 def copy(
@@ -40,7 +38,5 @@ def copy(
     rows, name = store.snapshot(pin).count(), pin if name is None else name
     with tqdm(total=rows, unit=" rows", unit_scale=True, disable=None, leave=False) as bar:
         copied = store.copy(pin, receiver, name, progress=lambda done: bar.update(done - bar.n))
-    if as_json:
-        echo_json({"pin": name, "commit": copied.id, "rows": rows})
-    else:
-        click.echo(f"Copied {rows:,} rows, and pinned {copied.id} as {safe(name)}. The digests match.")
+    said = f"Copied {rows:,} rows, and pinned {copied.id} as {safe(name)}. The digests match."
+    echo_result(as_json, {"pin": name, "commit": copied.id, "rows": rows}, said)

@@ -6,7 +6,7 @@ import click
 
 from hedgerow import Store
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import echo_json
+from hedgerow.cli.output import echo_result
 
 
 @click.command()
@@ -18,8 +18,5 @@ def gc(store: Store, as_json: bool) -> None:
     The commits of branches that were deleted by force are gone for good afterwards.
     """
     freed = store.gc()
-    if as_json:
-        echo_json(freed)
-    else:
-        unheld = f"{freed.packs:,} packs of commits and {freed.segments:,} segments had lost their last ref"
-        click.echo(f"Freed {freed.objects:,} objects in {freed.seconds:.1f} s; {unheld}.")
+    unheld = f"{freed.packs:,} packs of commits and {freed.segments:,} segments had lost their last ref"
+    echo_result(as_json, freed, f"Freed {freed.objects:,} objects in {freed.seconds:.1f} s; {unheld}.")

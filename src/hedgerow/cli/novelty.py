@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -25,7 +24,7 @@ _MOST_PAGES = 8
 @contextmanager
 def making_store(target: str) -> Iterator[None]:
     """Around a call that makes a store, or a backup, if the folder has none."""
-    is_new = "://" not in target and not _is_store(Path(target))
+    is_new = "://" not in target and not is_store(Path(target))
     yield
     if is_new:
         click.echo(f"Made a new store in the folder {safe(repr(target))}.{close_stores(target)}", err=True)
@@ -40,7 +39,7 @@ def close_stores(target: str) -> str:
     """A sentence that names any store beside this folder whose name is nearly the same."""
     path = Path(target)
     with suppress(OSError):
-        beside = [each.name for each in path.parent.iterdir() if _is_store(each)]
+        beside = [each.name for each in path.parent.iterdir() if is_store(each)]
         return _question(str(path.parent / name) for name in _close(path.name, beside))
     return ""
 
@@ -60,8 +59,12 @@ def making_branch(store: Store, name: str) -> Iterator[None]:
             click.echo(f"Made a new branch {safe(repr(name))}.{_question(close)}", err=True)
 
 
-def _is_store(folder: Path) -> bool:
-    return os.path.exists(folder / "refs.sqlite")
+def is_store(folder: Path) -> bool:
+    """Whether opening the folder would either work or say what is wrong, and not make a store."""
+    try:
+        return any((folder / sign).exists() for sign in ("refs.sqlite", "objects/marks", "cluster.toml"))
+    except OSError:
+        return True
 
 
 def _branches_near(store: Store, name: str) -> Iterator[str]:

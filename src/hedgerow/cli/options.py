@@ -18,10 +18,9 @@ from hedgerow.cli.output import JSON_MODE
 
 Callback = Callable[..., Any]
 
+FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 UNIT_SECONDS = {"w": 604_800, "d": 86_400, "h": 3_600, "m": 60, "s": 1}
 _AGE = re.compile(r"[0-9]{1,8}[wdhms]")
-_SIGNS_OF_A_STORE = "refs.sqlite", "objects/marks", "cluster.toml"
-"""Beside any of these, opening the folder either works or says what is wrong."""
 
 
 def parse_age(_: click.Context, __: click.Parameter, text: str | None) -> timedelta | None:
@@ -51,14 +50,22 @@ def read_token(token_file: Path | None) -> str | None:
 
 
 token_file_option = click.option(
-    "--token-file",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="A file that holds the token. Default: the value of HEDGEROW_TOKEN.",
+    "--token-file", type=FILE, help="A file that holds the token. Default: the value of HEDGEROW_TOKEN."
 )
 
 op_id_option = click.option("--op-id", help="Run again with the same id to get the first answer again.")
 
 message_option = click.option("-m", "--message", default="", help="A note that is kept with the result.")
+
+
+columns_option = click.option(
+    "-c",
+    "--column",
+    "columns",
+    multiple=True,
+    callback=lambda _, __, names: list(dict.fromkeys(["id", *names])) if names else None,
+    help="Print only this column. Can be repeated.",
+)
 
 
 def _remember_json(ctx: click.Context, _: click.Parameter, value: bool) -> bool:
@@ -72,12 +79,8 @@ json_option = click.option(
 
 
 def _require_store(folder: str) -> None:
-    if not any(Path(folder, sign).exists() for sign in _SIGNS_OF_A_STORE):
-        lack = (
-            f"no store in {folder!r} (is its disk mounted?)"
-            if Path(folder).exists()
-            else f"no folder {folder!r}"
-        )
+    if not novelty.is_store(path := Path(folder)):
+        lack = f"no store in {folder!r} (is its disk mounted?)" if path.exists() else f"no folder {folder!r}"
         raise hedgerow.NotFound(
             f"there is {lack}; `import` or `branch create` makes a new store.{novelty.close_stores(folder)}"
         )

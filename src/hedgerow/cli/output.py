@@ -62,12 +62,19 @@ def echo_json(value: object) -> None:
     click.echo(_UNSAFE.sub(lambda match: f"\\u{ord(match[0]):04x}", text))
 
 
-def echo_table(header: Sequence[str], rows: Iterable[Sequence[object]], err: bool = False) -> None:
+def echo_result(as_json: bool, value: object, text: str) -> None:
+    if as_json:
+        echo_json(value)
+    else:
+        click.echo(text)
+
+
+def echo_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Prints aligned columns."""
     lines = [[safe(cell) for cell in row] for row in [header, *rows]]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     for line in lines:
-        click.echo("  ".join(map(str.ljust, line, widths)).rstrip(), err=err)
+        click.echo("  ".join(map(str.ljust, line, widths)).rstrip())
 
 
 def _describe_bytes(data: bytes) -> str:

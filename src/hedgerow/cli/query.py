@@ -6,7 +6,7 @@ import click
 import pyarrow as pa
 
 from hedgerow import InvalidInput, Store
-from hedgerow.cli.options import json_option, store_option
+from hedgerow.cli.options import columns_option, json_option, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table
 
 _ROWS_A_TABLE = 10_000
@@ -44,16 +44,15 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
 @click.command()
 @click.argument("ref")
 @click.option("-n", "--limit", type=click.IntRange(0), default=10, help="How many samples. Default: 10.")
-@click.option("-c", "--column", "columns", multiple=True, help="Print only this column. Can be repeated.")
+@columns_option
 @click.option("--where", metavar="FILTER", help="Only the samples that pass, such as \"lang == 'en'\".")
 @store_option
 @json_option
 def head(
-    store: Store, ref: str, limit: int, columns: tuple[str, ...], where: str | None, as_json: bool
+    store: Store, ref: str, limit: int, columns: list[str] | None, where: str | None, as_json: bool
 ) -> None:
     """Print the first samples of REF. With --json, one object a line."""
-    wanted = list(dict.fromkeys(["id", *columns])) if columns else None
-    _echo_rows(store.snapshot(ref).head(limit, wanted, where=where), as_json, None if columns else 60)
+    _echo_rows(store.snapshot(ref).head(limit, columns, where=where), as_json, None if columns else 60)
 
 
 def _echo_rows(table: pa.Table, as_json: bool, width: int | None) -> None:

@@ -9,7 +9,7 @@ import click
 
 from hedgerow import Commit, NotFound, Store
 from hedgerow.api.limits import short_commit_id
-from hedgerow.cli.options import Callback, json_option, parse_time, store_option
+from hedgerow.cli.options import Callback, columns_option, json_option, parse_time, store_option
 from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, exact, exact_time, safe
 
 
@@ -119,7 +119,7 @@ def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: boo
 @click.command()
 @click.argument("ref")
 @click.argument("ids", nargs=-1, required=True)
-@click.option("-c", "--column", "columns", multiple=True, help="Print only this column. Can be repeated.")
+@columns_option
 @click.option("--payload", type=click.File("wb"), help="Save one sample's payload here; - for a pipe.")
 @store_option
 @json_option
@@ -127,7 +127,7 @@ def get(
     store: Store,
     ref: str,
     ids: tuple[str, ...],
-    columns: tuple[str, ...],
+    columns: list[str] | None,
     payload: BinaryIO | None,
     as_json: bool,
 ) -> None:
@@ -135,8 +135,7 @@ def get(
     if payload is not None:
         _save_payload(store, ref, ids, payload)
         return
-    wanted = list(dict.fromkeys(["id", *columns])) if columns else None
-    for sample in store.snapshot(ref).get(list(ids), wanted).to_pylist():
+    for sample in store.snapshot(ref).get(list(ids), columns).to_pylist():
         if as_json:
             echo_json(sample)
             continue

@@ -11,7 +11,7 @@ import click
 from hedgerow import InvalidInput, Store
 from hedgerow.api.request import Access
 from hedgerow.cli.options import json_option, parse_age, store_option
-from hedgerow.cli.output import echo_json, echo_table, exact, exact_time
+from hedgerow.cli.output import echo_json, echo_result, echo_table, exact, exact_time
 from hedgerow.client.session import Session
 from hedgerow.service.tokens import CreateToken, GetTokenRevision, ListTokens, RevokeToken, Token, digest_of
 
@@ -55,10 +55,7 @@ def create(
     lifetime = None if expires is None else expires.total_seconds()
     revision = cluster.call(GetTokenRevision(name))
     cluster.call(CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime))
-    if as_json:
-        echo_json({"name": name, "access": access, "token": secret})
-    else:
-        click.echo(secret)
+    echo_result(as_json, {"name": name, "access": access, "token": secret}, secret)
 
 
 @token.command("list")
@@ -94,10 +91,7 @@ def revoke(store: Store, name: str, as_json: bool) -> None:
     """Revoke the token called NAME. Every node refuses it within 2 seconds."""
     cluster = _cluster(store)
     cluster.call(RevokeToken(name, cluster.call(GetTokenRevision(name))))
-    if as_json:
-        echo_json({"revoked": name})
-    else:
-        click.echo(f"Revoked {exact(name)}")
+    echo_result(as_json, {"revoked": name}, f"Revoked {exact(name)}")
 
 
 def _cluster(store: Store) -> Session:

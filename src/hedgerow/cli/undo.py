@@ -9,7 +9,7 @@ import click
 from hedgerow import Commit, Store
 from hedgerow.cli.id_lists import with_ids
 from hedgerow.cli.options import Callback, json_option, message_option, op_id_option, store_option
-from hedgerow.cli.output import describe_counts, echo_json, exact
+from hedgerow.cli.output import describe_counts, echo_result, exact
 
 _from_option = click.option("--from", "branch", required=True, metavar="BRANCH", help="The branch to change.")
 _ids_file_option = click.option(
@@ -87,7 +87,4 @@ def revert(store: Store, commit: str, branch: str, message: str, op_id: str | No
 
 
 def _echo(what: str, commit: Commit, as_json: bool) -> None:
-    if as_json:
-        echo_json(commit)
-    else:
-        click.echo(f"{what} as {commit.id}: {describe_counts(commit)}")
+    echo_result(as_json, commit, f"{what} as {commit.id}: {describe_counts(commit)}")

@@ -25,8 +25,8 @@ MIRRORED = {
 """Each comparison, and the one that says the same with its operands swapped."""
 UNKNOWN = pc.scalar(pa.scalar(None, pa.bool_()))
 
-_TEXTS = pa.string(), pa.large_string(), pa.string_view()
-_BINARIES = pa.binary(), pa.large_binary(), pa.binary_view()
+TEXTS = pa.string(), pa.large_string(), pa.string_view()
+BINARIES = pa.binary(), pa.large_binary(), pa.binary_view()
 _NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _DAY = 86_400 * 10**9
 _BEYOND = 10**400
@@ -44,7 +44,7 @@ def has_rule(type: pa.DataType) -> bool:
 
 def is_text(type: pa.DataType) -> bool:
     """Or bytes."""
-    return type in _TEXTS or type in _BINARIES or types.is_fixed_size_binary(type)
+    return type in TEXTS or type in BINARIES or types.is_fixed_size_binary(type)
 
 
 def compare(function: str, column: pc.Expression, type: pa.DataType, value: pa.Array) -> pc.Expression:
@@ -110,14 +110,14 @@ class _Grid:
                 range(1 - 10**self.type.precision, 10**self.type.precision),
             )
         else:
-            self.type = type if types.is_integer(type) else _whole(type)
+            self.type = type if types.is_integer(type) else whole(type)
             limits = np.iinfo(str(self.type))
             self.range = range(limits.min, limits.max + 1)
 
     def bounds(self, values: pa.Array) -> list[_Bounds | None]:
         """For each value the nearest multiples, below and above, which may be one. NaN has none."""
         tick = _tick(values.type)
-        plain = values.view(_whole(values.type)) if types.is_temporal(values.type) else values
+        plain = values.view(whole(values.type)) if types.is_temporal(values.type) else values
 
         def around(value: Any) -> _Bounds | None:
             if isinstance(value, float):
@@ -153,7 +153,7 @@ def _kind(type: pa.DataType) -> str | None:
 
 
 def _of_kind(values: pa.Array, type: pa.DataType) -> pa.Array:
-    if values.type in _TEXTS and _kind(type) in ("moment", "time"):
+    if values.type in TEXTS and _kind(type) in ("moment", "time"):
         return _parsed(values.cast(pa.string()), type)
     if _kind(values.type) != _kind(type):
         raise Clash
@@ -190,5 +190,6 @@ def _tick(type: pa.DataType) -> int:
     return _NANOSECONDS[type.unit] if types.is_temporal(type) else 1
 
 
-def _whole(type: pa.DataType) -> pa.DataType:
+def whole(type: pa.DataType) -> pa.DataType:
+    """The integers that can hold its bits."""
     return pa.int32() if type.bit_width <= 32 else pa.int64()

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
+from hedgerow.filters.comparisons import BINARIES, UNKNOWN, call, whole
 
 MAX_BYTES = 16 << 20
 MAX_STEPS = 1024
@@ -84,9 +85,7 @@ _STEPS = msgspec.msgpack.Decoder(Annotated[list[Step], msgspec.Meta(max_length=M
 _VALUES = msgspec.msgpack.Decoder(
     Annotated[list[bool | int | float | str | None], msgspec.Meta(max_length=MAX_VALUES)]
 )
-_BINARIES = msgspec.msgpack.Decoder(Annotated[list[bytes | None], msgspec.Meta(max_length=MAX_VALUES)])
-_UNKNOWN = pc.scalar(pa.nulls(1, pa.bool_())[0])
-_BINARY_TYPES = pa.binary(), pa.large_binary(), pa.binary_view()
+_BINARY_VALUES = msgspec.msgpack.Decoder(Annotated[list[bytes | None], msgspec.Meta(max_length=MAX_VALUES)])
 
 
 def describe(type: pa.DataType) -> Type:
@@ -100,7 +99,7 @@ def describe(type: pa.DataType) -> Type:
 def pack(values: pa.Array) -> tuple[Type, msgspec.Raw]:
     with refusing():
         (type := describe(values.type)).arrow()
-        plain = values.view(_whole(values.type)) if pa.types.is_temporal(values.type) else values
+        plain = values.view(whole(values.type)) if pa.types.is_temporal(values.type) else values
         return type, msgspec.Raw(msgspec.msgpack.encode(plain.to_pylist()))
 
 
@@ -130,11 +129,9 @@ def decode(encoded: bytes) -> pc.Expression:
                         raise ValueError(f"it calls {name!r:.80}")
                     operands = [stack.pop() for _ in range(pc.get_function(name).arity)][::-1]
                     chosen = FUNCTIONS[name](**options) if FUNCTIONS[name] or options else None
-                    if name == "if_else" and not operands[2].equals(
-                        _UNKNOWN
-                    ):  # It could copy a constant for each row.
-                        raise ValueError("it calls 'if_else'")
-                    stack.append(pc.Expression._call(name, operands, chosen))
+                    if name == "if_else" and not operands[2].equals(UNKNOWN):
+                        raise ValueError("it calls 'if_else'")  # It could copy a constant for each row.
+                    stack.append(call(name, *operands, options=chosen))
         (expression,) = stack
     return expression
 
@@ -160,13 +157,9 @@ def refusing() -> Iterator[None]:
 
 def _unpack(described: Type, raw: msgspec.Raw) -> pa.Array:
     type = described.arrow()
-    values: list[Any] = (_BINARIES if type in _BINARY_TYPES else _VALUES).decode(raw)
+    values: list[Any] = (_BINARY_VALUES if type in BINARIES else _VALUES).decode(raw)
     if pa.types.is_temporal(type):
-        return pa.array(values, _whole(type)).view(type)
+        return pa.array(values, whole(type)).view(type)
     if pa.types.is_decimal(type):
         return pa.array([None if text is None else Decimal(text[:80]) for text in values], type)
     return pa.array(values, type)
-
-
-def _whole(temporal: pa.DataType) -> pa.DataType:
-    return pa.int32() if temporal.bit_width == 32 else pa.int64()

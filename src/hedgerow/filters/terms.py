@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import steps
+from hedgerow.filters.comparisons import TEXTS, call
 
 
 class Call(NamedTuple):
@@ -37,7 +38,6 @@ Term: TypeAlias = steps.Column | Call | pa.Array
 """An array holds one constant. A call comes after its operands."""
 
 _ID = steps.Column(["id"])
-_TEXT_TYPES = pa.string(), pa.large_string(), pa.string_view()
 
 
 def of(expression: pc.Expression) -> list[Term]:
@@ -70,7 +70,7 @@ def expression(terms: list[Term], column: Callable[[list[str]], pc.Expression]) 
     for term in terms:
         if isinstance(term, Call):
             operands = [stack.pop() for _ in range(term.arity)][::-1]
-            stack.append(pc.Expression._call(term.function, operands, term.function_options()))
+            stack.append(call(term.function, *operands, options=term.function_options()))
         else:
             stack.append(column(term.path) if isinstance(term, steps.Column) else pc.scalar(term[0]))
     return stack[0]
@@ -110,7 +110,7 @@ def possible_ids(terms: list[Term]) -> pa.Array | None:
 
 
 def _texts(values: pa.Array) -> pa.Array | None:
-    return values.cast(pa.string()).drop_null() if values.type in _TEXT_TYPES else None
+    return values.cast(pa.string()).drop_null() if values.type in TEXTS else None
 
 
 def _step(term: Term) -> steps.Step:

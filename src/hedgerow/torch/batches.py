@@ -30,7 +30,8 @@ class Batches(Resumable):
 
     `sources` is a snapshot, or a list of (snapshot, weight). An epoch is one sequence of batches, and rank r of n
     takes every nth. With `max_duration`, a batch has clips of like length, and that many seconds at most once
-    padded. `even` leaves out an epoch's last step unless it has a batch for every rank.
+    padded. `even` leaves out an epoch's last step unless it has a batch for every rank. Turn it on for distributed
+    training, which then needs no `join()`. It is off since an evaluation must see every row: see `journal/batches.md`.
 
     `order` is 2 by default. 1 is the sequence of 0.4.0, where a batch by duration may hold copies of a clip.
     """

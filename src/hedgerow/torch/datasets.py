@@ -43,7 +43,7 @@ class IterableDataset(_Filtered, Resumable):
 
     Each item is a dict: of one row's values, or with `batch_size`, of a tensor or list for each column. The rank
     and the world size default to those of `torch.distributed` when a pass begins. `even` leaves out the row that
-    some parts have over the others, so that every rank takes the same number of steps.
+    some parts have over the others, so that every rank takes the same number of steps, as in `Batches`.
     """
 
     def __init__(

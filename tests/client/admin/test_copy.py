@@ -83,16 +83,11 @@ def test_stopped_anywhere_it_resumes(store, n, pin, laptop, monkeypatch):
     assert sum(commit.added for commit in laptop.log(n.run)) == 4 + 3 + 2
 
 
-@pytest.mark.parametrize("older_message", [None, "Copying from step 2"])
-def test_a_rerun_starts_at_the_step_that_was_under_way(store, n, pin, laptop, monkeypatch, older_message):
+def test_a_rerun_starts_at_the_step_that_was_under_way(store, n, pin, laptop, monkeypatch):
     monkeypatch.setattr(copying, "_STEP_BYTES", 1)
     monkeypatch.setattr(streams, "WINDOW_ROWS", 1)
     with pytest.raises(ZeroDivisionError):
         store.copy(n.run, laptop, progress=lambda done: 1 / (3 - done))
-    if older_message:
-        [branch] = laptop.branches()
-        laptop.branch(branch).import_rows({"id": pa.array([], pa.string())}, message=older_message)
-        assert next(laptop.log(branch)).message == older_message
     reached = []
     assert_same(store.copy(n.run, laptop, progress=reached.append), pin)
     assert sorted(set(reached)) == [2, 3, 4]

@@ -28,8 +28,7 @@ from hedgerow.service import messages
 from hedgerow.util.threads import Pool
 
 _STEP_BYTES = 32 << 20
-_STEP = re.compile(r"(?:Copied from the pin .+,|Copying from) step (\d+)")
-"""The second form is on branches that older clients began."""
+_STEP = re.compile(r"Copied from the pin .+, step (\d+)")
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
 _KEPT_MESSAGE_CHARACTERS = 800
 
@@ -188,9 +187,7 @@ def _writes(source: Store, snapshot: Snapshot, base: _Base | None, start: int) -
     for table in _tables(snapshot.scan(row_columns if base else None, start=min(start, snapshot.count()))):
         yield _Write(step, None, table.select(row_columns))
         keyed = table
-        if (
-            base
-        ):  # The diff brings the other values, but not those that a row with another payload has got again.
+        if base:  # The diff brings the other values, but not those that a row with a new payload got again.
             changed = table["id"].filter(pc.is_in(table["id"], base.changed))
             keyed = snapshot.get(changed, ["id", *snapshot.keys()]) if len(changed) else empty
         for producer, columns in producers.items() if len(keyed) else ():

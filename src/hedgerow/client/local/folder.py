@@ -71,6 +71,7 @@ class OpenFolder:
             if found.is_torn and not even_torn:
                 raise WrongStore(f"{identity.advice(found.kept)}. Look for a newer refs.sqlite, or its -wal")
             engine = await Engine.open(refs, objects, CACHE_BYTES, index)
+            # It would save a millisecond, but keep `gc` from freeing much here. See journal/riding-packs.md.
             engine.commits.packs.may_ride = False
         except WrongStore as error:
             refs.disconnect()  # The operator is about to move these files.
