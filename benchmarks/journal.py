@@ -27,12 +27,12 @@ import hedgerow
 from hedgerow.api.outcomes import RefOutcome
 from hedgerow.cluster import journal, local
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.journal.homes import ClusterHomes
+from hedgerow.cluster.journal.homes import ClusterCommitter
 from hedgerow.cluster.settings import config, setup
 from hedgerow.collect.keys import TURN
 from hedgerow.collect.routine import Turn
 from hedgerow.engine import identity
-from hedgerow.engine.core import LocalHomes
+from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.landing.batch import Proposal
@@ -101,7 +101,7 @@ async def work(file, number, workers, begin, end):
     await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
     bound = BoundRefs(refs, (await identity.read(refs)).record)
     await refs.commit({}, {TURN: encode(Turn("", 0))})  # The collector that founded the store is long gone.
-    homes, taken = ClusterHomes(refs, LocalHomes(bound, None)), []
+    homes, taken = ClusterCommitter(refs, LocalCommitter(bound, None)), []
 
     async def repeat():
         while (began := time.monotonic()) < end:

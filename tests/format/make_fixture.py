@@ -37,7 +37,7 @@ async def abandon_writes(folder: Path) -> None:
         fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids)
     )
     await engine.objects.put(entry.object, data)
-    await asyncio.gather(*(engine.homes.append(entry, fence) for _ in range(1 << tree.LEAF_BITS)))
+    await asyncio.gather(*(engine.committer.append(entry, fence) for _ in range(1 << tree.LEAF_BITS)))
 
 
 async def grow_old(folder: Path) -> None:

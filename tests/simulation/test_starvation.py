@@ -133,7 +133,7 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
         for name, rows in ("large", "rs"), ("first", "r"), ("second", "s"):
             await history.branch(name, "main")
             await history.attach(name, dict.fromkeys(rows, 1))
-        land, was_stale = slow.engine.homes.land, asyncio.Event()
+        land, was_stale = slow.engine.committer.land, asyncio.Event()
         merge = messages.Merge("large", "main", "merge", op_id="large", author="", message="")
 
         async def overtaken(proposal):
@@ -143,7 +143,7 @@ def test_a_reservation_lasts_only_while_its_operation_does(fate, least, most):
             await asyncio.sleep(3 if fate == "it gives up" else 20)
             raise Unavailable("it gave up")
 
-        slow.engine.homes.land = overtaken
+        slow.engine.committer.land = overtaken
         merging = asyncio.create_task(slow.request(merge))
         await was_stale.wait()
         slow.alive = fate != "its process dies"

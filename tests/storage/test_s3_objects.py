@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.audit import ONLY_COPY, Copies, audit
+from hedgerow.storage.copies import ONLY_COPY, Copies, verify_copies
 from hedgerow.storage.objects import Absent, Damaged, Span, object_name
 from hedgerow.util.tasks import map_limited
 
@@ -75,7 +75,9 @@ def test_damage_and_absence_are_told_apart(table):
         asyncio.run(objects.get(bad, Span(0, 5, lambda read: read == b"right")))
     with pytest.raises(Absent):
         asyncio.run(objects.get(NEVER_STORED, Span(0, 5, lambda _: True)))
-    assert asyncio.run(audit(open_objects(cluster_on(table), None, None), [good, bad, NEVER_STORED])) == {
+    assert asyncio.run(
+        verify_copies(open_objects(cluster_on(table), None, None), [good, bad, NEVER_STORED])
+    ) == {
         good: Copies(good=[ONLY_COPY]),
         bad: Copies(damaged=[ONLY_COPY]),
         NEVER_STORED: Copies(missing=[ONLY_COPY]),

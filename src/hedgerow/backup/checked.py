@@ -18,7 +18,7 @@ from xxhash import xxh3_64_intdigest
 from hedgerow.backup.cut import CHECKED
 from hedgerow.backup.passes import singly
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.audit import audit
+from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Bytes, epoch_of
 from hedgerow.storage.refs import Refs
@@ -50,7 +50,7 @@ class CheckedObjects(FolderObjects):
             prints = await asyncio.to_thread(self._prints, await self.names(epoch))
             if reads_all or sum(prints.values()) % _MODULUS != recorded.get(epoch, 0):
                 is_unchanged, self._has_unsynced = False, True
-                copies = await audit(self, list(prints))
+                copies = await verify_copies(self, list(prints))
                 if unsound := {name for name in prints if not copies[name].good}:
                     self._unsound |= unsound
                     prints = {name: prints[name] for name in prints.keys() - unsound}

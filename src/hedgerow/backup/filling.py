@@ -21,7 +21,7 @@ from hedgerow.errors import AlreadyExists, HedgerowError, InvalidInput, Unavaila
 from hedgerow.format import check_version, records
 from hedgerow.format.marks import HISTORY
 from hedgerow.format.records import Epoch, decode, encode
-from hedgerow.storage.audit import audit
+from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.objects import Bytes, passes
 from hedgerow.storage.refs import BULK_KEYS, prefix_end
 
@@ -74,7 +74,7 @@ async def refuse(engine: Engine) -> NoReturn:
 
 async def lacking(engine: Engine, names: Sequence[str]) -> list[str]:
     """A put that was cut short may have left too few copies."""
-    found = await audit(engine.objects, names)
+    found = await verify_copies(engine.objects, names)
     return [name for name, copies in found.items() if copies.missing or copies.damaged or not copies.good]
 
 

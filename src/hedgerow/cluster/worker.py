@@ -23,7 +23,7 @@ from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.journal import JournalRefs
-from hedgerow.cluster.journal.homes import ClusterHomes, QueueHome, candidates, log_entries
+from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, candidates, log_entries
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
@@ -155,14 +155,14 @@ async def open_engine(
     refused: Callable[[str], None] = lambda _: None,
 ) -> Engine:
     objects = open_objects(cluster, me, peers)
-    homes = partial(ClusterHomes, refs)
+    committer = partial(ClusterCommitter, refs)
 
     def index(identity: Identity, _: Log) -> ClusterIndex:
         watcher.opened(identity)
         return ClusterIndex(cluster, me, peers, identity.store.name)
 
     return await when_available(
-        partial(Engine.open, refs, objects, cache_bytes, index, homes, partial(log_entries, refs)),
+        partial(Engine.open, refs, objects, cache_bytes, index, committer, partial(log_entries, refs)),
         refused,
     )
 

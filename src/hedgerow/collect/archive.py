@@ -99,6 +99,6 @@ class Archiver:
         stored, data, packed = await offload(self._waiting_bytes, segment.encode, *args)
         engine.index.announce(stored, packed)
         await engine.objects.put(stored.object, data)
-        if (number := await engine.homes.append(stored, fence)) is None:
+        if (number := await engine.committer.append(stored, fence)) is None:
             raise keys.Overtaken
         self._last_segment, self._waiting, self._waiting_bytes = number, {}, 0

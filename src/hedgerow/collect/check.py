@@ -14,7 +14,7 @@ from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import records
 from hedgerow.format.pack import StoredCommit
 from hedgerow.format.segment import Segment
-from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.objects import Absent, Damaged, epoch_of
 
 MAX_FINDINGS = 1000
@@ -109,7 +109,7 @@ class _Check:
         try:
             commits = await mark.read_commits(self._engine, name)
         except Unavailable:
-            if (await audit(self._engine.objects, [name]))[name].good:
+            if (await verify_copies(self._engine.objects, [name]))[name].good:
                 raise
             self._is_complete = False
             self._unread.add(name)  # `_verify` reports it.
@@ -149,7 +149,7 @@ class _Check:
 
     async def _verify(self, names: Sequence[str], upkeep: set[str], riding: set[str]) -> None:
         """The packs that ride in the refs were hashed when they were read."""
-        found = await audit(self._engine.objects, [name for name in names if name not in riding])
+        found = await verify_copies(self._engine.objects, [name for name in names if name not in riding])
         self._report.objects += len(riding.intersection(names))
         if self._is_complete and any(not found[name].good for name in upkeep.intersection(names)):
             replaced = upkeep - await self._upkeep()

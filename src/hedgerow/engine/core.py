@@ -37,7 +37,7 @@ from hedgerow.util.tasks import Cache, abandon
 _MERGES_REMEMBERED = 256
 
 
-class Homes(Protocol):
+class Committer(Protocol):
     """Reaches the one place where appends to the log, or changes to a branch, are batched."""
 
     async def append(self, segment: Segment, fence: Fence) -> int | None: ...
@@ -45,8 +45,8 @@ class Homes(Protocol):
     async def land(self, proposal: Proposal) -> Commit | None: ...
 
 
-class LocalHomes:
-    """The homes of this process."""
+class LocalCommitter:
+    """Commits in this process."""
 
     def __init__(self, refs: BoundRefs, commits: Commits, recall: Recall | None = None) -> None:
         self.incarnation = refs.name
@@ -74,7 +74,7 @@ class Engine:
     index: Index
     commits: Commits
     segments: Segments
-    homes: Homes
+    committer: Committer
     bundles: Bundles
     views: Cache[Version]
     tables: SortedTables
@@ -98,7 +98,7 @@ class Engine:
         objects: Objects,
         cache_bytes: int,
         index: Callable[[Identity, Log], Index],
-        homes: Callable[[LocalHomes], Homes] = lambda local: local,
+        committer: Callable[[LocalCommitter], Committer] = lambda local: local,
         upstream: Upstream | None = None,
     ) -> "Engine":
         identity = await open_store(refs, objects)
@@ -115,7 +115,7 @@ class Engine:
             index(identity, log),
             commits,
             segments,
-            homes(LocalHomes(refs, commits, recall := Recall())),
+            committer(LocalCommitter(refs, commits, recall := Recall())),
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
             SortedTables(objects, cache_bytes // 16),

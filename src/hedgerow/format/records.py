@@ -118,7 +118,7 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     """This incarnation of the name: the name, a tab, and random digits."""
     updated: datetime
     shared: bool = False
-    """Whether others merge into it. If so, all its changes go through its home."""
+    """Whether others merge into it. If so, all its changes go through its queue."""
     message: str = ""
     merged: MergeRecord = 0
     """The merge record that it took in when it was last parked. One under `MERGED` adds to it."""

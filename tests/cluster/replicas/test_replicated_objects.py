@@ -5,7 +5,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.replicas import open_objects, reading, writing
 from hedgerow.errors import Unavailable
-from hedgerow.storage.audit import Copies, audit
+from hedgerow.storage.copies import Copies, verify_copies
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.gathering import get_many
 from hedgerow.storage.object_logs import objects as logged
@@ -87,7 +87,7 @@ async def test_other_machines_of_a_zone_stand_in_for_dead_owners(rig):
 
 @pytest.mark.usefixtures("either_layout")
 @with_rig
-async def test_damaged_copies_are_skipped_and_audited(rig):
+async def test_damaged_copies_are_skipped_and_found(rig):
     rig.describe("a b c")
     await rig.start(keeper=False)
     [(name, data)] = (await rig.fill(1)).items()
@@ -104,7 +104,9 @@ async def test_damaged_copies_are_skipped_and_audited(rig):
     await rig.stop("c")
     with pytest.raises(Unavailable, match="damaged"):
         await rig.objects.get(name)
-    assert await audit(open_objects(rig.cluster, rig.cluster.nodes[0], rig.peers), [name, NEVER_STORED]) == {
+    assert await verify_copies(
+        open_objects(rig.cluster, rig.cluster.nodes[0], rig.peers), [name, NEVER_STORED]
+    ) == {
         name: Copies(damaged=["a", "b"], unreachable=["c"]),
         NEVER_STORED: Copies(missing=["a", "b"], unreachable=["c"]),
     }

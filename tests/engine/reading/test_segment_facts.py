@@ -54,7 +54,7 @@ async def moved_log(folder, last):
     fence, ids = await epochs.current(engine.refs), pa.array(["a"])
     entry, *_ = segment.encode(fence.epoch, "", None, (), {"id": ids}, claim_ids(engine.store.secret, ids))
     entries = [replace(entry, plain_bytes=number) for number in range(1, last + 1)]
-    await asyncio.gather(*(engine.homes.append(each, fence) for each in entries))
+    await asyncio.gather(*(engine.committer.append(each, fence) for each in entries))
     await logparts.move_out(engine, last)
     return engine
 

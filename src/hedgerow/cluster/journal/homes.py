@@ -1,4 +1,4 @@
-"""Homes in a cluster. The log's is the journal's leader.
+"""Committing in a cluster. The journal's leader numbers the segments.
 
 The queues of shared branches run in another process of the leader's node. So they are a short hop from their swaps,
 and the leader, which every operation passes, does not build packs.
@@ -17,7 +17,7 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.engine.core import LocalHomes
+from hedgerow.engine.core import LocalCommitter
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.packs import MOVE_SECONDS, Packs
@@ -43,8 +43,8 @@ def candidates(cluster: Cluster, name: str) -> list[Node]:
     return sorted(Peers.ranked(name, cluster.nodes), key=lambda node: (node.storage or node.index, node.refs))
 
 
-class ClusterHomes:
-    def __init__(self, refs: JournalRefs, local: LocalHomes) -> None:
+class ClusterCommitter:
+    def __init__(self, refs: JournalRefs, local: LocalCommitter) -> None:
         self._refs = refs
         self._local = local
 
@@ -67,14 +67,14 @@ class QueueHome:
     """Any node's can land any branch's commits. Two that do so at once only lose swaps to each other."""
 
     def __init__(self) -> None:
-        self._homes: LocalHomes | None = None
+        self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
     def open(self, refs: BoundRefs, objects: Objects) -> None:
         packs = Packs(refs, objects)
         packs.move_seconds = MOVE_SECONDS
-        self._homes = LocalHomes(refs, Commits(packs, _CACHE_BYTES))
-        self._homes.queues.most_flights = _FLIGHTS
+        self._committer = LocalCommitter(refs, Commits(packs, _CACHE_BYTES))
+        self._committer.queues.most_flights = _FLIGHTS
         self._opened.set()
 
     def handlers(self) -> Mapping[str, Handler]:
@@ -82,17 +82,17 @@ class QueueHome:
 
     async def _land(self, request: tuple[str, Proposal]) -> Commit | None:
         incarnation, proposal = request
-        homes = self._homes or await self._await_opening()
-        if incarnation != homes.incarnation:
+        committer = self._committer or await self._await_opening()
+        if incarnation != committer.incarnation:
             raise Replaced
-        return await homes.land(proposal)
+        return await committer.land(proposal)
 
     async def _lengths(self, _: None) -> dict[str, int]:
-        return self._homes.queues.lengths() if self._homes else {}
+        return self._committer.queues.lengths() if self._committer else {}
 
-    async def _await_opening(self) -> LocalHomes:
+    async def _await_opening(self) -> LocalCommitter:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._opened.wait(), _OPENING_SECONDS)
-        if not self._homes:
+        if not self._committer:
             raise Unavailable("it has yet to open the store")
-        return self._homes
+        return self._committer

@@ -21,13 +21,13 @@ from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.audit import Copies
+from hedgerow.storage.copies import Copies
 from hedgerow.storage.gathering import Gathering, Wanted
 from hedgerow.storage.naming import Choosing
 from hedgerow.storage.objects import Bytes, Local, Objects, Place, Span
 
 DELETE_BATCH = 5000
-AUDIT_BATCH = 256
+VERIFY_BATCH = 256
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -98,13 +98,13 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     async def delete_marks(self, names: Sequence[str]) -> None:
         await self._ask_all(DELETE_MARKS, list(names))
 
-    async def audit(self, names: Sequence[str]) -> dict[str, Copies]:
+    async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]:
         """Have every node hash its copies of these objects. Damaged ones are then repaired."""
         nodes = self._placement.nodes
         found = {name: Copies() for name in names}
         distinct = list(found)
-        for start in range(0, len(distinct), AUDIT_BATCH):
-            batch = distinct[start : start + AUDIT_BATCH]
+        for start in range(0, len(distinct), VERIFY_BATCH):
+            batch = distinct[start : start + VERIFY_BATCH]
             replies = await INSPECT.each(self._peers, nodes, batch)
             nodes = [
                 node for node in nodes if node.name in replies or not self._peers.is_suspect(node, "blobs")

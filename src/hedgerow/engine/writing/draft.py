@@ -199,7 +199,7 @@ class Draft:
         )
         self.engine.index.announce(segment, packed)
         await self.engine.objects.put(segment.object, data)
-        if (number := await self.engine.homes.append(segment, self.fence)) is None:
+        if (number := await self.engine.committer.append(segment, self.fence)) is None:
             raise Stale
         self.engine.log.remember(number, segment)
         upto = max(number - 1, self.target.manifest.last)
@@ -431,6 +431,6 @@ async def propose(
     )
     if source:
         attempt.engine.recall.share(branch)
-    if (commit := await attempt.engine.homes.land(proposal)) is None:
+    if (commit := await attempt.engine.committer.land(proposal)) is None:
         raise Stale
     return commit

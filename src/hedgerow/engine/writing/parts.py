@@ -96,7 +96,7 @@ async def _write(
     (entry, data, packed), lists = await offload(int(bounds[-1]) * _THREAD_FACTOR, encode)
     engine.index.announce(entry, packed)
     await engine.objects.put(entry.object, data)
-    if (number := await engine.homes.append(entry, fence)) is None:
+    if (number := await engine.committer.append(entry, fence)) is None:
         raise Stale
     return number, entry, {row[0]: _held(number, entry, token, *row) for row in zip(*lists, strict=True)}
 

@@ -23,13 +23,13 @@ class Copies(msgspec.Struct):
 
 @runtime_checkable
 class Replicated(Protocol):
-    async def audit(self, names: Sequence[str]) -> dict[str, Copies]: ...
+    async def verify_copies(self, names: Sequence[str]) -> dict[str, Copies]: ...
 
 
-async def audit(objects: Objects, names: Sequence[str]) -> dict[str, Copies]:
+async def verify_copies(objects: Objects, names: Sequence[str]) -> dict[str, Copies]:
     """Hash each copy of these objects. A folder or a bucket has one."""
     if isinstance(objects, Replicated):
-        return await objects.audit(names)
+        return await objects.verify_copies(names)
 
     async def read(name: str) -> Copies:
         try:
