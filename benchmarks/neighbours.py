@@ -19,6 +19,7 @@ import multiprocessing
 import os
 import random
 import socket
+import ssl
 import tempfile
 import threading
 import time
@@ -297,13 +298,18 @@ def stalled(cluster, connect, count):
     store.create_branch("long").import_rows({"id": [f"{number:0120}" for number in range(size)]})
     body = bytes(wire.encode_request(Sift(store.snapshot("long").id, 0, b"\xff" * (size // 8), ["id"]), None))
     head = f"POST {wire.PATH}Sift HTTP/1.1\r\nAuthorization: Bearer {cluster['token']}\r\n"
-    url = urlsplit(cluster["url"])
+    url, ca_file = urlsplit(cluster["url"]), store.session.ca_file
+    tls = ca_file and ssl.create_default_context(cafile=ca_file)
 
     def ask(stop):
         with ExitStack() as stack:
             for _ in range(count):
-                connection = stack.enter_context(socket.create_connection((url.hostname, url.port)))
-                connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+                connection = socket.create_connection((url.hostname, url.port))
+                if tls:
+                    connection = tls.wrap_socket(connection, server_hostname=url.hostname)
+                stack.enter_context(connection).sendall(
+                    f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+                )
             stop.wait()
 
     return beside(cluster, lambda: partial(cycle, connect(), 100), ask)
