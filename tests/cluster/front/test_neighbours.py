@@ -55,7 +55,9 @@ class Lab:
             except asyncio.CancelledError:
                 self.stopped.append(request)
                 raise
-        return None, ROWS if request == READ else None
+        if request != READ:
+            return None, None
+        return None, ROWS.take([0]) if caller.token == "copy" else ROWS
 
     async def ask(self, token, request, data=None, withheld=0):
         """Returns the socket, and the end of the request that was not sent."""
@@ -194,6 +196,16 @@ async def test_readers_that_stall_hold_nothing_and_get_their_whole_answers(lab):
         await until(lambda: len(lab.started) == 5 and lab.is_idle())
         assert await lab.call("a", READ) == (200, ROWS)
         assert [await lab.answer(client) for client in stalled[1:]] == [(200, ROWS)] * 4
+
+
+@on_uvloop
+async def test_an_answer_that_waits_on_the_disk_leaves_memory(lab):
+    async with lab(scan=(2, 24 * MIB)) as lab:
+        before = pa.total_allocated_bytes()
+        stalled = [(await lab.ask("copy", READ))[0] for _ in range(3)]
+        await until(lambda: len(lab.started) == 3 and lab.is_idle())
+        await until(lambda: pa.total_allocated_bytes() - before < 6 * MIB)
+        assert [await lab.answer(client) for client in stalled] == [(200, ROWS)] * 3
 
 
 @on_uvloop

@@ -5,9 +5,11 @@ A general server copies a body twice and builds a dozen objects for a request, w
 
 import asyncio
 import fcntl
+import os
 import termios
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from http import HTTPStatus
 from time import monotonic
 from typing import cast
@@ -28,6 +30,8 @@ _LINGER_SECONDS = 10
 """A refused upload is read and dropped for this long. Closing at once could destroy the refusal on its way."""
 _HEAD_BYTES = 16 << 10
 _SEND_BYTES = 1 << 20
+_COPIED_BYTES = 128 << 10
+"""Enough to fill a transport, which then says when the socket has room again."""
 _END = b"\r\n\r\n"
 _STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}\r\n".encode() for status in HTTPStatus}
 
@@ -172,8 +176,7 @@ class Exchange(asyncio.BufferedProtocol):
             if not self._is_full:
                 if not pieces:
                     return
-                self.moved_bytes += len(pieces[0])
-                self._transport.write(pieces.popleft())
+                self._hand_over(pieces)
                 queued = None
                 if pieces:
                     await pace.give_way()
@@ -183,6 +186,21 @@ class Exchange(asyncio.BufferedProtocol):
                     self.abort()
         if not self.is_open:
             pieces.clear()
+
+    def _hand_over(self, pieces: deque[Bytes]) -> None:
+        """Without TLS the transport keeps what it cannot send, and a view would keep the whole answer in memory."""
+        piece, transport = pieces.popleft(), self._transport
+        if isinstance(piece, memoryview) and not transport.get_extra_info("ssl_object"):
+            sent = 0
+            if not transport.get_write_buffer_size():
+                with suppress(OSError):  # The transport meets the same error.
+                    sent = os.write(transport.get_extra_info("socket").fileno(), piece)
+            if rest := piece[sent + _COPIED_BYTES :]:
+                pieces.appendleft(rest)
+            self.moved_bytes += sent
+            piece = bytes(piece[sent : sent + _COPIED_BYTES])
+        self.moved_bytes += len(piece)
+        transport.write(piece)
 
     def _queued(self) -> bytes:
         """What the kernel has yet to send. It wakes a writer only once megabytes have gone."""
