@@ -36,6 +36,7 @@ def change(op):
         request.get("keys", ()),
         request.get("replace", False),
         request.get("prefer"),
+        request.get("source"),
     )
 
 
@@ -290,7 +291,9 @@ class Checker:
             is_forbidden = best.counts.needs_right and self.is_limited(op)
             self.demand(not is_forbidden, "access", "a writer changed a protected branch:", op)
         state = self.state(family, head) if best.error else best.state
-        self.model(family).add(answer["id"], answer["parents"], state, request.get("commit"))
+        self.model(family).add(
+            answer["id"], answer["parents"], state, request.get("commit", request.get("source"))
+        )
 
     def is_limited(self, op):
         return op["by"] == "writer" and op["request"]["ref"] in self.protected

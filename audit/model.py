@@ -37,6 +37,7 @@ class Change:
     keys: Sequence[str] = ()
     replace: bool = False
     prefer: str | None = None
+    source: str | None = None  # the name that a merge is given
 
 
 class Rivals(NamedTuple):
@@ -67,6 +68,8 @@ class Commit(NamedTuple):
     parents: Sequence[str] = ()
     reverts: Mapping[str, Reverts] = {}
     reverted: str | None = None
+    source: str | None = None
+    stands_for: str | None = None  # Law 4: a commit that changed nothing is as good as its parent.
 
 
 def _every(run: Callable[[Choose], Iterator[Outcome]]) -> Iterator[Outcome]:
@@ -241,7 +244,9 @@ class Model:
         kept = {block: whole[block] for block, row in rows.items() if row is not None and passes(dict(row))}
         self.commits[commit] = Commit(State().updated(kept), (source,), self.commits[source].reverts)
 
-    def add(self, commit: str, parents: Sequence[str], state: State, reverted: str | None = None) -> None:
+    def add(self, commit: str, parents: Sequence[str], state: State, named: str | None = None) -> None:
+        """`named` is the commit that it reverts, or the name that a merge was given."""
+        reverted, source = (None, named) if len(parents) > 1 else (named, None)
         reverts = dict(self.commits[parents[0]].reverts)
         unknown = Reverts(frozenset(), None)
         for merge, theirs in self.commits[parents[-1]].reverts.items():
@@ -255,7 +260,12 @@ class Model:
             if len(self.commits[merge].parents) > 1:
                 is_own = reverted in set(self._first_parents(parents[0])) and known <= self._chain(reverted)
                 reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
-        self.commits[commit] = Commit(state, parents, reverts, reverted)
+        is_idle = len(parents) == 1 and not state.has_other_values(self.commits[parents[0]].state)
+        stands_for = self._last_change(parents[0]) if is_idle else None
+        self.commits[commit] = Commit(state, parents, reverts, reverted, source, stands_for)
+
+    def _last_change(self, commit: str) -> str:
+        return self.commits[commit].stands_for or commit
 
     def _first_parents(self, commit: str) -> Iterator[str]:
         while parents := self.commits[commit].parents:
@@ -274,8 +284,8 @@ class Model:
                 todo += self.commits[top].parents
         return found
 
-    def _brings_reverted_work(self, head: str, source: str, choose: Choose) -> bool:
-        for merge, (_, stands) in self.commits[head].reverts.items():
+    def _brings_reverted_work(self, head: str, source: str, name: str | None, choose: Choose) -> bool:
+        for merge, (reverts, stands) in self.commits[head].reverts.items():
             if stands is False:
                 continue
             target, merged = self.commits[merge].parents
@@ -283,9 +293,16 @@ class Model:
             own = work & self.ancestors(source, without=merge)
             is_further = merge not in self.ancestors(source) and source not in self.ancestors(head)
             brought = self.commits[merge].state.has_other_values(self.commits[target].state)
-            if stands and merged in own and (source == merged or (is_further and brought)):
+            is_same = self._last_change(source) == self._last_change(merged)
+            is_named = (
+                name is not None
+                and name == self.commits[merge].source
+                and merged in self.ancestors(source, without=merge)
+            )
+            is_again = (is_same or is_named) and not {merge, *reverts} & self.ancestors(source)
+            if stands and (source == merged or is_again or (merged in own and is_further and brought)):
                 return True
-            if (own or source == merged) and choose("is this the reverted work?", (False, True)):
+            if (own or is_same or is_named) and choose("is this the reverted work?", (False, True)):
                 return True
         return False
 
@@ -302,7 +319,7 @@ class Model:
             else:
                 draft.merge(self.commits[other].state)
                 refusals = [Outcome("Conflict")] * draft.is_refused
-                if self._brings_reverted_work(head, other, choose):
+                if self._brings_reverted_work(head, other, change.source, choose):
                     refusals.append(Outcome("Conflict", was_reverted=True))
                 if refusals:
                     return iter(refusals)

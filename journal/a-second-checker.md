@@ -110,11 +110,23 @@ The checker also wrote scripts, which were not kept, for what the rig does not r
 2. A replace that 0.4.0 wrote after a removal of the same row was suppressed, and not refused as late work.
 3. A key that a revert of 0.4.0 had only hidden returned with its row, as it did in 0.4.0.
 
-The first two are mended: an old put takes the time of its content's segment, and an old revert bars nothing if the merged commit lies behind it on its own line. Two of the 178 histories still differ: a merge of 0.4.0 had stored the removal again after the replace, so the removal seems the later, and the row is suppressed and counted as 0.4.0 would. Taking every old removal for early would refuse all older branches. The third is what that store holds, and the changelog says how to find it.
+The first two are mended: an old put takes the time of its content's segment, and an old revert bars nothing if the merged commit lies behind it on its own line. Two of the 178 histories still differ: a merge of 0.4.0 had stored the removal again after the replace, so the removal seems the later, and the row is suppressed and counted as 0.4.0 would. Taking every old removal for early would refuse all older branches. We took the order for unknowable, wrongly: 0.4.0 drew one random ending for the names of each operation, so the first segment with that ending dates it ([below](#dating-format-2)). The third is what that store holds, and the changelog says how to find it.
 Fixed examples of old stores had shown none of these. Comparing later merges in two stores with one history showed them at once.
 
 A run now fails if work holds the journal's loop for a third of an election timeout. The members count processor time, so no paused node need be excused.
 The rig reads their logs, since `refs_held_seconds` forgets at each restart. Neither run above logged a hold.
+
+## Dating format 2
+
+A cell of format 2 is now dated from the segments of its id that its side has seen. We compared the six merges of three heads in 600 histories written by both releases.
+
+| reading | what differed |
+| --- | --- |
+| A removal is dated by its first segment, and a row by where it lies | A late restore was still suppressed, where a merge had kept the older copy of an equal row. |
+| Every put that has a drawn name is dated so too | What a revert put back counted as late work, in four histories. |
+| **The same, but a put that came with a new removal is a revert's** | The revert of a removal cannot be told from a restore, so it is refused, in two histories. `prefer` settles it. |
+
+The other differences are in what 0.4.0 stored: it named equal replacements apart, and a restore ended a removal for good.
 
 ## One rig
 

@@ -41,7 +41,14 @@ The two checkers, each written from the laws, pulled this corner three ways.
 | It refuses whatever descends from the source. | An idle branch sits at a commit of the trunk, so every later fork was refused (law 8). |
 | It refuses only that very commit. | A retry on the source is a new commit, and was let in (law 4). |
 | It refuses nothing if the branch had seen all of the source's segments. | A source whose own commits added nothing was let in, though its merge was reverted. |
-| **It refuses nothing if the source's commit was already in the branch's history.** | Nothing, in 600 random histories of the audit. |
+| It refuses nothing if the source's commit was already in the branch's history. | Nothing, in 600 random histories of the audit. But the promise is that the branch or commit whose merge was reverted is refused. |
+| **If the branch had that commit, it refuses the commit, and the ref that the merge named. A commit that changed nothing stands for its parent, on both sides.** | Nothing. |
+
+History alone cannot keep the promise. `idle` and `team` are forked at one commit, the empty merge of `idle` is reverted, and each then writes a row. The two histories have
+one shape, yet `idle` is "that branch with further commits" and `team` is ordinary work. So the name decides, which a merge records. A pin of `idle` is let in, and leaves nothing out.
+So is `idle` itself if 0.4.0 made the revert, since format 2 did not say which merge it undid.
+
+Passing over idle commits closed another hole in law 4: a job that retried its import before its merge let in every fork of its real work.
 
 One more wrong guess: that a revert's `segments` are its own. They also list the rows that it brings back, so that the collector keeps them, and a revert whose rows
 were back already seemed to be known to any branch that had those rows. It now lists only rows that really return.

@@ -1,15 +1,50 @@
-"""A merge does not count again what the target has already."""
+"""A merge counts as suppressed what is new to its target, and never what the target has had."""
+
+import pytest
 
 
-def test_a_hidden_value_is_counted_once_though_its_source_merges_a_twin(store):
-    store.create_branch("base").import_rows({"id": ["x"], "payload": [b"x"]})
-    for name, value in ("left", 1), ("right", 1), ("rival", 0):
-        store.create_branch(name, source="base").attach("p", {"id": ["x"], "a": [value]})
-    store.pin("right", "twin")
-    store.branch("right").remove(["x"])
-    store.merge("rival", into="left", prefer="source")
-    assert store.merge("left", into="right").suppressed == 1
+def write(branch, cell, value, replace=False):
+    if cell == "row":
+        return branch.import_rows({"id": ["y"], "a": [value]}, replace=replace)
+    return branch.attach("p", {"id": ["x"], "a": [value]}, replace=replace)
 
-    store.merge("twin", into="left")
-    again = store.merge("left", into="right")
-    assert (again.added, again.removed, again.suppressed) == (0, 0, 0)
+
+@pytest.fixture(params=["row", "detached", "hidden"])
+def cell(request, store, n):
+    store.create_branch(n.base).import_rows({"id": ["x"], "payload": [b"x"]})
+    return request.param
+
+
+def leave_out(branch, cell):
+    return branch.detach("p") if cell == "detached" else branch.remove(["y" if cell == "row" else "x"])
+
+
+def counts(commit):
+    return commit.added, commit.removed, commit.suppressed
+
+
+@pytest.mark.parametrize("gathered", ["twin", "removal"])
+def test_it_is_not_counted_again_when_its_source_gathers_something_else(store, n, cell, gathered):
+    for name, value in (n.left, 1), (n.right, 1), (n.rival, 0), (n.removal, 2):
+        write(store.create_branch(name, source=n.base), cell, value)
+    store.pin(n.right, n.twin)
+    leave_out(store.branch(n.removal), "row" if cell == "row" else "detached")
+    store.merge(n.rival, into=n.left, prefer="source")
+    store.merge(n.left, into=n.right)
+    leave_out(store.branch(n.right), cell)
+
+    store.merge(getattr(n, gathered), into=n.left)
+    assert counts(store.merge(n.left, into=n.right)) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("order", [("twin", "main"), ("main", "twin")])
+def test_a_twin_is_counted_once_though_its_source_has_gathered_something_else(store, n, cell, order):
+    write(store.branch(n.base), cell, 0)
+    for name in order:
+        write(store.create_branch(getattr(n, name), source=n.base), cell, 1, replace=True)
+    leave_out(store.branch(n.main), cell)
+    for value, expected in (2, 1), (3, 0):
+        write(other := store.create_branch(f"{n.other}-{value}", source=n.base), cell, value, replace=True)
+        leave_out(other, "row" if cell == "row" else "detached")
+        store.merge(other.name, into=n.twin)
+        assert counts(store.merge(n.twin, into=n.main)) == (0, 0, expected)

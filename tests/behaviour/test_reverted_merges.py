@@ -33,11 +33,44 @@ def assert_refused(store, source, into, revert):
     assert store.snapshot(into).id == head
 
 
-def test_the_revert_of_a_merge_that_brought_nothing_refuses_nothing(store, n, fork, job):
-    fork(n.idle)
-    store.revert(store.merge(n.idle, n.main).id, n.main)
-    assert store.merge(n.idle, n.main).added == 0
+@pytest.mark.parametrize("retries_first", [False, True])
+def test_the_revert_of_an_empty_merge_refuses_that_branch_and_that_commit_alone(
+    store, n, fork, job, retries_first
+):
+    idle, twin, retry = fork(n.idle), fork(n.twin), {"id": ["c"], "payload": [b"C"]}
+    if retries_first:
+        idle.import_rows(retry)
+    merge = store.merge(n.idle, n.main)
+    between = fork(n.between)
+    revert = store.revert(merge.id, n.main)
+    for source in n.idle, n.twin, merge.parents[1]:
+        assert_refused(store, source, n.main, revert)
+    assert twin.import_rows(retry).added == 0
+    assert_refused(store, n.twin, n.main, revert)
+    idle.import_rows({"id": ["further"]})
+    assert_refused(store, n.idle, n.main, revert)
+
+    assert store.merge(between.name, n.main).added == 0
     assert store.merge(n.job, n.main).added == 2
+    store.revert(revert.id, n.main)
+    assert store.merge(n.idle, n.main).added == 1
+
+
+def test_a_second_merge_that_was_reverted_refuses_its_branch_and_no_fork_of_the_first(
+    store, n, fork, job, merge
+):
+    fork(n.between).import_rows({"id": ["other"]})
+    revert = store.revert(store.merge(n.job, n.main).id, n.main)
+    assert_refused(store, n.job, n.main, revert)
+    job.import_rows({"id": ["further"]})
+    assert_refused(store, n.job, n.main, revert)
+    assert store.merge(n.between, n.main).added == 1
+
+
+def test_a_retry_before_the_merge_lets_no_fork_of_the_work_in(store, n, fork, job):
+    fork(n.child, n.job).import_rows({"id": ["more"]})
+    assert job.import_rows({"id": ["good"], "text": ["fine"]}).added == 0
+    assert_refused(store, n.child, n.main, store.revert(store.merge(n.job, n.main).id, n.main))
 
 
 def test_a_source_of_commits_that_added_nothing_is_refused_like_any_other(store, n, fork):

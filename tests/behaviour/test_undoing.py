@@ -345,7 +345,7 @@ def test_a_value_leaves_if_each_side_has_superseded_the_others_revision(store, n
     store.merge(n.other + "-onward", n.one)
     store.merge(n.one + "-onward", n.other)
     assert values(store, n.one)["a"] == values(store, n.other)["a"] == "y"
-    assert counts(store.merge(n.one, n.other)) == (0, 0, 1, 1)
+    assert counts(store.merge(n.one, n.other)) == (0, 0, 1, 0)
     assert store.snapshot(n.other).count("p/k") == 1
 
 

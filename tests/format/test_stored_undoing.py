@@ -3,14 +3,14 @@
 import tarfile
 
 import pytest
-from make_undoing_fixture import UNDOING
+from make_undoing_fixture import STORED_AGAIN, UNDOING
 
 import hedgerow
 
 
 @pytest.fixture
-def old(tmp_path):
-    with tarfile.open(UNDOING) as packed:
+def old(request, tmp_path):
+    with tarfile.open(getattr(request, "param", UNDOING)) as packed:
         packed.extraction_filter = getattr(tarfile, "data_filter", None)
         packed.extractall(tmp_path)
     return hedgerow.connect(tmp_path / "store")
@@ -18,6 +18,8 @@ def old(tmp_path):
 
 def test_its_revert_of_an_empty_merge_refuses_no_other_branch(old):
     assert old.merge("team", "main").added == 1
+    with pytest.raises(hedgerow.Conflict, match="was undone before"):
+        old.merge("idle", "main")
 
 
 @pytest.mark.parametrize("cell", ["row", "value"])
@@ -25,3 +27,17 @@ def test_a_replace_is_refused_only_if_it_came_after_the_removal(old, cell):
     with pytest.raises(hedgerow.Conflict, match="since"):
         old.merge(f"late-{cell}", "main")
     assert old.merge(f"early-{cell}", "main").suppressed == 1
+
+
+@pytest.mark.parametrize("old", [STORED_AGAIN], indirect=True, ids=["stored again"])
+@pytest.mark.parametrize("source", ["row", "value", "row-team", "value-team"])
+def test_that_holds_though_its_merges_stored_both_again(old, source):
+    for sides in (f"late-{source}", "main"), ("main", f"late-{source}"):
+        with pytest.raises(hedgerow.Conflict, match="since"):
+            old.merge(*sides)
+    assert old.merge(f"early-{source}", "main").suppressed == 1
+
+
+@pytest.mark.parametrize("old", [STORED_AGAIN], indirect=True, ids=["stored again"])
+def test_what_its_revert_of_a_correction_put_back_is_not_late_work(old):
+    assert old.merge("removed", "undone").removed == 2

@@ -11,6 +11,11 @@ def first_parents(point):
         yield point
 
 
+def last_change(point):
+    """Law 4: a commit that changed nothing is as good as its parent."""
+    return next(each for each in first_parents(point) if len(each.parents) != 1 or each.changes_something)
+
+
 def lineage(point):
     """Its history, and that of the sources of its subsets."""
     return point.history.union(*(lineage(each.subset_of) for each in point.history if each.subset_of))
@@ -24,7 +29,7 @@ def refusing_reverts(head, source):
         if merge.undone is not None:  # Whatever is older may have been brought back.
             return
         if len(merge.parents) == 2 and merge in first_parents(revert) and revert.changes_something:
-            work, later = merge.parents[1], head.history - revert.history
+            work, later = last_change(merge.parents[1]), head.history - revert.history
             is_undone = any(point.undone is revert for point in later)
             got_it_otherwise = lineage(source) & {merge, revert} or work in lineage(merge.parents[0])
             if work in source.history and not (is_undone or got_it_otherwise):
@@ -32,15 +37,12 @@ def refusing_reverts(head, source):
 
 
 def reverted_sources(head):
-    """The very commits whose merges, on any branch, stand reverted along the target's first parents.
-
-    A merge of a commit that its branch already had leaves nothing out when it is reverted.
-    """
+    """The very commits whose merges, on any branch, stand reverted along the target's first parents."""
     standing = {}
     for revert in reversed(list(first_parents(head))):
         if merge := revert.undone:
             standing = {source: by for source, by in standing.items() if by is not merge}
-            standing |= dict.fromkeys(set(merge.parents[1:]) - lineage(merge.parents[0]), revert)
+            standing |= dict.fromkeys(merge.parents[1:], revert)
     return standing
 
 
@@ -51,7 +53,7 @@ def may_refuse(revert, source):
         merge = merge.undone
     if len(merge.parents) != 2:
         return False
-    if merge.parents[1] in lineage(source) and merge not in first_parents(source):
+    if last_change(merge.parents[1]) in lineage(source) and merge not in first_parents(source):
         return True
     brought = (
         merge.parents[1].history - merge.parents[0].history

@@ -12,7 +12,16 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, Matches, claim_ids, distinct
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    Claims,
+    Mask,
+    Matches,
+    claim_addresses,
+    claim_ids,
+    distinct,
+)
 from hedgerow.format.states import LIVE, MASKED, ROWS
 
 
@@ -127,6 +136,14 @@ async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Cla
     claims = claim_ids(engine.store.secret, await ids_at(engine, rows))
     matches = await probe_live(engine, claims, *versions)
     return claims, [await find(version, matches, len(rows)) for version in versions]
+
+
+async def segments_of_values(engine: Engine, producer: str, rows: I64, before: int) -> I64:
+    """Those that may have these rows' values, on any branch. Another may keep them at another address of the id."""
+    ids = claim_ids(engine.store.secret, await ids_at(engine, rows))
+    addresses = distinct((await engine.index.probe(ids, before - 1)).spread().addresses)
+    claims = claim_addresses(producer, addresses[addresses >> POSITION_BITS < before])
+    return met(await engine.index.probe(claims, before - 1))
 
 
 async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:

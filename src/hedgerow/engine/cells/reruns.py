@@ -9,7 +9,7 @@ import numpy as np
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, Matches, claim_addresses, claim_ids, distinct
+from hedgerow.format.claims import I64, Mask, Matches
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.states import SEEN
 
@@ -32,15 +32,11 @@ async def of_rows_matter(
 async def of_values_matter(
     engine: Engine, version: Version, producer: str, rows: I64, earlier: I64, later: I64
 ) -> Mask:
-    """Another branch may keep a row's values at another address of its id."""
     low, high = int(earlier.min()), int(later.max())
     if high - low <= _MOST_SCANNED:
         numbers = np.arange(low, high)
     else:
-        ids = claim_ids(engine.store.secret, await lookup.ids_at(engine, rows))
-        addresses = distinct((await engine.index.probe(ids, high)).spread().addresses)
-        claims = claim_addresses(producer, addresses[addresses >> POSITION_BITS < high])
-        numbers = lookup.met(await engine.index.probe(claims, high))
+        numbers = await lookup.segments_of_values(engine, producer, rows, high)
     removals = await _removals(engine, version, producer, numbers, earlier, later)
     found: Mask = removals.searchsorted(earlier) < removals.searchsorted(later)
     return found
@@ -52,5 +48,8 @@ async def _removals(
     """Those of these segments that may have removals which the version lacks, in order."""
     numbers = numbers[(earlier.min() < numbers) & (numbers < later.max())]
     entries = await engine.log.get(numbers[await version.states(numbers) & SEEN == 0].tolist())
-    found = [number for number, entry in entries.items() if entry.may_remove and entry.producer == producer]
+    are_of_rows = producer == ROW_PRODUCER  # Format 2 did not mark those.
+    found = [
+        n for n, each in entries.items() if each.producer == producer and (are_of_rows or each.may_remove)
+    ]
     return np.array(sorted(found), np.int64)

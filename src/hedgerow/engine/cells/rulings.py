@@ -3,23 +3,29 @@
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import islice
-from typing import Any, NamedTuple, get_args
+from itertools import chain, islice
+from typing import Any, NamedTuple, TypeAlias, get_args
 
+import msgspec
 import numpy as np
+import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.engine.cells import merge_rules, shapes, stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy, Refusal
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy, Put, Refusal
 from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.cells.stored_cells import NOW
+from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, Mask, grouped
+from hedgerow.format.states import SEEN
+from hedgerow.util.tasks import offload
 
 WORK_BYTES = 1 << 13
 """Ruling on a cell that is like no other takes about as long as other work on this many bytes."""
 _REFUSALS: tuple[Refusal, ...] = get_args(Refusal)
-_FACTS = 7
+_FACTS = 6
+_Work: TypeAlias = Callable[[Cell, Cell, Namer], tuple[int, bytes]]
 
 
 class Step(NamedTuple):
@@ -45,8 +51,6 @@ class Rulings(NamedTuple):
     is_ours: Mask
     """Whether the result is just our cell, so that nothing need be stored."""
     is_theirs: Mask
-    has_their_puts: Mask
-    """Whether our cell had them all before."""
 
 
 def are_equal(ones: pa.Array, others: pa.Array) -> Mask:
@@ -63,19 +67,52 @@ def rule(
     ours: Sequence[Step], theirs: Sequence[Step], policy: Policy, is_merged: Mask, is_linked: bool = False
 ) -> Rulings:
     """Where `is_merged`, the policy is a plain merge. If a result `is_linked`, only what it adds to ours is encoded."""
-    kinds = is_merged.astype(np.int64)
-    for step in *ours, *theirs:  # Cells are of one kind if they take the same steps.
-        kinds[step.at] = np.unique(kinds[step.at], return_inverse=True)[1] + kinds.max() + 1
-    outcomes, encoded = np.zeros(len(kinds), np.int64), np.empty(len(kinds), object)
+    outcomes, encoded = np.zeros(len(is_merged), np.int64), np.empty(len(is_merged), object)
     salt = os.urandom(NAME_BYTES)
-    for _, group in grouped(kinds):
-        sides = [[_part(step, group) for step in side if _has(step, group[0])] for side in (ours, theirs)]
-        work = partial(_rule_one, sides, "merge" if is_merged[group[0]] else policy, salt, is_linked)
-        inputs = [each for side in sides for step in side for each in step.inputs]
-        outcomes[group], encoded[group] = shapes.run(work, inputs, len(group))
+    for merges, at in grouped(is_merged.astype(np.int64)):
+        work = partial(_rule_one, "merge" if merges else policy, salt, is_linked)
+        outcomes[at], encoded[at] = _for_each(work, ours, theirs, at, len(is_merged))
     refusals = {_REFUSALS[why - 1]: at for why, at in grouped(outcomes >> _FACTS) if why}
     refusals = dict(sorted(refusals.items(), key=lambda item: item[1][0]))
     return Rulings(encoded.tolist(), refusals, *(outcomes >> bit & 1 != 0 for bit in range(_FACTS)))
+
+
+async def are_news(target: Version, ours: Sequence[Step], theirs: Sequence[Step], asked: Mask) -> Mask:
+    """For the asked cells, whether their content comes from a put, or a rerun of one, that the target has not had.
+
+    Only then does a merge count it as suppressed. The source may have stored it again with something else.
+    """
+    at = np.flatnonzero(asked)
+    is_new, times = await offload(
+        len(at) * WORK_BYTES, _for_each, _compare_puts, ours, theirs, at, len(asked)
+    )
+    numbers = np.fromiter(map(msgspec.msgpack.decode, times), np.int64, len(at))
+    found: Mask = (is_new != 0) | ((numbers != 0) & (await target.states(numbers) & SEEN == 0))
+    return found
+
+
+def _compare_puts(mine: Cell, other: Cell, _: Namer) -> tuple[int, bytes]:
+    """Whether a put that stands there is unknown here, and when the latest that is known otherwise was written."""
+    puts = {n: other.puts[n] for n in chain(*other.standing.values()) if other.puts[n] != mine.puts.get(n)}
+    # A revert can make a first put, on a branch that never had the cell. It has no time to tell it by.
+    is_new = any(name not in mine.puts or put == Put(name, 0) for name, put in puts.items())
+    return is_new, msgspec.msgpack.encode(max((put.time for put in puts.values()), default=0))
+
+
+def _for_each(
+    work: _Work, ours: Sequence[Step], theirs: Sequence[Step], at: I64, count: int
+) -> tuple[I64, npt.NDArray[np.object_]]:
+    """What `work` gives for some of `count` pairs of cells."""
+    kinds = np.zeros(count, np.int64)
+    for step in *ours, *theirs:  # Cells are of one kind if they take the same steps.
+        kinds[step.at] = np.unique(kinds[step.at], return_inverse=True)[1] + kinds.max() + 1
+    outcomes, encoded = np.zeros(len(at), np.int64), np.empty(len(at), object)
+    for _, group in grouped(kinds[at]):
+        cells = at[group]
+        sides = [[_part(step, cells) for step in side if _has(step, cells[0])] for side in (ours, theirs)]
+        inputs = [each for side in sides for step in side for each in step.inputs]
+        outcomes[group], encoded[group] = shapes.run(partial(_build, work, sides), inputs, len(group))
+    return outcomes, encoded
 
 
 def _has(step: Step, cell: int) -> bool:
@@ -87,16 +124,19 @@ def _part(step: Step, cells: I64) -> Step:
     return Step(cells, [each.take(which) for each in step.inputs], step.apply)
 
 
-def _rule_one(
-    sides: list[list[Step]], policy: Policy, salt: bytes, is_linked: bool, inputs: Sequence[Any], name: Namer
-) -> tuple[int, bytes]:
+def _build(work: _Work, sides: list[list[Step]], inputs: Sequence[Any], name: Namer) -> tuple[int, bytes]:
     values, built = iter(inputs), []
     for steps in sides:
         so_far = EMPTY
         for step in steps:
             so_far = step.apply(so_far, name, *islice(values, len(step.inputs)))
         built.append(so_far)
-    mine, other = built
+    return work(built[0], built[1], name)
+
+
+def _rule_one(
+    policy: Policy, salt: bytes, is_linked: bool, mine: Cell, other: Cell, name: Namer
+) -> tuple[int, bytes]:
     cell, offered, why = merge_rules.rule(mine, other, policy, Occasion(NOW, salt, name)), other.content, 0
     if isinstance(cell, str):
         cell, offered, why = mine, None, _REFUSALS.index(cell) + 1
@@ -109,6 +149,5 @@ def _rule_one(
         | merge_rules.supersedes(mine, other, cell) << 3
         | (cell == mine) << 4
         | (cell == other) << 5
-        | (other.puts.items() <= mine.puts.items()) << 6
     )
     return why << _FACTS | outcome, stored_cells.encode(cell, mine if is_linked else EMPTY)

@@ -11,7 +11,7 @@ from hedgerow.format.claims import I64
 
 NOW = -1
 """The time of what a segment brings about itself. Its place in the log is not known until it is stored."""
-_REMOVED_BYTES = 10
+REMOVED_BYTES = 10
 """Format 2 began a removal's name with this much of the name of its content."""
 
 _BINARY, _NUMBERS = 0xC4, (0xCC, 0xCD, 0xCE, 0xCF)
@@ -90,20 +90,18 @@ def from_names(
 ) -> Cell:
     """A revision of format 1 or 2. It supersedes all of its base but its own names and removals.
 
-    Those formats kept no times. So its puts count as made when the content was `written`, which is 0 if that is
-    unknown, and its removals as made where they first appear.
+    Those formats kept no times. So a first put counts as made when the content was `written`, and all else as made
+    here, until `dating` finds it earlier.
     """
-    puts, own = dict(base.puts), {*_split(names), *_split(removals)}
+    puts, own = dict(base.puts), {*split(names), *split(removals)}
     if content:
-        for name in _split(names):
-            typed = content if content.startswith(name) else name
-            puts.setdefault(typed, Put(content, written))
+        for name in split(names):
+            typed, time = (content, written) if content.startswith(name) else (name, number)
+            puts.setdefault(typed, Put(content, time))
             own.add(typed)
-    made = {name: Removal(name[:_REMOVED_BYTES], number) for name in _split(removals)}
-    return Cell(
-        puts, {**made, **base.removals}, base.past.union(base.puts, base.removals, _split(past)) - own
-    )
+    made = {name: Removal(name[:REMOVED_BYTES], number) for name in split(removals)}
+    return Cell(puts, {**made, **base.removals}, base.past.union(base.puts, base.removals, split(past)) - own)
 
 
-def _split(joined: bytes | None) -> list[bytes]:
+def split(joined: bytes | None) -> list[bytes]:
     return [joined[at : at + NAME_BYTES] for at in range(0, len(joined), NAME_BYTES)] if joined else []

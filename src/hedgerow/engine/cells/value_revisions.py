@@ -24,7 +24,7 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.format.claims import I64, POSITION_BITS, Mask
 from hedgerow.format.segment import CELL, Segment
 
-LINK, _NAMES, _REMOVALS, _PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
+LINK, NAMES, REMOVALS, _PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
 """These and `CELL` follow a key's name in those of its other columns. Formats 1 and 2 wrote the last three."""
 _AFTER_REMOVALS, _BY_ATTACH, _OF_FIRST = 1 << 60, 1 << 61, 1 << 62
 """Added to a link's address: the revision there is not plain; the write is a plain attach; it copies a first one."""
@@ -82,7 +82,7 @@ async def read(
     segments: Segments, keys: Sequence[str], stored: I64
 ) -> AsyncIterator[tuple[I64, dict[str, Revisions]]]:
     """The revisions of keys that are stored together, in groups of ascending indexes into `stored`."""
-    names = [key + suffix for key in keys for suffix in ("", LINK, CELL, _NAMES)]
+    names = [key + suffix for key in keys for suffix in ("", LINK, CELL, NAMES)]
     async for at, columns in layouts.read(segments, stored, names, widens=False):
         yield at, _revisions(keys, columns, stored[at], await segments.have_values(stored[at]))
 
@@ -90,9 +90,7 @@ async def read(
 async def read_from(segments: Segments, segment: Segment, stored: I64) -> dict[str, Revisions]:
     """The revisions of all of one segment's keys, at some of its addresses."""
     types = {
-        name: t
-        for name, t in (await segments.types(segment)).items()
-        if not name.endswith((_REMOVALS, _PAST))
+        name: t for name, t in (await segments.types(segment)).items() if not name.endswith((REMOVALS, _PAST))
     }
     present = np.full(len(stored), not segment.is_removal)
     return _revisions(segment.keys, await segments.take(stored, types), stored, present)
@@ -109,7 +107,7 @@ def _revisions(
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
         is_first, is_bare = (links == 0) | (links <= -_OF_FIRST), links > 0
-        for name in columns.keys() & {key + CELL, key + _NAMES}:
+        for name in columns.keys() & {key + CELL, key + NAMES}:
             is_empty = columns[name].is_null().to_numpy(zero_copy_only=False)
             is_first, is_bare = is_first & is_empty, is_bare & is_empty
         found[key] = Revisions(columns.get(key, nothing.values), present, stored, links, is_first, is_bare)
@@ -155,7 +153,7 @@ async def names_at(segments: Segments, key: str, stored: I64) -> pa.Array:
 
 async def _follow(segments: Segments, key: str, stored: I64) -> list[Step]:
     """Follow the links back to their start. Each is a step from there."""
-    types = {key + LINK: pa.int64()} | {key + end: pa.binary() for end in (CELL, _NAMES, _REMOVALS, _PAST)}
+    types = {key + LINK: pa.int64()} | {key + end: pa.binary() for end in (CELL, NAMES, REMOVALS, _PAST)}
     found, at = list[Step](), np.arange(len(stored))
     while stored.any():
         at, stored = at[stored != 0], stored[stored != 0]
@@ -195,10 +193,9 @@ def _linking(
     names, removals, past = legacy
     if encoded:
         return stored_cells.decode(encoded, number, base)
-    if names is not None:  # A merge or a revert may have stored it, long after it was written.
-        return stored_cells.from_names(content, names, removals, past, number, 0, base)
-    if how == _OLD:
-        return stored_cells.from_names(content, salt, removals, past, number, number, base)
+    if names is not None or how == _OLD:
+        names = salt if names is None else names
+        return stored_cells.from_names(content, names, removals, past, number, number, base)
     if how == _COPY:
         return base
     policy: Policy = "attach" if how == _ATTACH else "replace" if content else "undo"

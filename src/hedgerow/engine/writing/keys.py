@@ -13,8 +13,9 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import key_column
-from hedgerow.engine.cells import reruns, rulings, value_revisions
+from hedgerow.engine.cells import dating, reruns, rulings, value_revisions
 from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
+from hedgerow.engine.cells.rulings import Step
 from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
@@ -87,7 +88,7 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
         if offer.source:
             held |= offer.source.in_place & changes & ~differs
         for each in joins:
-            each.count()
+            await each.count()
         kept = np.concatenate([each.ours.stored[~each.is_changed & each.is_offered] for each in joins])
         await draft.watch(distinct(kept[kept != 0] >> POSITION_BITS))
         if not (draft.conflicts.total or draft.clashes):
@@ -140,8 +141,6 @@ class _Join:
         self.equal, self.takes_theirs, self.suppressed, self.is_changed, self.is_theirs = np.zeros(
             (5, count), bool
         )
-        self.is_old_news = np.zeros(count, bool)
-        """Where the offer only gathers revisions that we have, and so brings no value to hide."""
         self.keeps_ours = self.ours.present.copy()
         self.links = self.ours.links_of_copies()
         """Those of the results. Until one changes, it is a copy of ours."""
@@ -155,7 +154,7 @@ class _Join:
         if len(left := np.flatnonzero(await self._take_short_cuts())):
             await self._rule(left)
 
-    def count(self) -> None:
+    async def count(self) -> None:
         """The values of a row that comes or leaves are counted with it, by `moves`."""
         draft, column = self.draft, key_column(self.offer.producer, self.key)
         before, after, in_source = self.sight
@@ -166,8 +165,11 @@ class _Join:
         offered = self.is_offered & ~removed if self.policy == "undo" else brought & ~self.suppressed
         hidden_added, hidden_removed = _count(arrives & ~after), _count(removed & ~before)
         if self.policy in MERGES:
-            is_hidden = ~after & (in_source | arrives) & ~self.is_old_news
-            draft.counts.suppressed += _count(brought & (self.suppressed | is_hidden))
+            is_out = brought & (self.suppressed | ~after & (in_source | arrives))
+            # A write's own revision is news, or it would not be offered.
+            if len(at := np.flatnonzero(is_out & ~arrives & ~self.theirs.is_first & ~self.theirs.is_bare)):
+                is_out[at] = await rulings.are_news(draft.target, *await self._steps(at), is_out[at])
+            draft.counts.suppressed += _count(is_out)
             hidden_added = 0
         draft.counts.added += _count(added) + hidden_added
         draft.counts.removed += _count(removed & shows) + hidden_removed
@@ -260,23 +262,28 @@ class _Join:
         self.takes_theirs |= which & self.theirs.present
         self.links = np.where(which, links, self.links)
 
-    async def _rule(self, at: I64) -> None:
+    async def _steps(self, at: I64) -> tuple[list[Step], list[Step]]:
+        engine, offer = self.draft.engine, self.offer
         sides = self.ours.take(at), self.theirs.take(at)
-        ours, theirs = await value_revisions.steps(self.draft.engine.segments, self.key, *sides)
-        args = ours, theirs, self.policy, np.zeros(len(at), bool), True
+        ours, theirs = await value_revisions.steps(engine.segments, self.key, *sides)
+        where = offer.producer, self.key, offer.rows[self.at[at]]
+        if offer.source:
+            theirs = await dating.of_values(engine, offer.source.version, theirs, *where)
+        return await dating.of_values(engine, self.draft.target, ours, *where), theirs
+
+    async def _rule(self, at: I64) -> None:
+        args = *await self._steps(at), self.policy, np.zeros(len(at), bool), True
         ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
         for why, refused in ruled.refusals.items():
             self._refuse(at[refused], why)
         self.equal[at] &= ruled.keeps_ours
         self.keeps_ours[at], self.takes_theirs[at] = ruled.keeps_ours, ruled.takes_theirs
         self.suppressed[at], self.is_changed[at] = ruled.suppressed, ~ruled.is_ours
-        self.is_old_news[at] = ruled.is_ours & ~sides[1].is_first & ~sides[1].is_bare
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
         self.draft.supersedes |= bool(ruled.supersedes.any())
         is_changed, is_theirs = self.is_changed[at], self.is_theirs[at]
-        self.links[at[is_changed]] = np.where(is_theirs, sides[1].links_of_copies(), sides[0].stored)[
-            is_changed
-        ]
+        links = np.where(is_theirs, self.theirs.links_of_copies()[at], self.ours.stored[at])
+        self.links[at[is_changed]] = links[is_changed]
         is_new = is_changed & ~is_theirs
         self.encoded.update(zip(at[is_new].tolist(), compress(ruled.encoded, is_new.tolist()), strict=True))
 

@@ -2,7 +2,10 @@
 
 A branch has seen all that a reverted merge brought, so merging its source again would bring only the further commits,
 and leave the rest out uncounted. That is refused, unless the source has the revert too, or got the work from the
-branch. A change to what stands counts among the manifest's removals, so it makes every plan that missed it stale.
+branch. If the branch had the work before that merge, so has each of its forks: then only that commit is refused, and
+the ref that was named. A commit that changed nothing stands for its parent throughout (law 4).
+
+A change to what stands counts among the manifest's removals, so it makes every plan that missed it stale.
 """
 
 from collections import deque
@@ -60,20 +63,21 @@ async def note_merge(draft: Draft, source: Version) -> None:
                 draft.reverts[entry] = ""
 
 
-async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
+async def refuse_repeat(draft: Draft, action: str, name: str, source_id: Pointer, source: Version) -> None:
     """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
     engine, commits = draft.engine, draft.engine.commits
     for entry, op_id in await _suspects(draft, source):
         merged_id, merge_id = _split(entry)
-        if not (merged := await _if_kept(engine, merged_id)):
+        if not (work := await _last_change(engine, merged_id)):
             continue
         revert_id = await _revert(engine, op_id)
         if source_id != merged_id and await _has(engine, source_id, revert_id):
             continue
-        route = _Route(
-            engine, merged_id, merged, await _if_kept(engine, merge_id), await commits.get(revert_id)
-        )
-        if await route.brought_work() and (source_id == merged_id or await route.is_direct(source_id)):
+        if await _last_change(engine, source_id) == work:
+            raise revert_conflict(action, revert_id, source_id, source_id)
+        route = _Route(engine, *work, merge := await _if_kept(engine, merge_id), await commits.get(revert_id))
+        is_meant = (merge and merge.source == name) or await route.brought_work()
+        if is_meant and await route.is_direct(source_id):
             raise revert_conflict(action, revert_id, source_id, merged_id)
 
 
@@ -83,9 +87,9 @@ async def _suspects(draft: Draft, source: Version) -> list[tuple[str, str]]:
         return []
     unread = [entry for entry, _ in standing if entry not in _lasts]
     read = await map_eagerly(
-        partial(_if_kept, draft.engine), [_split(e)[0] for e in unread], _COMMITS_AT_ONCE
+        partial(_last_change, draft.engine), [_split(e)[0] for e in unread], _COMMITS_AT_ONCE
     )
-    _lasts.update({entry: commit.manifest.last for entry, commit in zip(unread, read, strict=True) if commit})
+    _lasts.update({entry: work[1].manifest.last for entry, work in zip(unread, read, strict=True) if work})
     standing = [item for item in standing if item[0] in _lasts]
     passes = await _may_follow(source, [_lasts[entry] for entry, _ in standing])
     return list(compress(standing, passes.tolist()))
@@ -153,6 +157,15 @@ async def _if_kept(engine: Engine, commit_id: Pointer) -> StoredCommit | None:
         return await engine.commits.get(commit_id) if commit_id else None
     except Absent:
         return None
+
+
+async def _last_change(engine: Engine, commit_id: Pointer) -> tuple[Pointer, StoredCommit] | None:
+    """The nearest commit along the first parents that counts something, or is a merge, a subset or a root."""
+    while commit := await _if_kept(engine, commit_id):
+        if len(commit.parents) != 1 or commit.added or commit.removed or commit.source:
+            return commit_id, commit
+        commit_id = commit.parents[0]
+    return None
 
 
 def _follows(commit: StoredCommit, earlier: StoredCommit) -> bool:

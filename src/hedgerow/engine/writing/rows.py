@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup, reruns, row_revisions, rulings
+from hedgerow.engine.cells import dating, lookup, reruns, row_revisions, rulings
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
@@ -185,8 +185,12 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
         there = await row_revisions.read(segments, offer.stored)
     else:
         there = row_revisions.offered(arrays(offer.table))
-    sides = here.steps, there.steps, policy, _are_merged(policy, here, there)
-    ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *sides)
+    sides = [
+        await dating.of_rows(draft.engine, version, side.steps, offer.claims) if version else side.steps
+        for version, side in ((draft.target, here), (offer.source, there))
+    ]
+    args = *sides, policy, _are_merged(policy, here, there)
+    ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
     is_refused = np.zeros(len(known), bool)
     for why, at in ruled.refusals.items():
         is_refused[at] = True
@@ -203,9 +207,9 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     offered = np.ones(len(known), bool) if policy == "undo" else offer.present() & ~ruled.suppressed
     is_kept = ruled.keeps_ours | (ours.rows == 0)
     if policy in MERGES and ruled.suppressed.any():
-        # The target's own row, come back with another branch, was not kept out by this merge.
-        is_news = ~ruled.is_ours | (await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0)
-        is_news |= ~ruled.has_their_puts  # A revert may have put it again.
+        is_news = await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0
+        asked = ruled.suppressed & ~is_news
+        is_news[asked] = await rulings.are_news(draft.target, sides[0], sides[1], asked)
         draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed & is_news))
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)

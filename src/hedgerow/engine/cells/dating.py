@@ -1,0 +1,85 @@
+"""When the puts and removals of format 2 were made, which it did not record.
+
+Its merges stored them again, so the revision at hand only gives the latest that they can be. But each operation drew a
+random ending for the names that it made, and the first segment that has an ending is the one that made it. A put that
+came with a new removal is a revert's, and has no time. Any other counts as a write, which is the reading that refuses.
+"""
+
+from collections.abc import Mapping
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from hedgerow.engine.cells import lookup, value_revisions
+from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer, Put, Removal
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.cells.stored_cells import REMOVED_BYTES, split
+from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
+from hedgerow.format.claims import I64, Claims, distinct
+from hedgerow.format.records import ROW_PRODUCER
+from hedgerow.format.states import SEEN
+
+
+async def of_rows(engine: Engine, version: Version, steps: list[Step], claims: Claims) -> list[Step]:
+    """The steps of a version's cells for the ids with these claims, and one that dates them if any needs it."""
+    if not len(at := _undated(steps)):
+        return steps
+    numbers = lookup.met(await lookup.probe(engine, version, claims.take(at)))
+    return [*steps, await _step(engine, version, at, numbers, ROW_PRODUCER, ["names", "removals"])]
+
+
+async def of_values(
+    engine: Engine, version: Version, steps: list[Step], producer: str, key: str, rows: I64
+) -> list[Step]:
+    """The same, for one key of these rows."""
+    if not len(at := _undated(steps)):
+        return steps
+    numbers = await lookup.segments_of_values(engine, producer, rows[at], version.manifest.last + 1)
+    columns = [key + value_revisions.NAMES, key + value_revisions.REMOVALS]
+    return [*steps, await _step(engine, version, at, numbers, producer, columns)]
+
+
+def _undated(steps: list[Step]) -> I64:
+    found = [
+        step.at[each.values.is_valid().to_numpy(zero_copy_only=False)]
+        for step in steps
+        for each in step.inputs
+        if each.kind == "legacy" and each.values.null_count < len(step.at)
+    ]
+    return distinct(np.concatenate([np.zeros(0, np.int64), *found]))
+
+
+async def _step(
+    engine: Engine, version: Version, at: I64, numbers: I64, producer: str, columns: list[str]
+) -> Step:
+    times: dict[bytes, int] = {}
+    entries = await engine.segments.entries(numbers[await version.states(numbers) & SEEN != 0].tolist())
+    for number, entry in sorted(entries.items()):
+        if entry.producer == producer:
+            stored = await engine.segments.read(entry, dict.fromkeys(columns, pa.binary()))
+            made = {
+                bytes.fromhex(entry.object)[REMOVED_BYTES - NAME_BYTES :]: number
+            }  # A bare replacement's.
+            for names, removals in set(zip(*(stored[name].tolist() for name in columns), strict=True)):
+                new = {each for each in _endings(removals) if each not in times}
+                made |= dict.fromkeys(new, number)
+                made |= {each: made.get(each, 0) if new else number for each in _endings(names)}
+            times |= {each: time for each, time in made.items() if each not in times}
+    return Step(at, [], partial(_dated, times))
+
+
+def _endings(names: bytes | None) -> set[bytes]:
+    return {name[REMOVED_BYTES:] for name in split(names)}
+
+
+def _dated(times: Mapping[bytes, int], cell: Cell, _: Namer) -> Cell:
+    def time(name: bytes, made: Put | Removal) -> int:
+        is_drawn = len(name) == NAME_BYTES and not made.content.startswith(name)
+        return min(made.time, times.get(name[REMOVED_BYTES:], made.time)) if is_drawn else made.time
+
+    puts = {name: replace(each, time=time(name, each)) for name, each in cell.puts.items()}
+    removals = {name: replace(each, time=time(name, each)) for name, each in cell.removals.items()}
+    return Cell(puts, removals, cell.past)
