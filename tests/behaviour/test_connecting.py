@@ -8,7 +8,7 @@ from contextlib import suppress
 import pytest
 
 import hedgerow
-from hedgerow.client.http import remote
+from hedgerow.client.http import nodes, remote
 from hedgerow.cluster.settings import secrets
 from hedgerow.service.messages import GetRef
 
@@ -45,7 +45,7 @@ def hanging_up():
 
 
 def test_a_server_that_hangs_up_on_plain_text_brings_a_hint_of_the_ca(hanging_up, monkeypatch):
-    monkeypatch.setattr(remote, "SILENCE_SECONDS", 60)
+    monkeypatch.setattr(nodes, "SILENCE_SECONDS", 60)
     url, received = hanging_up
     with pytest.raises(hedgerow.Unavailable, match="HEDGEROW_CA"):
         remote.Remote(url.removeprefix("hedgerow://"), "secret\r\n", None).send(

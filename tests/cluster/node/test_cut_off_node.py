@@ -1,4 +1,4 @@
-"""A node that is cut off lets its clients go, and they do not come straight back. Slow refs send nobody away."""
+"""A node that is cut off lets its clients go. Slow refs send nobody away."""
 
 import asyncio
 from collections import Counter
@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec import msgpack
 
-from hedgerow.client.http.remote import Remote
 from hedgerow.cluster.calls import link
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.peers import Peers
@@ -77,13 +76,6 @@ def test_a_front_that_hears_from_the_refs_asks_nobody(monkeypatch):
     front._reach.prove()
     assert asyncio.run(front.merge_signs(5)) == 5
     assert not front.asked
-
-
-@pytest.mark.parametrize("ports, chosen", [([1, 2, 3], {1, 2}), ([1], {1})])
-def test_when_all_nodes_have_failed_lately_the_last_is_not_tried_next(ports, chosen):
-    remote = Remote(",".join(f"127.0.0.1:{port}" for port in ports), "token", None)
-    remote._avoid_until.update({("127.0.0.1", port): 1e12 + port for port in ports})
-    assert {remote._choose(None, False)[1][1] for _ in range(200)} == chosen
 
 
 @pytest.mark.parametrize("role, away, waits", [("home", 60, 3), ("home", 0.5, 0.5), ("blobs", 60, 0)])

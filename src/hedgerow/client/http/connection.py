@@ -1,43 +1,70 @@
 """One HTTP connection to a node. While a node works on a request it keeps sending `100 Continue`, so silence
 means that it is dead, paused or cut off. `http.client` would hide those signs of life."""
 
+import math
 import socket
 import ssl
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from http import HTTPStatus
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from hedgerow.client.http import heads
 from hedgerow.client.http.heads import ForeignReply, Head
 from hedgerow.service import wire
 
 T = TypeVar("T", bytes, int)
+U = TypeVar("U")
 Address = tuple[str, int]
 
+HASTY_SECONDS = 0.4
+"""A node that its `Watch` misses is left after this much silence, which is two signs of life."""
 _MAX_BODY_BYTES = 16 << 30
 _SEND_BYTES = 1 << 20
 _JOINED_BYTES = 16 << 10
 
 
+class Watch(Protocol):
+    """It follows all the connections to a node."""
+
+    def hear(self) -> None: ...
+
+    def is_missed(self) -> bool: ...
+
+
 class Connection:
     """Every failure is an `OSError`, after which the connection must be closed."""
 
-    def __init__(self, address: Address, tls: ssl.SSLContext | None, silence_seconds: float) -> None:
+    def __init__(
+        self, address: Address, tls: ssl.SSLContext | None, silence_seconds: float, watch: Watch | None = None
+    ) -> None:
         self.address = address
         self.reusable = True
         self.silence_seconds = silence_seconds
         self._tls = tls
-        self._deadline = self._allowed_seconds = 0.0
+        self._watch = watch
+        self._began = self._moved_at = time.monotonic()
+        self._deadline, self._allowed_seconds = math.inf, 0.0
         self._dial()
 
     def _dial(self) -> None:
         self._input, self._is_sent_on = b"", False
-        self._socket = socket.create_connection(self.address, self.silence_seconds)
+        try:
+            self._socket = socket.create_connection(self.address, HASTY_SECONDS)
+        except TimeoutError:
+            self._socket = socket.create_connection(self.address, self._patience())
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self._tls:
-            self._socket = self._tls.wrap_socket(self._socket, server_hostname=self.address[0])
+            self._socket = self._tls.wrap_socket(
+                self._socket, server_hostname=self.address[0], do_handshake_on_connect=False
+            )
+            try:
+                self._await(self._socket.do_handshake)
+            except BaseException:
+                self.close()
+                raise
 
     def close(self) -> None:
         self._socket.close()
@@ -59,13 +86,13 @@ class Connection:
             f"POST {path} HTTP/1.1\r\nHost: hedgerow\r\n"
             f"Authorization: Bearer {token}\r\nContent-Length: {len(body)}\r\n\r\n"
         ).encode()
+        self._began = self._moved_at = time.monotonic()
+        self._deadline, self._allowed_seconds = deadline, deadline - self._began
         if self._is_sent_on:
             self._dial()
-        began = time.monotonic()
-        self._deadline, self._allowed_seconds = deadline, deadline - began
-        self._set_timeout(began)
+        self._set_timeout(HASTY_SECONDS)
         if len(body) <= _JOINED_BYTES:
-            self._socket.sendall(head + body)
+            self._upload(memoryview(head + body))
         else:
             self._cork(True)
             self._socket.sendall(head)
@@ -73,10 +100,8 @@ class Connection:
             self._cork(False)
         while not (answer := self._final_head()):
             self._check()
-            if time.monotonic() - began > self.silence_seconds:
-                self._set_timeout(began)
-            self._input += _nonempty(self._socket.recv(heads.MAX_BYTES))
-        content = self._body(answer, began)
+            self._input += self._await(lambda: _nonempty(self._socket.recv(heads.MAX_BYTES)))
+        content = self._body(answer)
         if not answer.keeps_alive:
             # A front that served the request is sending us on to another of its node, which is known to be well.
             self._is_sent_on = self.reusable = answer.status == HTTPStatus.OK
@@ -89,22 +114,50 @@ class Connection:
             with suppress(OSError):  # The node may have refused the upload, and hung up.
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_on)
 
-    def _set_timeout(self, began: float) -> None:
-        now = time.monotonic()
-        timeout = max(self.silence_seconds, min(now - began, wire.LONGEST_SILENCE_SECONDS))
-        self._socket.settimeout(max(0.01, min(timeout, self._deadline - now)))
+    def _set_timeout(self, seconds: float) -> None:
+        self._socket.settimeout(max(0.01, min(seconds, self._deadline - time.monotonic())))
+
+    def _await(self, receive: Callable[[], U]) -> U:
+        while True:
+            try:
+                received = receive()
+            except TimeoutError:
+                self._set_timeout(min(self._patience(), HASTY_SECONDS))
+            else:
+                self._hear()
+                return received
+
+    def _hear(self) -> None:
+        self._moved_at = time.monotonic()
+        if self._watch:
+            self._watch.hear()
+
+    def _borne(self, least_seconds: float) -> float:
+        """The silence to bear. The longer a call has run, the more there is to lose."""
+        return max(least_seconds, min(self._moved_at - self._began, wire.LONGEST_SILENCE_SECONDS))
+
+    def _patience(self) -> float:
+        """The seconds of silence that are left. Raises `TimeoutError` if there are none."""
+        self._check()
+        least = HASTY_SECONDS if self._watch and self._watch.is_missed() else self.silence_seconds
+        if (left := self._moved_at + self._borne(least) - time.monotonic()) <= 0:
+            raise TimeoutError("it fell silent")
+        return left
 
     def _upload(self, unsent: memoryview) -> None:
         while len(unsent):
             self._check()
             try:
                 unsent = unsent[self._socket.send(unsent[:_SEND_BYTES]) :]
+                self._moved_at = time.monotonic()
                 if len(unsent):
                     self._drain()
             except OSError as error:
-                heard = self._drain()
-                if not (self._final_head() or (heard and isinstance(error, TimeoutError))):
-                    raise
+                self._drain()
+                if not self._final_head():
+                    if not isinstance(error, TimeoutError):
+                        raise
+                    self._set_timeout(min(self._patience(), HASTY_SECONDS))
             if len(unsent) and self._final_head():  # A refusal can come before the end.
                 self.reusable = False
                 return
@@ -123,7 +176,7 @@ class Connection:
         if time.monotonic() >= self._deadline:
             raise TimeoutError("it did not answer")
 
-    def _body(self, head: Head, began: float) -> memoryview:
+    def _body(self, head: Head) -> memoryview:
         if head.body_size is None or head.body_size > _MAX_BODY_BYTES:
             raise ForeignReply(head.status)
         body = wire.allocate(head.body_size)
@@ -131,13 +184,13 @@ class Connection:
         body[: len(start)], at = start, len(start)
         if at < len(body):
             self._restart_deadline()
-            self._set_timeout(began)
+            self._set_timeout(self._borne(self.silence_seconds))
         while at < len(body):
             at += _nonempty(self._socket.recv_into(body[at:]))
         return body
 
-    def _drain(self) -> bool:
-        """Take in what has arrived, without waiting. Returns whether there was any."""
+    def _drain(self) -> None:
+        """Take in what has arrived, without waiting."""
         before, timeout = len(self._input), self._socket.gettimeout()
         self._socket.setblocking(False)
         try:
@@ -148,7 +201,8 @@ class Connection:
         except OSError:
             self.reusable = False
         self._socket.settimeout(timeout)
-        return len(self._input) > before
+        if len(self._input) > before:
+            self._hear()
 
 
 def _nonempty(received: T) -> T:

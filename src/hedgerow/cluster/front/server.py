@@ -50,7 +50,8 @@ _SMALL_BYTES = 16 << 10
 _QUICK: set[RequestClass] = {"ref", "write", "lookup"}
 _STOPPED: set[RequestClass] = {"lookup", "listing", "scan", "question"}
 """Work of these classes stops when its client has gone. An operation goes on, since a resubmission joins it."""
-_LIFE_SECONDS = 0.25
+_LIFE_SECONDS = 0.2
+"""Between signs of life. The first must come well within the client's `HASTY_SECONDS`."""
 _CROWD = 256
 _STATUS_PATH = wire.PATH + messages.Status.__name__
 _PLAIN_PATHS = "/alive", "/health", "/metrics"
@@ -106,15 +107,15 @@ class Front:
         """
         while self._working:
             is_crowded = len(self._working) > _CROWD
-            await asyncio.sleep(_LIFE_SECONDS * (2 if is_crowded else 1))
+            await asyncio.sleep(_LIFE_SECONDS / (2 if is_crowded else 4))
             now = monotonic()
-            waiting = {key: it for key, it in self._working.items() if now - it[0] > _LIFE_SECONDS}
+            waiting = {key: it for key, it in self._working.items() if now - it[0] > _LIFE_SECONDS / 2}
             is_cut_off = bool(waiting) and self._reach.is_lost()
             for http, (began, told) in waiting.items():
                 if is_cut_off and http.head.path != _STATUS_PATH:
                     continue
                 pause = min(told - began, wire.LONGEST_SILENCE_SECONDS) / 3 if is_crowded else 0
-                if now - told >= pause:
+                if now - told >= max(pause, _LIFE_SECONDS):
                     self._working[http] = began, now
                     http.show_life()
         self._is_showing_life = False

@@ -1,0 +1,182 @@
+"""What one process knows of a cluster's nodes, and which of them gets its next call.
+
+A node that fails is *down* until it passes a check of its health, which no call waits for. Any other has a *cost*: the
+calls that it has from this process, times how slow it has lately been. A node that costs far more than most is passed
+over, and keeps its connections. `journal/no-stall.md` has the measurements.
+"""
+
+import random
+import ssl
+import threading
+from collections import deque
+from collections.abc import Iterable
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from math import exp, inf, log
+from statistics import median_low
+from time import monotonic
+
+from hedgerow.client.http.connection import HASTY_SECONDS, Address, Connection
+
+SILENCE_SECONDS = 1.5
+"""How long a node may be silent. It grows with each timeout in a row, so that a crowd of clients backs off."""
+_MOST_TIMEOUT_FACTOR = 4
+_HASTE_SECONDS = 10.0
+"""After one node has timed out, no other is left in haste for this long: two at once are more likely an overload."""
+_CHECK_SECONDS = 1.0
+_LONGEST_CHECK_SECONDS = 10.0
+_MAX_IDLE = 512
+
+_QUICK_SECONDS = 0.02
+"""Below this, no answer is slower than another."""
+_USUAL_WEIGHT = 0.05
+_NEWS_WEIGHT = 0.3
+_HALF_LIFE_SECONDS = 5.0
+_REFUSAL_SECONDS = 2.0
+_REFUSAL_COST = 8
+"""It is added, not multiplied: in a failover most nodes refuse a call, and the rest must not get the whole backlog."""
+_SPARE_COST = 4
+"""A node is passed over if it costs this much more than twice the median."""
+
+
+@dataclass(eq=False)
+class Node:
+    address: Address
+    nodes: "Nodes"
+    calls: set[object] = field(default_factory=set)
+    is_down: bool = False
+    failed_at: float = -inf
+    refused_at: float = -inf
+    timed_out_at: float = -inf
+    check_at: float = inf
+    _heard_at: float = -inf
+    _slowness: tuple[float, float] = 0.0, 0.0
+    """The logarithm of its answers' times over the usual ones, and when that was."""
+
+    def hear(self) -> None:
+        self._heard_at = monotonic()
+
+    def is_missed(self) -> bool:
+        """Whether it is silent to all our calls, while there is another node to turn to and no sign of an overload."""
+        now, others = monotonic(), [node for node in self.nodes.all.values() if node is not self]
+        return (
+            now - self._heard_at >= HASTY_SECONDS
+            and not all(node.is_down for node in others)
+            and all(now - node.timed_out_at > _HASTE_SECONDS for node in others)
+        )
+
+    def cost(self) -> float:
+        has_refused = monotonic() - self.refused_at < _REFUSAL_SECONDS
+        return (len(self.calls) + 1) * exp(self.slowness) + _REFUSAL_COST * has_refused
+
+    @property
+    def slowness(self) -> float:
+        slowness, at = self._slowness
+        return float(slowness * 0.5 ** ((monotonic() - at) / _HALF_LIFE_SECONDS))
+
+    @slowness.setter
+    def slowness(self, slowness: float) -> None:
+        self._slowness = max(slowness, 0), monotonic()
+
+
+class Nodes:
+    """All the threads and tokens of a process share it, so that each failure is met once."""
+
+    def __init__(self, addresses: Iterable[Address], tls: ssl.SSLContext | None) -> None:
+        self.all = {address: Node(address, self) for address in addresses}
+        self.tls = tls
+        self._idle: deque[Connection] = deque()
+        self._usual: dict[type, float] = {}
+        """For each kind of request, the logarithm of the seconds that it takes."""
+        self._timeout_factor = 1
+
+    @property
+    def silence_seconds(self) -> float:
+        return SILENCE_SECONDS * self._timeout_factor
+
+    def choose(
+        self, wanted: Connection | None, newest: bool, failed: Node | None
+    ) -> tuple[Connection | None, Node]:
+        """An idle connection to a fit node, or else the node of least cost. `failed` has just failed this caller."""
+        for node in self.all.values():
+            if node.is_down and node.check_at <= monotonic():
+                node.check_at = inf
+                with suppress(RuntimeError):  # The interpreter is ending.
+                    threading.Thread(target=self._check, args=(node,), daemon=True).start()
+        if failed:
+            node = self._cheapest(failed)
+            return self._take([each for each in list(self._idle) if each.address == node.address]), node
+        connection = self._take([wanted] if wanted else []) or self._take(
+            list(self._idle)[:: -1 if newest else 1]
+        )
+        return connection, self.all[connection.address] if connection else self._cheapest(None)
+
+    def keep(self, connection: Connection) -> None:
+        if connection.reusable and len(self._idle) < _MAX_IDLE:
+            self._idle.append(connection)
+        else:
+            connection.close()
+
+    def note_answer(self, node: Node, status: int) -> None:
+        self._timeout_factor = 1
+        node.is_down = False
+        if status == HTTPStatus.SERVICE_UNAVAILABLE:
+            node.refused_at = monotonic()
+
+    def note_time(self, node: Node, kind: type, seconds: float) -> None:
+        taken = log(max(seconds, _QUICK_SECONDS))
+        usual = self._usual.get(kind, taken)
+        self._usual[kind] = usual + _USUAL_WEIGHT * (taken - usual)
+        node.slowness += _NEWS_WEIGHT * (taken - usual - node.slowness)
+
+    def note_failure(self, node: Node, error: OSError) -> None:
+        node.failed_at = now = monotonic()
+        if isinstance(error, TimeoutError):
+            node.timed_out_at = now
+            if not node.is_down:
+                self._timeout_factor = min(self._timeout_factor + 1, _MOST_TIMEOUT_FACTOR)
+        if not node.is_down:
+            node.is_down, node.check_at = True, now + _CHECK_SECONDS
+
+    def _cheapest(self, failed: Node | None) -> Node:
+        nodes = list(self.all.values())
+        others = [node for node in nodes if node is not failed] or nodes
+        if up := [node for node in others if not node.is_down]:
+            return min(up, key=lambda node: node.cost() + random.random())
+        if failed and not failed.is_down and random.random() < 0.5:
+            return failed
+        # The last to have failed is the likeliest to fail again.
+        return random.choice(sorted(others, key=lambda node: node.failed_at)[:-1] or others)
+
+    def _take(self, connections: list[Connection]) -> Connection | None:
+        most_cost = 0.0
+        for connection in connections:
+            node = self.all[connection.address]
+            if not node.is_down and (cost := node.cost()) > 2 + _SPARE_COST:
+                most_cost = most_cost or self._most_cost()
+                if cost > most_cost:
+                    continue
+            with suppress(ValueError):  # Another thread has it.
+                self._idle.remove(connection)
+                if not node.is_down and connection.is_idle():
+                    return connection
+                connection.close()
+        return None
+
+    def _most_cost(self) -> float:
+        costs = [node.cost() for node in self.all.values() if not node.is_down]
+        return 2 * median_low(costs or [1]) + _SPARE_COST
+
+    def _check(self, node: Node) -> None:
+        """A node that has been down for long is asked less often."""
+        try:
+            with (
+                suppress(OSError),
+                closing(Connection(node.address, self.tls, SILENCE_SECONDS)) as connection,
+            ):
+                if connection.post("/health", "", b"", monotonic() + SILENCE_SECONDS)[0] == HTTPStatus.OK:
+                    node.is_down = False
+        finally:
+            now = monotonic()
+            node.check_at = now + min(max(now - node.failed_at, _CHECK_SECONDS), _LONGEST_CHECK_SECONDS)

@@ -1,0 +1,171 @@
+"""Which node a client's process turns to, and when it leaves one."""
+
+import socket
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
+
+import pytest
+
+from hedgerow.client.http import nodes as module
+from hedgerow.client.http.connection import Connection
+from hedgerow.client.http.nodes import Nodes
+from hedgerow.client.http.remote import Remote
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    clock = SimpleNamespace(now=1000.0)
+    monkeypatch.setattr(module, "monotonic", lambda: clock.now)
+    return clock
+
+
+def nodes_at(*ports):
+    nodes = Nodes([("127.0.0.1", port) for port in ports], None)
+    return nodes, *nodes.all.values()
+
+
+def idle(nodes, node):
+    connection = SimpleNamespace(address=node.address, reusable=True, is_idle=lambda: True, close=list)
+    nodes.keep(connection)
+    return connection
+
+
+def start_calls(nodes, count, failed=None):
+    for _ in range(count):
+        nodes.choose(None, False, failed)[1].calls.add(object())
+    return [len(node.calls) for node in nodes.all.values()]
+
+
+def test_the_calls_that_pile_up_in_a_failover_spread_over_the_nodes_that_refused_some(clock):
+    nodes, dead, _, *others = nodes_at(1, 2, 3, 4, 5)
+    nodes.note_failure(dead, ConnectionError())
+    for node in others:
+        nodes.note_answer(node, 503)
+    clock.now += 0.3
+    to_dead, to_lucky, *rest = start_calls(nodes, 400)
+    assert to_dead == 0
+    assert to_lucky <= 2 * min(rest)
+
+
+def test_a_node_with_most_of_the_connections_does_not_get_most_of_the_calls(clock):
+    nodes, crowded, *_ = nodes_at(1, 2, 3, 4)
+    for _ in range(400):
+        idle(nodes, crowded)
+    most, *rest = start_calls(nodes, 400)
+    assert most <= 2 * min(rest) + 8
+
+
+def test_a_lone_caller_stays_with_its_node_unless_that_is_slow_and_comes_back_later(clock):
+    nodes, first, *_ = nodes_at(1, 2, 3)
+    connection = idle(nodes, first)
+    for seconds in [0.05, 0.1] * 20:
+        nodes.note_time(first, int, seconds)
+        assert nodes.choose(connection, False, None) == (connection, first)
+        nodes.keep(connection)
+    for _ in range(4):
+        nodes.note_time(first, int, 2)
+    assert nodes.choose(connection, False, None)[1] is not first
+    clock.now += 10
+    assert nodes.choose(connection, False, None) == (connection, first)
+
+
+def test_a_refused_caller_finds_the_one_node_that_serves(clock):
+    nodes, good, *bad = nodes_at(1, 2, 3, 4, 5)
+    tried, node = [], bad[0]
+    while node is not good:
+        assert node not in tried
+        tried.append(node)
+        nodes.note_answer(node, 503)
+        idle(nodes, node)
+        node = nodes.choose(None, False, node)[1]
+
+
+@pytest.mark.parametrize("ports, chosen", [([1, 2, 3], {1, 2}), ([1], {1})])
+def test_when_all_nodes_have_failed_lately_the_last_is_not_tried_next(clock, ports, chosen):
+    nodes, *each = nodes_at(*ports)
+    for node in each:
+        clock.now += 0.01
+        nodes.note_failure(node, ConnectionError())
+    assert {nodes.choose(None, False, None)[1].address[1] for _ in range(200)} == chosen
+
+
+def test_only_one_node_at_a_time_is_left_in_haste_and_only_if_it_is_silent_to_all(clock):
+    nodes, a, b, c = nodes_at(1, 2, 3)
+    a.hear()
+    assert not a.is_missed()
+    clock.now += 0.5
+    assert a.is_missed()
+    nodes.note_failure(a, TimeoutError())
+    assert a.is_missed()
+    assert not b.is_missed()
+    clock.now += 11
+    assert b.is_missed()
+    nodes.note_failure(c, ConnectionError())
+    assert not b.is_missed()
+
+
+@pytest.mark.parametrize("size", [0, 64 << 20])
+def test_a_call_to_a_missed_node_ends_before_its_deadline_and_its_usual_silence(size):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        watch = SimpleNamespace(hear=list, is_missed=lambda: True)
+        connection = Connection(server.getsockname(), None, 3600, watch)
+        with pytest.raises(TimeoutError, match="fell silent"):
+            connection.post("/", "token", bytes(size), time.monotonic() + 3600)
+        connection.close()
+
+
+def test_a_call_outlasts_a_short_silence_while_its_node_is_not_missed():
+    asked = threading.Semaphore(0)
+
+    def serve():
+        with server.accept()[0] as caller:
+            caller.recv(1000)
+            for _ in range(2):
+                asked.acquire()
+            caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as pool:
+        connection = Connection(
+            server.getsockname(), None, 3600, SimpleNamespace(hear=list, is_missed=asked.release)
+        )
+        pool.submit(serve)
+        assert connection.post("/", "token", b"", time.monotonic() + 3600)[0] == 200
+        connection.close()
+
+
+def test_a_node_that_is_down_gets_no_call_until_it_is_healthy(clock):
+    asked, statuses = Counter(), [503, 200]
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            asked[self.path] += 1
+            self.send_response_only(statuses[0])
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            nodes, down, other = nodes_at(server.server_port, 1)
+            nodes.note_failure(down, TimeoutError())
+            while asked["/health"] < 3:
+                assert nodes.choose(None, False, None)[1] is other
+                clock.now += 1
+                time.sleep(0.001)
+            del statuses[0]
+            while down.is_down:
+                nodes.choose(None, False, None)
+                clock.now += 1
+                time.sleep(0.001)
+        finally:
+            server.shutdown()
+    assert nodes.choose(None, False, other)[1] is down
+
+
+def test_tokens_share_what_their_process_knows():
+    first, second = (Remote("127.0.0.1:1,127.0.0.1:2", token, None) for token in "ab")
+    assert first._nodes is second._nodes
