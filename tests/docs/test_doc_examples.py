@@ -53,8 +53,10 @@ def test_the_readme_lists_every_page():
     assert [page.name for page in PAGES[1:] if f"({page.relative_to(ROOT)})" not in readme] == []
 
 
-def test_the_contributors_page_names_files_that_exist():
-    text = (ROOT / "docs" / "internals" / "contributing.md").read_text()
+def test_the_contributors_pages_name_files_that_exist():
+    text = "".join(
+        (ROOT / page).read_text() for page in ("docs/internals/contributing.md", "tests/README.md")
+    )
     paths = re.findall(r"`([\w/]+/(?:\w+\.py)?)`", text)
     assert len(paths) > 30
     assert [
