@@ -244,7 +244,7 @@ class Rig(contextlib.AsyncExitStack):
         table = KeyMap(saved.rows)
         for batch in saved.chain.between(saved.chain.base, saved.chain.tail):
             table.apply(batch)
-        return None if files.damage else table.rows
+        return None if files.damage else table.rows()
 
     async def check(self, names=None):
         """Every acknowledged write is served, and reaches the disk of each of the members."""

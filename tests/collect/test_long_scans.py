@@ -17,22 +17,18 @@ NAMES = {
 
 
 class WalkedRefs:
-    """The journal's own map, with a count of the calls and of the keys that they walk."""
+    """The journal's own map, with a count of the calls and of the keys that they give."""
 
     def __init__(self, names):
         self._table = KeyMap(dict.fromkeys(names, (b"", 1)))
-        self._irange, self._table._keys.irange = self._table._keys.irange, self._walk
         self.calls = self.walked = 0
-
-    def _walk(self, *bounds, **options):
-        for key in self._irange(*bounds, **options):
-            self.walked += 1
-            yield key
 
     async def scan(self, start, end, limit):
         assert start.encode() < end.encode()
         self.calls += 1
-        return [(name, Entry(*row)) for name, row in self._table.scan(start, end, limit)]
+        found = self._table.scan(start, end, limit)
+        self.walked += len(found)
+        return [(name, Entry(*row)) for name, row in found]
 
 
 @pytest.mark.parametrize("kind", NAMES)

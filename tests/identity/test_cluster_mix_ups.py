@@ -244,7 +244,7 @@ def has_pin(node, name):
     table = KeyMap(saved.rows)
     for batch in saved.chain.between(saved.chain.base, saved.chain.tail):
         table.apply(batch)
-    return records.REF + name in table.rows
+    return records.REF + name in table.rows()
 
 
 def test_a_write_that_no_mark_shows_comes_back_with_the_newer_journal(lab, tmp_path):

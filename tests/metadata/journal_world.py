@@ -165,7 +165,7 @@ class World:
         for receiver, message in letters:
             if isinstance(message, Snapshot):
                 assert message.position == member.applied
-                message = msgspec.structs.replace(message, state=member.table.rows.copy())
+                message = msgspec.structs.replace(message, state=member.table.rows())
             self._send(node, receiver, message)
         if write:
             self._parents.update((batch.end, batch) for batch in write.batches)
@@ -184,7 +184,7 @@ class World:
     def _check_voter(self, node):
         """A voter knows all that it has ever said, as far as that has counted."""
         replica = node.member.replica
-        assert node.member.table.rows == self._history[node.member.applied], "a member's map is wrong"
+        assert node.member.table.rows() == self._history[node.member.applied], "a member's map is wrong"
         for position in node.acked[-30:]:
             assert position not in self._history or position <= replica.chain.tail, "a voter forgot a batch"
         for vote in node.promised[-10:]:

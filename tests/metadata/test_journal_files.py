@@ -27,7 +27,7 @@ def load(folder):
 
 def rows_of(saved):
     saved.chain.commit(saved.chain.tail)
-    return Member("A", "A", 1, saved).table.rows
+    return Member("A", "A", 1, saved).table.rows()
 
 
 def put(files, after, key, term=3):

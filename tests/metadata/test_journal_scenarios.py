@@ -77,7 +77,7 @@ class Story(World):
         self.run(3000)
 
     def values(self):
-        return {node.member.table.rows.get("k", [None])[0] for node in self.nodes.values() if node.member}
+        return {node.member.table.rows().get("k", [None])[0] for node in self.nodes.values() if node.member}
 
     def waiting_for(self):
         assert not self.leaders()

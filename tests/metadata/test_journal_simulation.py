@@ -34,7 +34,7 @@ MUTATIONS = {
     "serves before its opening batch": (leadership, "self._chain.committed.term == self.term", "True"),
     "reads are not confirmed": (member, "reads[0].round <= confirmed", "True"),
     "failed guards are not confirmed": (member, " and flights[0].round <= confirmed", ""),
-    "guards ignore what is in flight": (key_map, "drafted.get(key) or rows.get(key)", "rows.get(key)"),
+    "guards ignore what is in flight": (key_map, "drafted.get(key) or stored(key)", "stored(key)"),
 }
 
 

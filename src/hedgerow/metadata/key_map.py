@@ -1,12 +1,13 @@
 """The map of the refs in memory, and the transactions that a leader has decided on top of it."""
 
+from bisect import bisect, bisect_left
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice
+from itertools import accumulate, chain
+from math import inf
 from typing import TypeAlias
 from weakref import WeakSet
 
 import msgspec
-from sortedcontainers import SortedList
 
 from hedgerow.metadata.chain import Batch
 from hedgerow.storage.refs import REIGN, Guard
@@ -16,20 +17,30 @@ Row: TypeAlias = tuple[bytes, int]
 Rows: TypeAlias = dict[str, Row]
 Changes: TypeAlias = Mapping[str, bytes | None]
 
-PAGE_ROWS = 2000
-"""About a millisecond's work."""
+PAGE_ROWS = 512
+"""The most that a page holds."""
 
 _encode = msgspec.msgpack.encode
 _decode = msgspec.msgpack.Decoder(list[dict[str, bytes | None]]).decode
 
 
 class KeyMap:
-    """The committed map."""
+    """The committed map, in pages that each hold a range of the keys.
+
+    A page is sorted only when it splits or is scanned. Keeping every key in order took twice as long, in cache misses.
+    """
 
     def __init__(self, rows: Rows) -> None:
-        self.rows = rows
-        self._keys = SortedList(rows)
+        keys, step = sorted(rows), PAGE_ROWS // 2
+        self._pages = [
+            {key: rows[key] for key in keys[at : at + step]} for at in range(0, len(keys) or 1, step)
+        ]
+        self._bounds = keys[step::step]
+        """Where each page but the first begins."""
         self._views: WeakSet[View] = WeakSet()
+
+    def __len__(self) -> int:
+        return sum(map(len, self._pages))
 
     def apply(self, batch: Batch) -> None:
         if batch.body:
@@ -37,64 +48,76 @@ class KeyMap:
 
     def apply_all(self, transactions: Iterable[Changes], revision: int) -> None:
         """Apply transactions whose revisions follow `revision`."""
-        rows, keys = self.rows, self._keys
+        pages, bounds = self._pages, self._bounds
         views = list(self._views) if self._views else ()
         for changes in transactions:
             revision += 1
-            for view in views:
-                view.save(changes)
             for key, value in changes.items():
-                if value is None:
-                    if rows.pop(key, None):
-                        keys.remove(key)
-                else:
-                    if key not in rows:
-                        keys.add(key)
-                    rows[key] = value, revision
+                page = pages[at := bisect(bounds, key)]
+                for view in views:
+                    view.save(page)
+                if value is not None:
+                    page[key] = value, revision
+                    if len(page) > PAGE_ROWS:
+                        self._split(at)
+                elif page.pop(key, None) and not page and bounds:
+                    del pages[at], bounds[max(at - 1, 0)]
 
-    def get(self, keys: Iterable[str]) -> list[Row | None]:
-        return list(map(self.rows.get, keys))
+    def get(self, key: str) -> Row | None:
+        return self._pages[bisect(self._bounds, key)].get(key)
 
-    def scan(self, start: str, end: str | None, limit: int) -> list[tuple[str, Row]]:
-        keys = self._keys.irange(start, end, inclusive=(True, False))
-        return [(key, self.rows[key]) for key in islice(keys, max(limit, 0))]
+    def rows(self) -> Rows:
+        """A copy of them all."""
+        return dict(chain.from_iterable(map(dict.items, self._pages)))
 
-    def view(self, start: str = "", end: str | None = None, limit: int | None = None) -> "View":
-        self._views.add(view := View(self, start, end, len(self.rows) if limit is None else limit))
+    def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Row]]:
+        found: list[tuple[str, Row]] = []
+        for page in self._between(start, end):
+            if len(found) >= limit:
+                break
+            keys = sorted(page)
+            wanted = keys[bisect_left(keys, start) : bisect_left(keys, end)][: limit - len(found)]
+            found += [(key, page[key]) for key in wanted]
+        return found
+
+    def view(self, start: str = "", end: str | None = None, limit: float = inf) -> "View":
+        """Of a range, as far as the page in which it has `limit` rows."""
+        pages = self._between(start, end)
+        for edge in {0, len(pages) - 1} if pages else ():
+            pages[edge] = {
+                k: row for k, row in pages[edge].items() if start <= k and (end is None or k < end)
+            }
+        last = bisect_left(list(accumulate(map(len, pages))), limit)
+        self._views.add(view := View(pages[: last + 1]))
         return view
+
+    def _between(self, start: str, end: str | None) -> list[Rows]:
+        stop = None if end is None else bisect(self._bounds, end) + 1
+        return self._pages[bisect(self._bounds, start) : stop]
+
+    def _split(self, at: int) -> None:
+        page = self._pages[at]
+        upper = sorted(page)[len(page) // 2 :]
+        self._pages.insert(at + 1, {key: page.pop(key) for key in upper})
+        self._bounds.insert(at, upper[0])
 
 
 class View:
-    """A range of the map as it is now, to be read once, a page at a time, while the map goes on changing.
+    """Pages of the map as they are now, to be read once, in no order, while the map goes on changing."""
 
-    Making it costs nothing. A row that is about to change before it has been read is put aside, and comes last.
-    """
+    def __init__(self, pages: list[Rows]) -> None:
+        self._unread = {id(page): page for page in pages}
 
-    def __init__(self, table: KeyMap, start: str, end: str | None, limit: int) -> None:
-        self._table = table
-        self._unread: str | None = start
-        self._end = end
-        self._limit = limit
-        self._aside: dict[str, Row | None] = {}
+    def save(self, page: Rows) -> None:
+        """Keep a copy of a page that is about to change, unless it has been read."""
+        if self._unread.pop(id(page), None) is not None:
+            copy = page.copy()
+            self._unread[id(copy)] = copy
 
-    def save(self, changes: Changes) -> None:
-        if (unread := self._unread) is not None:
-            for key in changes:
-                if unread <= key and (self._end is None or key < self._end):
-                    self._aside.setdefault(key, self._table.rows.get(key))
-
-    def __iter__(self) -> Iterator[list[tuple[str, Row]]]:
-        """At least the first `limit` rows."""
-        aside = self._aside
-        while self._unread is not None:
-            found = self._table.scan(self._unread, self._end, PAGE_ROWS)
-            page = [item for item in found if item[0] not in aside] if aside else found
-            self._limit -= len(page)
-            self._unread = found[-1][0] + "\0" if len(found) == PAGE_ROWS and self._limit > 0 else None
-            yield page
-        items = iter(aside.items())
-        while rest := list(islice(items, PAGE_ROWS)):
-            yield [(key, row) for key, row in rest if row]
+    def __iter__(self) -> Iterator[Rows]:
+        """Each must be used before the map next changes."""
+        while self._unread:
+            yield self._unread.popitem()[1]
 
 
 class Uncommitted:
@@ -109,9 +132,9 @@ class Uncommitted:
 
     def decide(self, guards: Mapping[str, Guard], changes: Changes) -> int | None:
         """The transaction's revision, or None if a guard fails."""
-        drafted, rows = self._rows, self._table.rows
+        drafted, stored = self._rows, self._table.get
         for key, guard in guards.items():
-            row = drafted.get(key) or rows.get(key)
+            row = drafted.get(key) or stored(key)
             if row is None or row[0] is None:
                 if guard != (self.reign if key == REIGN else 0):
                     return None
@@ -124,7 +147,7 @@ class Uncommitted:
         return revision
 
     def value(self, key: str) -> bytes | None:
-        row = self._rows.get(key) or self._table.rows.get(key)
+        row = self._rows.get(key) or self._table.get(key)
         return row[0] if row else None
 
     def seal(self) -> tuple[list[Changes], bytes]:

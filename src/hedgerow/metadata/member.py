@@ -95,7 +95,7 @@ class Member:
     def peek(self, keys: Sequence[str]) -> list[Row | None]:
         """Read at once, which is stale if another leads by now. `REIGN` gives the guard that would then fail."""
         assert self._uncommitted
-        rows = self.table.get(keys)
+        rows = list(map(self.table.get, keys))
         if REIGN in keys:
             rows[keys.index(REIGN)] = b"", self._uncommitted.reign
         return rows
@@ -105,7 +105,7 @@ class Member:
         self.replica.receive(sender, message)
         if self.replica.chain is not chain:
             assert isinstance(message, Snapshot)
-            self.table, self.applied = KeyMap(dict(message.state)), message.position
+            self.table, self.applied = KeyMap(message.state), message.position
             self._learn_store()
         self._check_reign()
 
@@ -149,7 +149,7 @@ class Member:
             self._learn_store()
 
     def _learn_store(self) -> None:
-        self.replica.learn_store(store_id(self.table.rows))
+        self.replica.learn_store(store_id(self.table))
 
     def _launch(self, uncommitted: Uncommitted) -> None:
         replica, round_ = self.replica, 0
@@ -211,7 +211,7 @@ class Member:
             reads.waiting.clear()
 
 
-def store_id(rows: Rows) -> str:
+def store_id(rows: Rows | KeyMap) -> str:
     """The id in the `Store` record, or nothing while there is none. Importing `format` would bring in Arrow."""
     row = rows.get("store")
     return str(msgpack.decode(row[0])[1]) if row else ""

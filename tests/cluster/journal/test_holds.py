@@ -29,7 +29,7 @@ async def test_a_long_scan_is_of_one_instant_while_commits_go_on(rig):
     """One key hops between the two ends of the range."""
     await rig.serve()
     await rig.write()
-    keys = [f"s/{number:06}" for number in range(20 * PAGE_ROWS)]
+    keys = [f"s/{number:06}" for number in range(80 * PAGE_ROWS)]
     await rig.refs.commit({}, dict.fromkeys([*keys, "s/"], b""))
 
     async def hop(refs, there="s/~", here="s/"):

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from operator import itemgetter
 from time import monotonic
 
 from msgspec import msgpack
@@ -60,7 +61,7 @@ class JournalRefs:
 
     async def scan(self, start: str, end: str, limit: int) -> list[tuple[str, Entry]]:
         pages = await self.call(SCAN, (start, end, limit))
-        return pages[0] if len(pages) == 1 else sorted(chain.from_iterable(pages))[:limit]
+        return sorted(chain.from_iterable(map(dict.items, pages)), key=itemgetter(0))[:limit]
 
     async def commit(self, guards: Mapping[str, Guard], changes: Mapping[str, bytes | None]) -> int | None:
         """It is sent once only: a second try would report a failed guard if the first had been applied."""

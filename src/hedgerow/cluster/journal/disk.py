@@ -59,7 +59,7 @@ class Disk:
         if self._needs_repair:
             self._needs_repair = False
             standing, position, batches = self._state()
-            rows = self._member.table.rows.copy()
+            rows = self._member.table.rows()
             self._jobs.put(partial(self._files.replace_all, standing, position, rows, batches))
             write = Write(None, write.standing, [], write.committed, write.letters)
         self._jobs.put(write)
@@ -105,12 +105,12 @@ class Disk:
 
         async def encode(view: View) -> None:
             for page in view:
-                encoded.put(msgpack.encode(dict(page)))
+                encoded.put(msgpack.encode(page))
                 await asyncio.sleep(0)
             encoded.put(b"")
 
         spawn(encode(table.view()))
-        return Image(store_id(table.rows), len(table.rows), iter(encoded.get, b""))
+        return Image(store_id(table), len(table), iter(encoded.get, b""))
 
     # In threads
 

@@ -51,8 +51,8 @@ class LeaderMethod(Method[Request, Answer]):
 
 
 GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")
-SCAN = LeaderMethod[tuple[str, str, int], list[list[tuple[str, Entry]]]]("scan")
-"""The pages are of one instant. If there are several they are in no order, and may go beyond the limit."""
+SCAN = LeaderMethod[tuple[str, str, int], list[dict[str, Entry]]]("scan")
+"""The pages are of one instant. They are in no order, and may go beyond the limit."""
 COMMIT = LeaderMethod[tuple[Mapping[str, Guard], Mapping[str, bytes | None]], int | None]("commit")
 LEADS = LeaderMethod[None, bool]("leads")
 

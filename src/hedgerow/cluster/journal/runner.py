@@ -98,7 +98,7 @@ class Runner:
             leader=replica.leader if self._state() != "waiting" else None,
             term=replica.standing.promise,
             revision=member.applied.revision,
-            keys=len(member.table.rows),
+            keys=len(member.table),
             disk_bytes=self._files.checkpoint_bytes + self._files.batch_bytes,
             store=replica.standing.store,
             waiting_for=self._waiting_for(),

@@ -64,19 +64,19 @@ class Service:
         if REIGN in keys and self._member.is_serving:
             reply(_encode(self._member.peek(list(map(self._expand, keys)))))
         else:
-            self._read(lambda table: table.get(keys), reply)
+            self._read(lambda table: list(map(table.get, keys)), reply)
 
     def _expand(self, key: str) -> str:
         """The key that a `HEAD_PACK` stands for now. Any other stands for itself."""
         if not key.startswith(records.HEAD_PACK):
             return key
-        ref, _ = self._member.table.rows.get(records.REF + key.removeprefix(records.HEAD_PACK), (b"", 0))
+        ref, _ = self._member.table.get(records.REF + key.removeprefix(records.HEAD_PACK)) or (b"", 0)
         return records.PACK + _REF.decode(ref).head[:NAME_LENGTH] if ref else key
 
     def _scan(self, body: bytes, reply: Reply) -> None:
         start, end, limit = SCAN.request_in(body)
         if limit <= PAGE_ROWS or not self._member.is_serving:
-            return self._read(lambda table: [table.scan(start, end, limit)], reply)
+            return self._read(lambda table: [dict(table.scan(start, end, limit))], reply)
         self._member.read(
             lambda table: table.view(start, end, limit), lambda it: spawn(_answer_in_pages(reply, it))
         )

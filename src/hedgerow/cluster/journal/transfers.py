@@ -18,7 +18,7 @@ from hedgerow.metadata.messages import Message, Snapshot
 from hedgerow.util.tasks import abandon, spawn
 
 _NAME_BYTES = 8
-_PAGES_AT_ONCE = 4
+_PAGES_AT_ONCE = 16
 _REST_SECONDS = 0.5
 """After a transfer, the member's earlier requests for one are still arriving."""
 
@@ -44,7 +44,7 @@ class Transfers:
 
     def send(self, node: Node, snapshot: Snapshot, table: KeyMap) -> None:
         self.receivers.add(node)
-        spawn(self._send(node, snapshot, table.view(), len(table.rows)))
+        spawn(self._send(node, snapshot, table.view(), len(table)))
 
     async def _send(self, node: Node, snapshot: Snapshot, view: View, count: int) -> None:
         name = os.urandom(_NAME_BYTES)
