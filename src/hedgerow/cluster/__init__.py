@@ -1,7 +1,7 @@
 """A cluster: the engine on many machines, with a copy of everything in each zone.
 
-What was acknowledged is on the disks of a majority of zones. A node runs a process for each role. Start at `worker`,
-which puts each together; `local` runs a whole cluster on one machine.
+What was acknowledged is on the disks of a majority of zones. A node runs a process for each role. Start at
+`worker.roles`, which puts each together; `local` runs a whole cluster on one machine.
 
     front       the role that clients call; it runs the engine
     journal     the role that keeps the refs; its leader also numbers segments and lands merges

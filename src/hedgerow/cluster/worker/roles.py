@@ -1,11 +1,10 @@
-"""One process of a node: `python -m hedgerow.cluster.worker CLUSTER_FILE NAME ROLE`."""
+"""Puts each role together from its parts."""
 
 import asyncio
 import gc
 import logging
 import os
 import resource
-import sys
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -177,7 +176,7 @@ _ROLES = {
 }
 
 
-async def main(cluster_file: str, name: str, role: str) -> None:
+async def _main(cluster_file: str, name: str, role: str) -> None:
     cluster = config.load(cluster_file)
     me = cluster.node(name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -199,6 +198,6 @@ async def _end_with_history(watcher: IdentityWatch) -> None:
     os._exit(1)
 
 
-if __name__ == "__main__":
-    log_as_json(*sys.argv[2:])
-    uvloop.run(main(*sys.argv[1:]))
+def run(cluster_file: str, name: str, role: str) -> None:
+    log_as_json(name, role)
+    uvloop.run(_main(cluster_file, name, role))

@@ -1,0 +1,19 @@
+"""Sets up the interpreter, which must come before the imports that fill it. See `journal/work-in-a-front.md`."""
+
+import sys
+from importlib.abc import MetaPathFinder
+
+
+class _NoPandas(MetaPathFinder):
+    """Arrow imports pandas wherever it is installed. No role uses it, and it would be a third of an idle process."""
+
+    def find_spec(self, name: str, *_: object) -> None:
+        if name == "pandas":
+            raise ModuleNotFoundError("a node does without pandas", name=name)
+
+
+if __name__ == "__main__":
+    sys.meta_path.insert(0, _NoPandas())
+    from hedgerow.cluster.worker.roles import run
+
+    run(*sys.argv[1:])
