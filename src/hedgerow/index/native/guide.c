@@ -57,7 +57,7 @@ static inline u32 lanes_with(const u16 *cells, u64 key, u64 tag) {
 
 static void add_claims(Guide *guide, int lane, int kind, const Claim *claims, size_t count) {
     for (size_t i = 0; i < count; i++) {
-        __builtin_prefetch(cells_of(guide, claims[Py_MIN(i + 2 * LOOKAHEAD, count - 1)].key), 1);
+        PREFETCH(i, count, cells_of(guide, claims[i].key));
         u64 key = claims[i].key, detail = claims[i].detail;
         u64 hash = hash_of(key, kind == IDS ? ID_TAG : is_one_bit(detail) ? __builtin_ctzll(detail) : WHOLE_TAG);
         u16 *cells = cells_of(guide, key);
@@ -87,8 +87,8 @@ void guide_route(const Guide *guide, const Queries *queries, u32 *places, size_t
     size_t count = queries->end - queries->first;
     memset(counts, 0, LANES * sizeof *counts);
     for (size_t i = 0; i < count; i++) {
+        PREFETCH(i, count, cells_of(guide, queries->first[i].key));
         const Query *query = queries->first + i;
-        __builtin_prefetch(cells_of(guide, key_ahead(queries, query, LOOKAHEAD)));
         const u16 *cells = cells_of(guide, query->key);
         u32 lanes = lanes_with(cells, query->key, queries->kind == IDS ? ID_TAG : WHOLE_TAG);
         u64 bits = queries->kind == IDS ? 0 : query->detail;

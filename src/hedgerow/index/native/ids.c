@@ -117,18 +117,16 @@ static int search_tags(const Run *run, const Queries *queries, Probe *probe) {
     Pass *pass = reserve(&probe->passes, count * sizeof(Pass));
     Spill *spills = reserve(&probe->spills, count * sizeof(Spill)), *spill = spills;
     if (!pass || !spills) return FAILED;
-    for (size_t i = 0; i < Py_MIN(count, LOOKAHEAD); i++)
-        __builtin_prefetch(run->mapping + tags_offset(run, queries->first[i].key));
-    for (const Query *query = queries->first; query < queries->end; query++) {
-        __builtin_prefetch(run->mapping + tags_offset(run, key_ahead(queries, query, LOOKAHEAD)));
+    for (size_t i = 0; i < count; i++) {
+        PREFETCH(i, count, run->mapping + tags_offset(run, queries->first[i].key));
+        const Query *query = queries->first + i;
         if (!visit(run, query, tags_offset(run, query->key), &pass, &spill)) return DAMAGED;
     }
     while (end_at(&probe->passes, pass), count = spill - spills) {
         if (!(pass = reserve(&probe->passes, count * sizeof(Pass)))) return FAILED;
         spill = spills;
-        for (size_t i = 0; i < Py_MIN(count, LOOKAHEAD); i++) __builtin_prefetch(run->mapping + spills[i].offset);
         for (size_t i = 0; i < count; i++) {
-            __builtin_prefetch(run->mapping + spills[Py_MIN(i + LOOKAHEAD, count - 1)].offset);
+            PREFETCH(i, count, run->mapping + spills[i].offset);
             Spill next = spills[i];
             if (next.offset >= run->ids.end || !visit(run, next.query, next.offset, &pass, &spill)) return DAMAGED;
         }
@@ -140,15 +138,16 @@ static inline u64 first_line(const IdShape *shape, const Pass *pass) {
     return shape->entries_at + entry_line(shape, (u64)pass->start + __builtin_ctz(pass->matches));
 }
 
-static int search_entries(const Source *source, const Pass *passes, size_t count, const Pass *end, Probe *probe) {
+static int search_entries(const Source *source, const Pass *passes, size_t count, Probe *probe) {
     const Run *run = source->run;
     const IdShape shape = run->ids;
     Claim *out = reserve(probe->found, count * LINE_TAGS * sizeof(Claim));
     if (!out) return FAILED;
     for (size_t i = 0; probe->is_cold && i < count; i++) read_ahead(run, first_line(&shape, passes + i), LINE_BYTES);
     u64 began = nanoseconds();
-    for (const Pass *pass = passes; pass < passes + count; pass++) {
-        __builtin_prefetch(run->mapping + first_line(&shape, pass + Py_MIN(LOOKAHEAD, end - pass - 1)));
+    for (size_t i = 0; i < count; i++) {
+        PREFETCH(i, count, run->mapping + first_line(&shape, passes + i));
+        const Pass *pass = passes + i;
         const Query *query = pass->query;
         for (u32 left = pass->matches; left; left &= left - 1) {
             u64 index = (u64)pass->start + __builtin_ctz(left), offset = shape.entries_at + entry_line(&shape, index);
@@ -168,10 +167,8 @@ int ids_probe(const Source *source, const Queries *queries, Probe *probe) {
     probe->passes.used = 0;
     int outcome = search_tags(source->run, queries, probe);
     const Pass *pass = (Pass *)probe->passes.bytes, *end = pass + probe->passes.used / sizeof(Pass);
-    for (const Pass *soon = pass; soon < end && soon < pass + LOOKAHEAD; soon++)
-        __builtin_prefetch(source->run->mapping + first_line(&source->run->ids, soon));
     for (size_t count; outcome == DONE && pass < end; pass += count)
-        outcome = search_entries(source, pass, count = Py_MIN(batch_size(probe), (size_t)(end - pass)), end, probe);
+        outcome = search_entries(source, pass, count = Py_MIN(batch_size(probe), (size_t)(end - pass)), probe);
     return outcome;
 }
 

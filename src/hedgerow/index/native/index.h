@@ -16,7 +16,17 @@ typedef uint64_t u64;
 #define SLOTS (1 << SLOT_BITS)
 #define DETAIL_BITS 22 /* Of an id's detail, only these count. */
 #define ODD 0x9e3779b97f4a7c15
-#define LOOKAHEAD 24 /* The time goes on cache misses, so each loop asks for its memory this many steps early. */
+
+/* The time goes on misses of the cache and the TLB. A prefetch that misses the TLB holds up the instructions after it,
+ * so such misses overlap only in a loop that does nothing else. Put this first in a loop of `i` from 0 to `count`.
+ * It asks for `address`, a function of `i`, for a burst of steps at once. */
+#define BURST 128
+#define PREFETCH(i, count, address) do { \
+    if (i % BURST) break; \
+    const void *burst[BURST]; \
+    size_t start = i, length = Py_MIN(BURST, (count) - start); \
+    for (size_t i = start; i < start + length; i++) burst[i - start] = address; \
+    for (size_t step = 0; step < length; step++) __builtin_prefetch(burst[step]); } while (0)
 
 enum { VALUES, IDS, KINDS };
 
@@ -72,11 +82,6 @@ static inline void *extend(Buffer *buffer, size_t more) {
 }
 
 static inline void end_at(Buffer *buffer, const void *end) { buffer->used = (const u8 *)end - buffer->bytes; }
-
-/* The key of a later query, whose memory can be asked for now. */
-static inline u64 key_ahead(const Queries *queries, const Query *query, ptrdiff_t steps) {
-    return query[Py_MIN(steps, queries->end - query - 1)].key;
-}
 
 static inline int agree(int kind, u64 detail, u64 other) {
     return kind == IDS ? !low_bits(detail ^ other, DETAIL_BITS) : (detail & other) != 0;

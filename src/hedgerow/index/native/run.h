@@ -75,7 +75,7 @@ void run_lay_out(Run *run);
 u64 header_check(const Run *run);
 void read_ahead(const Run *run, u64 offset, u64 bytes);
 u64 nanoseconds(void);
-static inline size_t batch_size(const Probe *probe) { return probe->is_cold ? BATCH : BATCH / 4; }
+static inline size_t batch_size(const Probe *probe) { return probe->is_cold ? BATCH : BURST; }
 static inline int was_slow(u64 began, size_t reads) { return nanoseconds() - began > 30000 + 500 * reads; }
 
 /* ---- Writing ---- */

@@ -95,7 +95,7 @@ Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size
     int is_new = 1;
     u32 positions = 0, slots = table->contents.slots, part_shift = 64 - table->part_bits, *next = table->next[kind];
     for (size_t i = 0; i < count; i++) {
-        __builtin_prefetch(head_of(table, kind, turned(claims[Py_MIN(i + LOOKAHEAD, count - 1)].key)), 1);
+        PREFETCH(i, count, head_of(table, kind, turned(claims[i].key)));
         u64 key = turned(claims[i].key), *head = head_of(table, kind, key);
         if (!(slots >> slot_of(key) & 1)) continue;
         u64 filter = filter_of(key);
@@ -144,27 +144,29 @@ int table_gather(const Source *source, int kind, u64 low, u64 high, Buffer *clai
 int table_probe(const Source *source, const Queries *queries, Buffer *found) {
     const Table *table = source->table;
     struct { const Query *query; u32 link; } walks[BATCH];
-    for (const Query *query = queries->first; query < queries->end;) {
+    for (size_t next = 0, total = queries->end - queries->first; next < total;) {
         size_t count = 0;
-        for (; query < queries->end && count < BATCH; query++) {
-            __builtin_prefetch(head_of(table, queries->kind, key_ahead(queries, query, LOOKAHEAD)));
+        for (; next < total && count < BATCH; next++) {
+            PREFETCH(next, total, head_of(table, queries->kind, queries->first[next].key));
+            const Query *query = queries->first + next;
             const u64 *at = head_of(table, queries->kind, query->key);
             u64 head = __atomic_load_n(at, __ATOMIC_ACQUIRE);
             if (queries->kind == VALUES && !(__atomic_load_n(at + 1, __ATOMIC_RELAXED) & query->detail)) continue;
             if (filter_of(query->key) & ~head) continue;
             walks[count].query = query;
-            __builtin_prefetch(table->cells + (walks[count++].link = head & LINK_MASK));
+            walks[count++].link = head & LINK_MASK;
         }
         for (size_t left; count; count = left) {
             Claim *out = reserve(found, count * sizeof(Claim));
             if (!out) return FAILED;
             for (size_t i = left = 0; i < count; i++) {
+                PREFETCH(i, count, table->cells + walks[i].link);
                 const Cell *cell = table->cells + walks[i].link;
                 Claim claim = claim_of(source, cell);
                 if (claim.address >> POSITION_BITS <= source->last)
                     out = keep_match(out, claim, walks[i].query, queries->kind, source->floor);
                 walks[left].query = walks[i].query;
-                __builtin_prefetch(table->cells + (walks[left].link = cell->older));
+                walks[left].link = cell->older;
                 left += walks[left].link != 0;
             }
             end_at(found, out);

@@ -122,14 +122,16 @@ static inline Claim *unpack(const Run *run, u64 bucket, u32 check, const u8 *at,
 static int search_buckets(const Source *source, Pass *passes, size_t count, Probe *probe) {
     const Run *run = source->run;
     const u8 *packed = run->mapping + run->values.packed_at;
-    for (Pass *pass = passes; pass < passes + count; pass++) __builtin_prefetch(run->mapping + bucket_offset(run, pass->query->key));
-    for (Pass *pass = passes; pass < passes + count; pass++) {
+    for (size_t i = 0; i < count; i++) {
+        PREFETCH(i, count, run->mapping + bucket_offset(run, passes[i].query->key));
+        Pass *pass = passes + i;
         const Bucket *bucket = (Bucket *)(run->mapping + bucket_offset(run, pass->query->key));
         pass->start = bucket->start; pass->end = bucket[1].start; pass->check = bucket->check;
         if (pass->start > pass->end || pass->end > run->header.packed_bytes) return DAMAGED;
         if (probe->is_cold) read_ahead(run, run->values.packed_at + pass->start, pass->end - pass->start + PADDING_BYTES);
-        for (u64 ahead = 0; ahead < 192; ahead += 64) __builtin_prefetch(packed + Py_MIN(pass->start + ahead, pass->end));
     }
+    for (Pass *pass = passes; pass < passes + count; pass++)
+        for (u64 ahead = 0; ahead < 192; ahead += 64) __builtin_prefetch(packed + Py_MIN(pass->start + ahead, pass->end));
     u64 began = nanoseconds();
     for (Pass *pass = passes; pass < passes + count; pass++) {
         Claim *out = reserve(probe->found, unpacked_bytes(pass->end - pass->start));
@@ -148,10 +150,9 @@ int values_probe(const Source *source, const Queries *queries, Probe *probe) {
     const Run *run = source->run;
     Pass passes[BATCH];
     size_t passed = 0;
-    for (const Query *query = queries->first; query < queries->end && query < queries->first + LOOKAHEAD; query++)
-        __builtin_prefetch(run->mapping + line_offset(run, query->key));
-    for (const Query *query = queries->first; query < queries->end; query++) {
-        __builtin_prefetch(run->mapping + line_offset(run, key_ahead(queries, query, LOOKAHEAD)));
+    for (size_t i = 0, count = queries->end - queries->first; i < count; i++) {
+        PREFETCH(i, count, run->mapping + line_offset(run, queries->first[i].key));
+        const Query *query = queries->first + i;
         u64 offset = line_offset(run, query->key);
         Line line = *(const Line *)(run->mapping + offset);
         if (!is_sound(run->header.seed, offset, &line)) return DAMAGED;
