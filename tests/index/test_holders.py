@@ -9,9 +9,11 @@ from types import SimpleNamespace
 import numpy as np
 import pyarrow as pa
 import pytest
+from msgspec import msgpack
 from world import SimulatedLoop
 
-from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.indexing import ClusterIndex, ShardServer, batches
+from hedgerow.cluster.indexing.protocol import Questions
 from hedgerow.errors import Unavailable
 from hedgerow.format import segment as segments
 from hedgerow.format.claims import POSITION_BITS, claim_addresses, claim_ids, pack_claims, squeeze, unsqueeze
@@ -66,6 +68,8 @@ class Network:
 
     async def call(self, node, role, method, body):
         self.sent[method] += 1
+        if method == "ask":
+            self.sent["rivals"] += len(msgpack.decode(body, type=Questions).rivals)
         return await (await self.travel(node)).handlers()[method](body)
 
     def start(self, *args):
@@ -175,6 +179,44 @@ def test_a_write_asks_one_copy_and_nothing_is_fetched(simulate, zones):
     simulate(story, zones=zones)
 
 
+def keep_a_beat(monkeypatch):
+    """As if the cluster were busy."""
+    monkeypatch.setattr(batches, "_BEAT_SECONDS", 1)
+
+
+def test_in_a_busy_cluster_writes_share_their_messages(simulate, monkeypatch):
+    async def story(network):
+        front = network.front()
+        await network.work([front] * 2)
+        assert network.sent["announce"] == 2 * network.sent["rivals"]  # It is quiet, so nothing waited.
+        keep_a_beat(monkeypatch)
+        await network.work([front], 10)
+        network.sent.clear()
+        await network.work([front] * 8)
+        assert network.sent["rivals"] > 4 * max(network.sent["ask"], network.sent["announce"] / 2)
+        assert network.fetches == 0
+        assert network.slowest < 0.15
+
+    simulate(story)
+
+
+def test_a_batch_outlives_an_asker_and_fails_for_all(simulate, monkeypatch):
+    async def story(network):
+        keep_a_beat(monkeypatch)
+        await network.work([front := network.front()])
+        number, claims = await network.write(front, list(range(100)))
+        leaver, stayer = (asyncio.create_task(front.probe(claims, number)) for _ in range(2))
+        await asyncio.sleep(0)
+        leaver.cancel()
+        assert number in (await stayer).segments()
+        for name in list(network.servers):
+            network.kill(name)
+        probes = (front.probe(claims, number) for _ in range(3))
+        assert {type(each) for each in await asyncio.gather(*probes, return_exceptions=True)} == {Unavailable}
+
+    simulate(story)
+
+
 def test_lost_announcements_are_sent_again_and_not_fetched(simulate):
     async def story(network):
         network.loss = 0.3
@@ -207,8 +249,11 @@ def test_another_copy_takes_over_and_gives_way_again(simulate, delay):
     simulate(story)
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_random_faults_hide_no_rival(simulate, seed):
+@pytest.mark.parametrize("seed", range(9))
+def test_random_faults_hide_no_rival(simulate, monkeypatch, seed):
+    if seed >= 6:
+        keep_a_beat(monkeypatch)
+
     async def story(network):
         network.loss = 0.1
         working = asyncio.create_task(network.work([network.front(), network.front()], 25, deaths=0.05))

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, 
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic
-from typing import TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 import numpy as np
 
@@ -31,6 +31,7 @@ from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import Cache, spawn
 
 T = TypeVar("T")
+_Answers: TypeAlias = tuple[list[list[int] | None], list[Matches | None]]
 
 _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
@@ -40,6 +41,14 @@ _REST = 1
 """A node rests this many times as long as a merge took, since objects and the journal need the same disk."""
 
 logger = logging.getLogger(__name__)
+
+
+class Written(NamedTuple):
+    """A segment that looks for its rivals, up to a number."""
+
+    object: str
+    claims: Claims
+    upto: int
 
 
 class Shard(Index):
@@ -92,19 +101,26 @@ class Shard(Index):
         return self._cover.position
 
     async def matches(self, claims: Claims, upto: int) -> Matches | None:
-        """The claims must be in the shard's slots."""
-
-        async def look(sources: Sources, families: Families) -> Matches | None:
-            data = await self._workshop.search(sources, Search(*claims, crowd=crowds.CROWD))
-            return None if data is None else families.added_to(Matches.unpack(data))
-
-        return await self._ask(upto, look)
+        return (await self.answer(upto, [], [claims]))[1][0]
 
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
-        async def look(sources: Sources, families: Families) -> list[int] | None:
-            search = Search(*claims, sources.without_rivals_of(segment.object, upto), True, crowds.CROWD)
-            data = await self._workshop.search(sources, search)
-            return None if data is None else families.with_twins(set(memoryview(data).cast("q")))
+        return (await self.answer(upto, [Written(segment.object, claims, upto)], []))[0][0]
+
+    async def answer(self, upto: int, written: Sequence[Written], probes: Sequence[Claims]) -> _Answers:
+        """`met` and `matches`, for several at once. The claims must be in the shard's slots."""
+
+        async def look(sources: Sources, families: Families) -> _Answers:
+            searches = [
+                Search(*claims, sources.without_rivals_of(name, last), True, crowds.CROWD)
+                for name, claims, last in written
+            ]
+            searches += [Search(*claims, crowd=crowds.CROWD) for claims in probes]
+            found = await self._workshop.search(sources, searches)
+            met, matched = found[: len(written)], found[len(written) :]
+            return (
+                [None if it is None else families.with_twins(set(memoryview(it).cast("q"))) for it in met],
+                [None if it is None else families.added_to(Matches.unpack(it)) for it in matched],
+            )
 
         return await self._ask(upto, look)
 

@@ -25,8 +25,9 @@ _SEARCH_THREADS = 4
 
 class _Waiting(NamedTuple):
     sources: Sources
-    search: Search
-    answer: asyncio.Future[bytes | None]
+    searches: list[Search]
+    claims: int
+    answer: asyncio.Future[list[bytes | None]]
 
 
 class Workshop:
@@ -45,14 +46,14 @@ class Workshop:
         async with self._lane:
             return await asyncio.to_thread(work, *args)
 
-    async def search(self, sources: Sources, search: Search) -> bytes | None:
+    async def search(self, sources: Sources, searches: list[Search]) -> list[bytes | None]:
         """Those of one turn of the loop go to the threads together."""
-        if self._is_cheap(len(search.keys)):
-            return self._inline(sources.search, [search])[0]
+        if self._is_cheap(claims := sum([len(each.keys) for each in searches])):
+            return self._inline(sources.search, searches)
         loop = asyncio.get_running_loop()
         if not self._waiting:
             loop.call_soon(self._hand_out)
-        self._waiting.append(waiting := _Waiting(sources, search, loop.create_future()))
+        self._waiting.append(waiting := _Waiting(sources, searches, claims, loop.create_future()))
         return await waiting.answer
 
     def _is_cheap(self, claims: int) -> bool:
@@ -75,20 +76,17 @@ class Workshop:
             sources, batch, room = self._waiting[0].sources, [], _INLINE_CLAIMS
             while self._waiting and self._waiting[0].sources is sources and room > 0:
                 batch.append(self._waiting.popleft())
-                room -= len(batch[-1].search.keys)
+                room -= batch[-1].claims
             self._threads += 1
-            searches = [each.search for each in batch]
+            searches = [search for each in batch for search in each.searches]
             done = asyncio.get_running_loop().run_in_executor(None, sources.search, searches)
             done.add_done_callback(partial(self._answer, batch))
 
     def _answer(self, batch: list[_Waiting], done: asyncio.Future[list[bytes | None]]) -> None:
         self._threads -= 1
-        failure = done.exception()
-        for at, (*_, answer) in enumerate(batch):
-            if answer.done():
-                continue
-            if failure:
-                answer.set_exception(failure)
-            else:
-                answer.set_result(done.result()[at])
+        failure, stop = done.exception(), 0
+        for _, searches, _, answer in batch:
+            start, stop = stop, stop + len(searches)
+            if not answer.done():
+                answer.set_exception(failure) if failure else answer.set_result(done.result()[start:stop])
         self._hand_out()

@@ -4,20 +4,25 @@ import asyncio
 import copy
 from collections.abc import Iterator, Mapping
 from functools import partial
+from typing import TypeAlias
 
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.indexing import protocol
-from hedgerow.cluster.indexing.holders import Ask, Holders
-from hedgerow.cluster.indexing.protocol import Announcement, Found, Part, Probe, Rivals, words_producer
+from hedgerow.cluster.indexing.batches import Batches
+from hedgerow.cluster.indexing.holders import Holders
+from hedgerow.cluster.indexing.protocol import Crowd, Found, Part, Probe, Rivals
 from hedgerow.cluster.settings.config import Cluster, Node
-from hedgerow.format.claims import I64, SLOTS, Claims, Matches, pack_claims, squeeze
+from hedgerow.format.claims import I64, SLOTS, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
-from hedgerow.index.slots import Slots, members
+from hedgerow.index.slots import members
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, spawn
+
+_Share: TypeAlias = tuple[Part, Probe, I64 | None]
+"""A part's share of some claims, and where those lie among them all."""
 
 _CROWD_HEDGE_SECONDS = 1.5
 
@@ -28,6 +33,7 @@ class ClusterIndex(Index):
         self._peers = peers
         self._holders = Holders(peers)
         self._parts = protocol.parts(cluster, me.zone)
+        self._batches = Batches(peers, self._holders, self._parts, incarnation)
         self._owners = np.zeros(SLOTS, np.uint8)
         """For each slot, the position of its part."""
         for position, part in enumerate(self._parts):
@@ -42,6 +48,7 @@ class ClusterIndex(Index):
                 Part(slots, tuple(node for node in holders if node.zone == zone))
                 for slots, holders in self._parts
             ]
+            index._batches = Batches(self._peers, self._holders, index._parts, self._incarnation)
             return index
 
         return {f"the index in {node.zone}": alone(node.zone) for node in self._parts[0].holders}
@@ -52,33 +59,17 @@ class ClusterIndex(Index):
 
     def announce(self, segment: Segment, data: Bytes) -> None:
         """Send the claims while the segment is being stored, so that no later write waits for them."""
-        for part in self._parts_of(segment):
-            squeezed = squeeze(words_producer(segment), data, part.slots)
-            protocol.ANNOUNCE.tell(
-                self._peers, part.holders, Announcement(segment.object, part.slots, squeezed)
-            )
+        self._batches.announce(segment, data)
 
     async def met(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int] | None:
-        def in_full(slots: Slots) -> Rivals:
-            squeezed = squeeze(words_producer(segment), pack_claims(claims)[0], slots)
-            return Rivals(self._incarnation, slots, upto, number, segment, squeezed)
-
-        asks = [
-            Ask(
-                part,
-                Rivals(self._incarnation, part.slots, upto, number, segment),
-                partial(in_full, part.slots),
-            )
-            for part in self._parts_of(segment)
-        ]
-        answers = await self._holders.ask(protocol.RIVALS, asks)
+        answers = await self._batches.rivals(Rivals(upto, number, segment), claims)
         return None if None in answers else sorted({met for each in answers for met in each or ()})
 
     async def matches(self, claims: Claims, upto: int) -> Matches | None:
         found = []
         for step in self._divide(claims, upto):
-            answers = await self._holders.ask(protocol.PROBE, [ask for ask, _ in step])
-            for answer, (_, places) in zip(answers, step, strict=True):
+            answers = await self._batches.probes([(part, probe) for part, probe, _ in step])
+            for answer, (*_, places) in zip(answers, step, strict=True):
                 if answer is None:
                     return None
                 found.append(answer.matches(claims, places))
@@ -87,9 +78,9 @@ class ClusterIndex(Index):
     async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
         """Every front sends a part's crowds to the same holder, so that the others stay quick."""
 
-        async def ask(asked: tuple[Ask[Probe], I64 | None]) -> Matches:
-            (part, request, _), places = asked
-            request.among = None if among is None else among.tolist()
+        async def ask(share: _Share) -> Matches:
+            part, probe, places = share
+            request = Crowd(self._incarnation, part.slots, probe, None if among is None else among.tolist())
             nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
             attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
             answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)
@@ -99,21 +90,12 @@ class ClusterIndex(Index):
             [each for step in self._divide(claims, upto) for each in await map_limited(ask, step)]
         )
 
-    def _parts_of(self, segment: Segment) -> list[Part]:
-        bounds = segment.slot_bounds()
-        slots = sum(1 << slot for slot in range(SLOTS) if bounds[slot] < bounds[slot + 1])
-        return [part for part in self._parts if part.slots & slots]
-
-    def _divide(self, claims: Claims, upto: int) -> Iterator[list[tuple[Ask[Probe], I64 | None]]]:
-        """Steps of bounded size. Each has a probe for some of the parts, with the places of its claims."""
-
-        def ask(part: Part, own: Claims) -> Ask[Probe]:
-            return Ask(part, Probe(self._incarnation, part.slots, upto, own.exact, *protocol.halves(own)))
-
+    def _divide(self, claims: Claims, upto: int) -> Iterator[list[_Share]]:
+        """Steps of bounded size."""
         if len(self._parts) == 1 and len(claims.keys) <= protocol.PROBE_CLAIMS:
-            yield [(ask(self._parts[0], claims), None)]
+            yield [(self._parts[0], Probe.of(claims, upto), None)]
             return
         for start in range(0, len(claims.keys), protocol.PROBE_CLAIMS):
             owners = self._owners.take(claims.take(slice(start, start + protocol.PROBE_CLAIMS)).slots())
             divided = ((part, start + np.flatnonzero(owners == at)) for at, part in enumerate(self._parts))
-            yield [(ask(part, claims.take(places)), places) for part, places in divided if len(places)]
+            yield [(part, Probe.of(claims.take(own), upto), own) for part, own in divided if len(own)]

@@ -47,9 +47,9 @@ class HearingFeed(Feed):
         self._now = asyncio.get_running_loop().time
 
     def hear(self, announced: Announcement) -> None:
-        name, slots, claims = announced.object, announced.slots, announced.claims
-        pieces = self._pieces(name)
-        _keep(self._passed if self._passed.get(name) else self._heard, name, {**pieces, slots: claims})
+        for name, claims in announced.claims.items():
+            pieces = {**self._pieces(name), announced.slots: claims}
+            _keep(self._passed if self._passed.get(name) else self._heard, name, pieces)
         self._news.set()
 
     def learn(self, number: int, segment: Segment | None) -> None:

@@ -20,7 +20,7 @@ Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
 PROBE_CLAIMS = 1 << 16
-"""The most in one request."""
+"""The most in one probe."""
 
 
 class Part(NamedTuple):
@@ -56,45 +56,51 @@ def words_producer(segment: Segment) -> str | None:
 
 
 class Announcement(Struct, array_like=True, gc=False):
-    """The squeezed claims of a segment in one part."""
-
-    object: str
     slots: Slots
-    claims: bytes
+    claims: dict[str, bytes]
+    """By object: the squeezed claims of a segment in this part."""
 
 
-class Question(Struct, array_like=True, gc=False):
-    incarnation: str
-    slots: Slots
+class Rivals(Struct, array_like=True, gc=False):
     upto: int
     """How far the shard must have read."""
-
-
-class Rivals(Question, array_like=True, gc=False):
     number: int
     segment: Segment
     claims: bytes | None = None
     """Squeezed. Without them, a shard that has not heard them raises `Absent`."""
 
 
-class Probe(Question, array_like=True, gc=False):
-    exact: bool = True
-    keys: bytes = b""
-    details: bytes = b""
+class Probe(Struct, array_like=True, gc=False):
+    upto: int
+    exact: bool
+    keys: bytes
+    details: bytes
     """For ids, only their low halves."""
-    among: list[int] | None = None
-    """As for `Index.crowd`."""
+
+    @classmethod
+    def of(cls, claims: Claims, upto: int) -> "Probe":
+        details = claims.details.astype(np.uint32) if claims.exact else claims.details
+        return cls(upto, claims.exact, claims.keys.tobytes(), details.tobytes())
 
     def claims(self) -> Claims:
         details = np.frombuffer(self.details, np.uint32 if self.exact else np.uint64)
         return Claims(np.frombuffer(self.keys, np.uint64), details.astype(np.uint64, copy=False), self.exact)
 
 
-def halves(claims: Claims) -> tuple[bytes, bytes]:
-    """The keys and details of a `Probe`."""
-    return claims.keys.tobytes(), (
-        claims.details.astype(np.uint32) if claims.exact else claims.details
-    ).tobytes()
+class Addressed(Struct, array_like=True, gc=False):
+    incarnation: str
+    slots: Slots
+
+
+class Questions(Addressed, array_like=True, gc=False):
+    rivals: list[Rivals]
+    probes: list[Probe]
+
+
+class Crowd(Addressed, array_like=True, gc=False):
+    probe: Probe
+    among: list[int] | None
+    """As for `Index.crowd`."""
 
 
 class Found(Struct, array_like=True, gc=False):
@@ -124,6 +130,13 @@ class Found(Struct, array_like=True, gc=False):
         )
 
 
+class Answers(Struct, array_like=True, gc=False):
+    """None is for a question that met a crowd."""
+
+    rivals: list[list[int] | None]
+    probes: list[Found | None]
+
+
 class Frequent(Method[Request, Answer]):
     """A method that can be called without a task."""
 
@@ -143,9 +156,8 @@ class Frequent(Method[Request, Answer]):
 
 
 ANNOUNCE = Frequent[Announcement, None]("index", "announce")
-RIVALS = Frequent[Rivals, list[int] | None]("index", "rivals")
-PROBE = Frequent[Probe, Found | None]("index", "probe")
-CROWD = Method[Probe, Found]("index", "crowd")
+ASK = Frequent[Questions, Answers]("index", "ask")
+CROWD = Method[Crowd, Found]("index", "crowd")
 POSITION = Method[None, int]("index", "position")
 REBUILD = Method[None, None]("index", "rebuild")
 OFFER = Method[str, list[Extent] | None]("index", "offer")

@@ -13,7 +13,16 @@ from hedgerow.cluster.calls.serving import Handler, Hint
 from hedgerow.cluster.indexing import protocol
 from hedgerow.cluster.indexing.copying import Copier
 from hedgerow.cluster.indexing.hearing import HearingFeed
-from hedgerow.cluster.indexing.protocol import Announcement, Found, Probe, Question, Rivals
+from hedgerow.cluster.indexing.protocol import (
+    Addressed,
+    Announcement,
+    Answers,
+    Crowd,
+    Found,
+    Probe,
+    Questions,
+    Rivals,
+)
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unavailable
@@ -21,7 +30,8 @@ from hedgerow.format.claims import Claims, Matches
 from hedgerow.format.segment import CLAIM
 from hedgerow.index import histories
 from hedgerow.index.feed import Log
-from hedgerow.index.shard import Shard
+from hedgerow.index.shard import Shard, Written
+from hedgerow.index.slots import Slots
 from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import offload, spawn
 
@@ -55,8 +65,7 @@ class ShardServer:
 
     def handlers(self) -> Mapping[str, Handler]:
         return {
-            **protocol.RIVALS.served_by(self._rivals),
-            **protocol.PROBE.served_by(self._probe),
+            **protocol.ASK.served_by(self._answer),
             **protocol.CROWD.served_by(self._crowd),
             **protocol.POSITION.served_by(self._position),
             **protocol.REBUILD.served_by(self._rebuild),
@@ -103,32 +112,36 @@ class ShardServer:
         # The others may be wrong too, so nothing is copied from them until it has caught up.
         self._furthest, self._may_copy = 0, False
 
-    async def _rivals(self, asked: Rivals) -> list[int] | None:
+    async def _answer(self, asked: Questions) -> Answers:
         self._check(asked)
+        written = [self._written(each, asked.slots) for each in asked.rivals]
+        await self._reach(
+            upto := max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
+        )
+        met, found = await self._shard.answer(upto, written, [each.claims() for each in asked.probes])
+        return Answers(
+            met, [it and await _encode(it, probe) for it, probe in zip(found, asked.probes, strict=True)]
+        )
+
+    def _written(self, asked: Rivals, slots: Slots) -> Written:
         segment = asked.segment
         self._feed.learn(asked.number, segment)
         if asked.claims is not None:
-            self._feed.hear(Announcement(segment.object, asked.slots, asked.claims))
-        if (packed := self._feed.heard(segment, asked.slots)) is None:
+            self._feed.hear(Announcement(slots, {segment.object: asked.claims}))
+        if (packed := self._feed.heard(segment, slots)) is None:
             raise Absent("it has not heard those claims")
         stored = np.frombuffer(packed, CLAIM)
-        claims = Claims(stored["key"], stored["detail"], segment.claims_ids)
-        await self._reach(asked.upto)
-        return await self._shard.met(asked.number, segment, claims, asked.upto)
+        return Written(
+            segment.object, Claims(stored["key"], stored["detail"], segment.claims_ids), asked.upto
+        )
 
-    async def _probe(self, asked: Probe) -> Found | None:
+    async def _crowd(self, asked: Crowd) -> Found:
         self._check(asked)
-        await self._reach(asked.upto)
-        found = await self._shard.matches(asked.claims(), asked.upto)
-        return None if found is None else await _encode(found, asked)
-
-    async def _crowd(self, asked: Probe) -> Found:
-        self._check(asked)
-        await self._reach(asked.upto)
+        await self._reach((probe := asked.probe).upto)
         among = None if asked.among is None else np.array(asked.among, np.int64)
-        return await _encode(await self._shard.crowd(asked.claims(), asked.upto, among), asked)
+        return await _encode(await self._shard.crowd(probe.claims(), probe.upto, among), probe)
 
-    def _check(self, asked: Question) -> None:
+    def _check(self, asked: Addressed) -> None:
         if asked.incarnation != self._incarnation:
             raise Replaced
         if asked.slots & ~self._slots:
