@@ -71,11 +71,13 @@ class _Batch(Waits):
 
 
 class Batches:
-    def __init__(self, peers: Peers, holders: Holders, parts: Sequence[Part], incarnation: str) -> None:
+    def __init__(
+        self, peers: Peers, holders: Holders, parts: Sequence[Part], incarnation: str, beat: Beat
+    ) -> None:
         self._peers, self._holders, self._incarnation = peers, holders, incarnation
         self._parts = {part.slots: part for part in parts}
         self._loop = asyncio.get_running_loop()
-        self._beat = Beat(sum(len(part.holders) for part in parts))
+        self._beat = beat
         self._batch = _Batch()
         self._sent_at = 0.0
         self._timer: asyncio.TimerHandle | None = None

@@ -10,7 +10,7 @@ import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.indexing import protocol
-from hedgerow.cluster.indexing.batches import Batches
+from hedgerow.cluster.indexing.batches import Batches, Beat
 from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Crowd, Found, Part, Probe, Rivals
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -33,7 +33,8 @@ class ClusterIndex(Index):
         self._peers = peers
         self._holders = Holders(peers)
         self._parts = protocol.parts(cluster, me.zone)
-        self._batches = Batches(peers, self._holders, self._parts, incarnation)
+        self._beat = Beat(len(protocol.shares(cluster)))
+        self._batches = Batches(peers, self._holders, self._parts, incarnation, self._beat)
         self._owners = np.zeros(SLOTS, np.uint8)
         """For each slot, the position of its part."""
         for position, part in enumerate(self._parts):
@@ -48,7 +49,7 @@ class ClusterIndex(Index):
                 Part(slots, tuple(node for node in holders if node.zone == zone))
                 for slots, holders in self._parts
             ]
-            index._batches = Batches(self._peers, self._holders, index._parts, self._incarnation)
+            index._batches = Batches(self._peers, self._holders, index._parts, self._incarnation, self._beat)
             return index
 
         return {f"the index in {node.zone}": alone(node.zone) for node in self._parts[0].holders}
