@@ -2,7 +2,7 @@
 
 python benchmarks/index_shard.py FOLDER CYCLES_A_SECOND [ROWS_A_CYCLE [FRONTS]]
 
-One process stands for all the fronts and the log, and reaches the shard over TLS. The shard hears a fifth of every write,
+One process stands for all the fronts and the log, and reaches the shard over TLS. It hears a fifth of every write,
 and is asked about a third of them. Half of those first probe for ids, as an attach does.
 """
 
