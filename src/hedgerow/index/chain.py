@@ -76,6 +76,8 @@ class Search(NamedTuple):
     """Then the answer is only the matches' segments, some of them repeated."""
     crowd: int = 0
     """Unless this is 0, it gives up, and answers None, at about this many matches for each cell."""
+    left_out: memoryview = memoryview(b"")
+    """A byte for each segment from 0, which is set if its matches are not wanted."""
 
 
 class Sources:

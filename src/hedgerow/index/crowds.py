@@ -2,26 +2,18 @@
 
 import numpy as np
 
-from hedgerow.format.claims import I64, NO_SEGMENTS, Claims, Matches
+from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.index.chain import Search, Sources
 
 CROWD = 32
 """A probe is crowded if it has more matches than this for each cell."""
-_STEP_CLAIMS = 512
 
 
-def search(sources: Sources, claims: Claims, among: I64 | None) -> Matches:
-    """List only the matches that lie in these segments, unless that is None. It holds few others at a time."""
-    listed, unlisted = [], NO_SEGMENTS
-    for start in range(0, len(claims.keys), _STEP_CLAIMS):
-        step = claims.take(slice(start, start + _STEP_CLAIMS))
-        if among is not None and not len(among):
-            numbers = sources.search([Search(*step, wants_numbers=True)])[0] or b""
-            unlisted = np.union1d(unlisted, np.frombuffer(numbers, np.int64))
-            continue
-        found = Matches.unpack(sources.probe(step))
-        if among is not None:
-            is_listed = np.isin(found.numbers(), among)
-            unlisted, found = np.union1d(unlisted, found.numbers()[~is_listed]), found.take(is_listed)
-        listed.append(found._replace(queries=found.queries + start))
-    return Matches.join(listed)._replace(unlisted=unlisted)
+def search(sources: Sources, claims: Claims, left_out: I64 | None) -> Matches:
+    """As `Index.crowd`, without twins. It is one native call, so it leaves the interpreter to the loop."""
+    if left_out is None:
+        (numbers,) = sources.search([Search(*claims, wants_numbers=True)])
+        return Matches.unpack(b"")._replace(unlisted=np.frombuffer(numbers or b"", np.int64))
+    flags = np.zeros(left_out.max(initial=0) + 1, np.uint8)
+    flags[left_out] = 1
+    return Matches.unpack(sources.search([Search(*claims, left_out=flags.data)])[0] or b"")

@@ -23,16 +23,17 @@ class Index(ABC):
         if (found := await self.matches(claims, upto)) is not None:
             return found
         if matter is None:
-            return await self.crowd(claims, upto, None)
-        found = await self.crowd(claims, upto, NO_SEGMENTS)
-        among = (numbers := found.segments())[await matter(numbers)]
-        return await self.crowd(claims, upto, among) if len(among) else found
+            return await self.crowd(claims, upto, NO_SEGMENTS)
+        numbers = (found := await self.crowd(claims, upto, None)).segments()
+        if len(left_out := numbers[~await matter(numbers)]) == len(numbers):
+            return found
+        return (await self.crowd(claims, upto, left_out))._replace(unlisted=left_out)
 
     async def overlapping(self, number: int, segment: Segment, claims: Claims, upto: int) -> list[int]:
         """The numbers of the segments up to `upto` that a probe for all of this one's claims meets, and maybe more."""
         numbers = await self.met(number, segment, claims, upto)
         if numbers is None:
-            numbers = (await self.crowd(claims, upto, NO_SEGMENTS)).segments().tolist()
+            numbers = (await self.crowd(claims, upto, None)).segments().tolist()
         return numbers
 
     @abstractmethod
@@ -44,8 +45,8 @@ class Index(ABC):
         """`overlapping`, or None if it meets a crowd."""
 
     @abstractmethod
-    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
-        """`probe`, at any cost. Unless `among` is None, the matches in other segments may be left unlisted."""
+    async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
+        """`probe`, at any cost. It may omit the matches in the segments `left_out`. With None, all are unlisted."""
 
     @abstractmethod
     async def rebuild(self) -> None:

@@ -124,18 +124,12 @@ class Shard(Index):
 
         return await self._ask(upto, look)
 
-    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
+    async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         async def look(sources: Sources, families: Families) -> Matches:
-            listed = among
-            while True:
-                found = await self._workshop.run_unbounded(crowds.search, sources, claims, listed)
-                found = families.added_to(found)
-                if among is None or listed is None:
-                    return found
-                holders = np.intersect1d(found.twins[0, np.isin(found.twins[1], among)], found.unlisted)
-                if not len(holders):
-                    return found
-                listed = np.append(listed, holders)
+            holders = None if left_out is None else families.wholly_among(left_out)
+            return families.added_to(
+                await self._workshop.run_unbounded(crowds.search, sources, claims, holders)
+            )
 
         return await self._ask(upto, look)
 

@@ -137,6 +137,13 @@ class Families:
     def with_twins(self, numbers: set[int]) -> list[int]:
         return sorted(numbers.union(*(self._twins.get(number, ()) for number in numbers)))
 
+    def wholly_among(self, numbers: I64) -> I64:
+        """Those of these segments whose twins are all among them too."""
+        if not self:
+            return numbers
+        holders, twins = self.of(numbers)
+        return np.setdiff1d(numbers, holders[~np.isin(twins, numbers)])
+
     def of(self, numbers: I64) -> I64:
         """The twins of these segments, as `Matches` has them."""
         marked = distinct(numbers[self._has_twins.take(numbers, mode="clip")])

@@ -76,12 +76,14 @@ class ClusterIndex(Index):
                 found.append(answer.matches(claims, places))
         return Matches.join(found)
 
-    async def crowd(self, claims: Claims, upto: int, among: I64 | None) -> Matches:
+    async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         """Every front sends a part's crowds to the same holder, so that the others stay quick."""
 
         async def ask(share: _Share) -> Matches:
             part, probe, places = share
-            request = Crowd(self._incarnation, part.slots, probe, None if among is None else among.tolist())
+            request = Crowd(
+                self._incarnation, part.slots, probe, None if left_out is None else left_out.tolist()
+            )
             nodes = self._peers.healthy_first(sorted(part.holders, key=lambda it: it.zone)[::-1], "index")
             attempts = (partial(protocol.CROWD.call, self._peers, node, request) for node in nodes)
             answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)

@@ -99,7 +99,7 @@ class Questions(Addressed, array_like=True, gc=False):
 
 class Crowd(Addressed, array_like=True, gc=False):
     probe: Probe
-    among: list[int] | None
+    left_out: list[int] | None
     """As for `Index.crowd`."""
 
 

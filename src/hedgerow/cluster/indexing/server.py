@@ -138,8 +138,8 @@ class ShardServer:
     async def _crowd(self, asked: Crowd) -> Found:
         self._check(asked)
         await self._reach((probe := asked.probe).upto)
-        among = None if asked.among is None else np.array(asked.among, np.int64)
-        return await _encode(await self._shard.crowd(probe.claims(), probe.upto, among), probe)
+        left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
+        return await _encode(await self._shard.crowd(probe.claims(), probe.upto, left_out), probe)
 
     def _check(self, asked: Addressed) -> None:
         if asked.incarnation != self._incarnation:

@@ -60,12 +60,12 @@ static inline int is_one_bit(u64 detail) { return (detail ^ (detail - 1)) > deta
 static inline u64 load(const void *at) { u64 word; memcpy(&word, at, 8); return word; }
 static inline void store(void *at, u64 word) { memcpy(at, &word, 8); }
 
-/* Memory that grows, and needs no interpreter lock. */
-typedef struct { u8 *bytes; size_t used, room, most; } Buffer; /* Unless `most` is 0, it stops growing soon after that. */
+/* Memory that grows, and needs no interpreter lock. Once it has more than `most`, it calls `sift`, if there is one. */
+typedef struct Buffer { u8 *bytes; size_t used, room, most; int (*sift)(struct Buffer *); } Buffer;
 
 /* Returns the buffer's end, with room for `more` bytes after it, or NULL. */
 static inline void *reserve(Buffer *buffer, size_t more) {
-    if (buffer->most && buffer->used > buffer->most) return errno = EOVERFLOW, NULL;
+    if (buffer->sift && buffer->used > buffer->most && buffer->sift(buffer) != DONE) return NULL;
     if (buffer->used + more >= buffer->room) {
         size_t room = 2 * (buffer->used + more) + 4096;
         u8 *grown = realloc(buffer->bytes, room);

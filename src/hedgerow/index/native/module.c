@@ -137,10 +137,19 @@ static PyObject *write_run(PyObject *self, PyObject *args) {
     return result;
 }
 
-#define SEEN_NUMBERS 256
+#define SEEN_NUMBERS 4096
 #define LEAST_CELLS 1024 /* A smaller search may have as many matches as one of this size. */
+#define SIFTED_BYTES (64 << 10) /* Matches that are not kept never leave the cache. */
+#define SAMPLE 32
 
-typedef struct { Py_buffer keys, details; Asked asked; int wants_numbers, is_crowded; u64 crowd; Buffer found; } Search;
+typedef struct {
+    Buffer found, numbers; /* `sift` relies on `found` being first. */
+    Py_buffer keys, details, left_out;
+    Asked asked;
+    int wants_numbers, is_crowded;
+    u64 crowd, matches_left, *seen; /* `seen` has some of the numbers, so that few are repeated. */
+    size_t sifted;
+} Search;
 
 static int as_words(PyObject *array, Py_buffer *view) {
     if (PyObject_GetBuffer(array, view, PyBUF_STRIDES) < 0) return 0;
@@ -151,7 +160,8 @@ static int as_words(PyObject *array, Py_buffer *view) {
 
 static int parse_search(PyObject *tuple, Search *it) {
     int exact, skipped;
-    if (!PyArg_ParseTuple(tuple, "O&O&pipK", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers, &it->crowd))
+    if (!PyArg_ParseTuple(tuple, "O&O&pipKy*", as_words, &it->keys, as_words, &it->details, &exact, &skipped, &it->wants_numbers,
+                          &it->crowd, &it->left_out))
         return 0;
     it->asked = (Asked){it->keys.buf, it->details.buf, it->keys.strides[0], it->details.strides[0],
                         Py_MIN(it->keys.shape[0], it->details.shape[0]), exact ? IDS : VALUES, skipped};
@@ -164,23 +174,49 @@ static size_t cells_in(const Asked *asked) {
     return cells;
 }
 
-/* Leaves the numbers of the matches' segments in their place, with few repeats. */
-static void keep_numbers(Buffer *found) {
-    u64 seen[SEEN_NUMBERS] = {0};
-    size_t kept = 0;
-    for (size_t at = 0; at < found->used; at += sizeof(Claim)) {
-        u64 number = load(found->bytes + at + offsetof(Claim, address)) >> POSITION_BITS;
-        if (seen[number % SEEN_NUMBERS] != number) store(found->bytes + 8 * kept++, seen[number % SEEN_NUMBERS] = number);
+/* Counts the newest matches, and keeps what is wanted of them. */
+static int sift(Buffer *found) {
+    Search *it = (Search *)found;
+    Claim *match = (Claim *)(found->bytes + it->sifted), *end = (Claim *)(found->bytes + found->used), *out = match;
+    if ((it->is_crowded = (u64)(end - match) > it->matches_left)) return FAILED;
+    it->matches_left -= end - match;
+    if (!it->wants_numbers && !it->left_out.len) match = out = end;
+    if (it->wants_numbers && match < end && !it->seen && !(it->seen = calloc(SEEN_NUMBERS, sizeof(u64)))) return FAILED;
+    for (; match < end; match++) {
+        u64 number = match->address >> POSITION_BITS;
+        if (!it->wants_numbers) {
+            *out = *match;
+            out += number >= (u64)it->left_out.len || !((u8 *)it->left_out.buf)[number];
+        } else if (it->seen[number % SEEN_NUMBERS] != number) {
+            u8 *kept = extend(&it->numbers, sizeof number);
+            if (!kept) return FAILED;
+            store(kept, it->seen[number % SEEN_NUMBERS] = number);
+        }
     }
-    found->used = 8 * kept;
+    end_at(found, out);
+    found->most = (it->sifted = found->used) + SIFTED_BYTES;
+    return DONE;
 }
 
-static int run_search(const Source *sources, int count, Search *it, int *culprit) {
-    it->found.most = it->crowd * Py_MAX(LEAST_CELLS, cells_in(&it->asked)) * sizeof(Claim);
-    int outcome = chain_probe(sources, count, &it->asked, &it->found, culprit);
-    it->is_crowded = outcome == FAILED && errno == EOVERFLOW;
-    if (outcome == DONE && it->wants_numbers) keep_numbers(&it->found);
+static int find(const Source *sources, int count, Search *it, const Asked *asked, u64 most_matches, int *culprit) {
+    it->found.used = it->sifted = 0; it->found.most = SIFTED_BYTES; it->found.sift = sift;
+    it->matches_left = most_matches;
+    int outcome = chain_probe(sources, count, asked, &it->found, culprit);
+    if (outcome == DONE) outcome = sift(&it->found);
     return it->is_crowded ? DONE : outcome;
+}
+
+/* A sample of a large search shows most crowds, for a small part of the cost. */
+static int run_search(const Source *sources, int count, Search *it, int *culprit) {
+    if (!it->crowd) return find(sources, count, it, &it->asked, UINT64_MAX, culprit);
+    size_t cells = cells_in(&it->asked), step = it->asked.count / SAMPLE;
+    if (cells > LEAST_CELLS && step >= SAMPLE) {
+        Asked sample = it->asked;
+        sample.key_step *= step; sample.detail_step *= step; sample.count = SAMPLE;
+        int outcome = find(sources, count, it, &sample, it->crowd * cells_in(&sample), culprit);
+        if (outcome != DONE || it->is_crowded) return outcome;
+    }
+    return find(sources, count, it, &it->asked, it->crowd * Py_MAX(LEAST_CELLS, cells), culprit);
 }
 
 static PyObject *search(PyObject *self, PyObject *args) {
@@ -200,11 +236,12 @@ static PyObject *search(PyObject *self, PyObject *args) {
     }
     for (Py_ssize_t i = 0; i < count; i++) {
         Search *it = all + i;
-        PyObject *answer = !result ? NULL : it->is_crowded ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize((char *)it->found.bytes, it->found.used);
+        const Buffer *kept = it->wants_numbers ? &it->numbers : &it->found;
+        PyObject *answer = !result ? NULL : it->is_crowded ? Py_NewRef(Py_None) : PyBytes_FromStringAndSize((char *)kept->bytes, kept->used);
         if (answer) PyList_SET_ITEM(result, i, answer);
         else Py_CLEAR(result);
-        free(it->found.bytes);
-        PyBuffer_Release(&it->keys); PyBuffer_Release(&it->details);
+        free(it->found.bytes); free(it->numbers.bytes); free(it->seen);
+        PyBuffer_Release(&it->keys); PyBuffer_Release(&it->details); PyBuffer_Release(&it->left_out);
     }
     PyMem_Free(all); PyMem_Free(sources);
     return result;
