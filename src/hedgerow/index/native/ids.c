@@ -149,11 +149,12 @@ static int search_entries(const Source *source, const Pass *passes, size_t count
         PREFETCH(i, count, run->mapping + first_line(&shape, passes + i));
         const Pass *pass = passes + i;
         const Query *query = pass->query;
+        u64 checked = 0; /* The entries of a crowd share lines. */
         for (u32 left = pass->matches; left; left &= left - 1) {
             u64 index = (u64)pass->start + __builtin_ctz(left), offset = shape.entries_at + entry_line(&shape, index);
             if (offset >= shape.spilled_at) return DAMAGED;
             Entry entry = load_entry(&shape, run->mapping + shape.entries_at + entry_offset(&shape, index));
-            if (!is_sound(run->header.seed, offset, run->mapping + offset)) return DAMAGED;
+            if (offset != checked && !is_sound(run->header.seed, checked = offset, run->mapping + offset)) return DAMAGED;
             *out = (Claim){query->position, query->detail, address_of(&shape, run->first, entry.place)};
             out += (entry.hash == entry_hash(&shape, query->key, query->detail)) & (out->address >= source->floor);
         }
