@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
@@ -39,7 +40,7 @@ _MAX_LAG = 5000
 """A shard that is more segments behind than this sends callers to another zone at once, and copies its runs."""
 _WAIT_SECONDS = 5
 _FOLLOW_SECONDS = 0.1
-_IDLE_SECONDS = 0.25
+_IDLE_SECONDS = 1
 _CATCH_UP_SECONDS = 1
 _COPY_SECONDS = 600
 """A shard that loses files copies them at most this often, since the copies may be damaged too."""
@@ -60,6 +61,7 @@ class ShardServer:
         self._copier = Copier(cluster, me, peers, self._shard, folder)
         self._furthest = self._furthest_asked = 0
         self._may_copy = True
+        self._is_watched = asyncio.Event()
         self._incarnation = incarnation
         histories.remove_all(folder.parent, but=folder.name)
 
@@ -100,11 +102,19 @@ class ShardServer:
                 warming = warming or spawn(self._shard.warm())
             self._furthest = max(self._furthest, self._shard.position)
             if (taken := self._shard.position - before) < 128 and self._feed.is_live:
-                await asyncio.sleep(_FOLLOW_SECONDS if taken else _IDLE_SECONDS)
+                await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
             elif taken <= 0:
                 await asyncio.sleep(_FOLLOW_SECONDS)
 
+    async def _pause(self, seconds: float) -> None:
+        """Questions drive a shard too, so only one who watches its position needs it to follow sooner."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._is_watched.wait()
+        self._is_watched.clear()
+
     async def _position(self, _: None) -> int:
+        self._is_watched.set()
         return self._shard.position
 
     async def _rebuild(self, _: None) -> None:

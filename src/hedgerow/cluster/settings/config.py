@@ -43,7 +43,11 @@ class Node(msgspec.Struct, frozen=True):
     retire: bool = False
     """Whether it hands its objects to the other machines of its zone, so that it can be removed."""
     index: bool = False
-    """Whether it holds a share of its zone's index."""
+    """Whether it holds a share of its zone's index.
+
+    It is off in a cluster file, since some storage nodes are then chosen. Turn it on where the index needs more memory
+    than those have, or machines of its own. See `journal/which-index-answers.md`.
+    """
 
     def __hash__(self) -> int:
         return hash(self.name)
