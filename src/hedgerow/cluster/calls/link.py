@@ -7,8 +7,9 @@ off: its calls fail, and it is suspect until it is heard from again.
 
 import asyncio
 import ssl
-from itertools import count, islice
+from itertools import count
 from time import monotonic
+from weakref import WeakKeyDictionary
 
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
 from hedgerow.cluster.calls.traffic import CALLS, Waits, counts, waits
@@ -39,6 +40,35 @@ class Disconnected(Unavailable):
     """The connection ended under the call. It may have been dead since a power cut, and the peer be well."""
 
 
+class _Watchdog:
+    """One timer for all the links of a loop, since a timer costs a third of a call. It runs while any is watched."""
+
+    def __init__(self) -> None:
+        self.watched: dict[Link, tuple[float, float, float]] = {}
+        """For each, the time of its last tick, its seconds of silence, and those since it was last given up."""
+        self._timer: asyncio.TimerHandle | None = None
+
+    def watch(self, link: "Link", now: float, silence: float = 0, unanswered: float = 0) -> None:
+        self.watched[link] = now, silence, unanswered
+        if self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(TICK_SECONDS, self._tick)
+
+    def rest(self, link: "Link") -> None:
+        """Waking an idle process for a tick costs as much as the call did."""
+        self.watched.pop(link, None)
+        if self._timer and not self.watched:
+            self._timer.cancel()
+            self._timer = None
+
+    def _tick(self) -> None:
+        self._timer = None
+        for link, state in list(self.watched.items()):
+            link.tick(*state)
+
+
+_watchdogs: WeakKeyDictionary[asyncio.AbstractEventLoop, _Watchdog] = WeakKeyDictionary()
+
+
 class Link:
     def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
@@ -58,7 +88,8 @@ class Link:
         self._watch_seconds = HOME_WATCH_SECONDS if role == "home" else 0
         self._suspect_since = self._recovered_at = 0.0
         self._recovery_seconds = HOME_RECOVERY_SECONDS if role == "home" else 0
-        self._watchdog: asyncio.TimerHandle | None = None
+        self._loop = asyncio.get_running_loop()
+        self._watchdog = _watchdogs.setdefault(self._loop, _Watchdog())
 
     @property
     def is_recovering(self) -> bool:
@@ -69,8 +100,7 @@ class Link:
             self._connection and self._connection.unsent_bytes() > MAX_UNSENT_BYTES
         ):
             raise Unavailable(f"too many calls are waiting for {self._label}")
-        loop = asyncio.get_running_loop()
-        reply: asyncio.Future[bytes] = loop.create_future()
+        reply: asyncio.Future[bytes] = self._loop.create_future()
         number = next(self._numbers) % 2**32
         now = monotonic()
         if now - self._called_at < self._watch_seconds:
@@ -82,13 +112,16 @@ class Link:
         else:
             self._unsent[number] = method.encode(), body
             self._ping()
-        if self._watchdog is None:
-            self._watch(now)
+        if self not in self._watchdog.watched:
+            self._watchdog.watch(self, now)
         return reply
 
     def longest_wait(self) -> float:
         """The seconds for which the oldest call has had no answer."""
-        return next((monotonic() - start for start, *_ in self._calls.values()), 0.0)
+        return (now := monotonic()) - self._oldest_start(now)
+
+    def _oldest_start(self, default: float) -> float:
+        return next(iter(self._calls.values()))[0] if self._calls else default
 
     def tell(self, method: str, body: Body) -> None:
         """Send what may be lost. It is dropped unless the connection is open and keeping up."""
@@ -100,7 +133,7 @@ class Link:
             self._connection.send(Kind.TELL, 0, method.encode(), body)
 
     async def close(self) -> None:
-        self._rest()
+        self._watchdog.rest(self)
         if connecting := self._connecting:
             connecting.cancel()
         self._fail_all("was not waited for: this process is stopping")
@@ -119,7 +152,7 @@ class Link:
             return
         reply = self._end(number)
         if not self._is_watched():
-            self._rest()
+            self._watchdog.rest(self)
         if reply.done():
             return
         if kind == Kind.ANSWER:
@@ -173,8 +206,8 @@ class Link:
         if not self.suspect:
             self.suspect, self._suspect_since = True, monotonic()
         self._fail_all(reason, kind)
-        if self._watchdog is None:
-            self._watch(monotonic())
+        if self not in self._watchdog.watched:
+            self._watchdog.watch(self, monotonic())
 
     def _fail_all(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         self._unsent.clear()
@@ -185,24 +218,15 @@ class Link:
     def _is_watched(self) -> bool:
         return bool(self._calls or self.suspect or monotonic() < self._watch_until)
 
-    def _watch(self, now: float, silence: float = 0, unanswered: float = 0) -> None:
-        loop = asyncio.get_running_loop()
-        self._watchdog = loop.call_later(TICK_SECONDS, self._tick, now, silence, unanswered)
-
-    def _rest(self) -> None:
-        """Waking an idle process for a tick costs as much as the call did."""
-        if self._watchdog:
-            self._watchdog.cancel()
-            self._watchdog = None
-
-    def _tick(self, before: float, silence: float, unanswered: float) -> None:
+    def tick(self, before: float, silence: float, unanswered: float) -> None:
         now = monotonic()
-        for number, (start, *_) in list(islice(self._calls.items(), 8)):
-            if now - start > CALL_SECONDS:
-                self.settle(Kind.UNAVAILABLE, number, f"gave no answer in {CALL_SECONDS} s".encode())
-        # A home has been under watch all along, so a new call does not start the count afresh.
-        starts = (start for start, *_ in self._calls.values())
-        oldest = 0 if before < self._watch_until else next(starts, now)
+        while now - (oldest := self._oldest_start(now)) > CALL_SECONDS:
+            reason = f"gave no answer in {CALL_SECONDS} s"
+            self.settle(Kind.UNAVAILABLE, next(iter(self._calls)), reason.encode())
+        if (
+            before < self._watch_until
+        ):  # A home has been under watch all along, so a new call starts no count.
+            oldest = 0
         if not self.suspect and max(oldest, self._heard) > before:
             silence = unanswered = 0.0
         else:
@@ -218,9 +242,10 @@ class Link:
                 self._disconnect()
             if self.suspect or silence >= QUIET_SECONDS:
                 self._ping()
-        self._rest()
         if self._is_watched():
-            self._watch(now, silence, unanswered)
+            self._watchdog.watch(self, now, silence, unanswered)
+        else:
+            self._watchdog.rest(self)
 
 
 class _Connection(Framed):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from hedgerow.util.memory_files import mapped, memory_file
 
 _NAME = "hedgerow-traffic"
+_MOST_UNSUMMED = 256
 
 
 class Traffic(NamedTuple):
@@ -44,15 +45,25 @@ class Waits:
 
     def __init__(self) -> None:
         self._ended: dict[tuple[str, str], tuple[int, float, float, str]] = {}
+        self._latest: list[tuple[str, str, str, float]] = []
+        """Not summed yet, since few requests are ever logged."""
 
     def add(self, role: str, method: str, node: str, seconds: float) -> None:
-        calls, total, longest, slowest = self._ended.get((role, method), (0, 0.0, -1.0, ""))
-        if seconds > longest:
-            longest, slowest = seconds, node
-        self._ended[role, method] = calls + 1, total + seconds, longest, slowest
+        self._latest.append((role, method, node, seconds))
+        if len(self._latest) > _MOST_UNSUMMED:
+            self._sum()
+
+    def _sum(self) -> None:
+        for role, method, node, seconds in self._latest:
+            calls, total, longest, slowest = self._ended.get((role, method), (0, 0.0, -1.0, ""))
+            if seconds > longest:
+                longest, slowest = seconds, node
+            self._ended[role, method] = calls + 1, total + seconds, longest, slowest
+        self._latest.clear()
 
     def __str__(self) -> str:
         """The longest waits first. Calls may overlap, so their times can add up to more than the request's."""
+        self._sum()
         return ", ".join(
             f"{role} {method} {total:.3f} s in {calls} (longest {longest:.3f} s, on {node})"
             for (role, method), (calls, total, longest, node) in sorted(
