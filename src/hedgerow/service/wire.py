@@ -4,8 +4,8 @@ In a request, light columns may come before the stream: their `START`, then a le
 """
 
 import struct
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from functools import cache
 from typing import Any
 
 import msgspec
@@ -21,6 +21,7 @@ LONGEST_SILENCE_SECONDS = 6.0
 """A waiting client allows a silence as long as its wait so far, up to this. The node speaks in a third of that."""
 _LENGTH_BYTES = 4
 _LARGE_BUFFER_BYTES = 128 << 10
+_MALFORMED = msgspec.DecodeError, pa.ArrowException, OSError, ValueError, RecursionError, struct.error
 
 
 def no_such_request(path: str) -> InvalidInput:
@@ -84,8 +85,10 @@ def allocate(size: int) -> memoryview:
 
 def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
     message, stream = _divide(body)
-    with _reading():
-        return msgspec.msgpack.decode(message, type=type), _table(stream)
+    try:
+        return _decoder(type)(message), _table(stream)
+    except _MALFORMED as error:
+        raise _unreadable(error) from None
 
 
 def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:
@@ -96,12 +99,19 @@ def decode_request(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any
     light = None
     if stream[: len(light_columns.START)] == light_columns.START:
         light, stream = _divide(stream[len(light_columns.START) :])
-    with _reading():
+    try:
         for each in pa.ipc.MessageReader.open_stream(pa.py_buffer(stream)) if len(stream) else ():
             if each.metadata_version < pa.ipc.MetadataVersion.V5 or _is_compressed(each):
                 raise ValueError("Arrow data must be uncompressed, and in the format of Arrow 1.0 or later")
-        request, table = msgspec.msgpack.decode(message, type=type), _table(stream)
+        request, table = _decoder(type)(message), _table(stream)
         return request, table if light is None else light_columns.join(light, table)
+    except _MALFORMED as error:
+        raise _unreadable(error) from None
+
+
+@cache
+def _decoder(type: Any) -> Callable[[memoryview], Any]:
+    return msgspec.msgpack.Decoder(type).decode
 
 
 def _table(stream: memoryview) -> pa.Table | None:
@@ -131,23 +141,12 @@ def _divide(body: bytes | bytearray | memoryview) -> tuple[memoryview, memoryvie
     view = memoryview(body)
     end = _LENGTH_BYTES + int.from_bytes(view[:_LENGTH_BYTES], "little")
     if end > len(view):
-        raise InvalidInput("the message cannot be read: it is cut short")
+        raise _unreadable("it is cut short")
     return view[_LENGTH_BYTES:end], view[end + -end % 8 :]
 
 
-@contextmanager
-def _reading() -> Iterator[None]:
-    try:
-        yield
-    except (
-        msgspec.DecodeError,
-        pa.ArrowException,
-        OSError,
-        ValueError,
-        RecursionError,
-        struct.error,
-    ) as error:
-        raise InvalidInput(f"the message cannot be read: {error}") from None
+def _unreadable(reason: object) -> InvalidInput:
+    return InvalidInput(f"the message cannot be read: {reason}")
 
 
 def _write(sink: pa.NativeFile, table: pa.Table) -> None:

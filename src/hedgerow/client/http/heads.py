@@ -1,5 +1,6 @@
 """The head of an HTTP reply."""
 
+from functools import lru_cache
 from http import HTTPStatus
 
 import httptools
@@ -28,19 +29,16 @@ class Head:
             raise ForeignReply from None
         finally:
             del self._parser  # It refers back to this.
+        self.is_interim = HTTPStatus.CONTINUE <= self.status < HTTPStatus.OK
 
-    @classmethod
-    def starting(cls, received: bytes) -> "Head | None":
+    @staticmethod
+    def starting(received: bytes) -> "Head | None":
         """The first head in what has been received, or None if more must come."""
         if (end := received.find(_END, 0, MAX_BYTES)) >= 0:
-            return cls(received[: end + len(_END)])
+            return _parsed(received[: end + len(_END)])
         if len(received) > MAX_BYTES:
             raise ForeignReply
         return None
-
-    @property
-    def is_interim(self) -> bool:
-        return HTTPStatus.CONTINUE <= self.status < HTTPStatus.OK
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == b"content-length":
@@ -48,3 +46,7 @@ class Head:
 
     def on_headers_complete(self) -> None:
         self.keeps_alive = self._parser.should_keep_alive()
+
+
+_parsed = lru_cache(256)(Head)
+"""Answers of one size have one head."""

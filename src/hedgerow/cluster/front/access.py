@@ -4,6 +4,7 @@ import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
 from datetime import datetime
+from functools import lru_cache
 from time import monotonic
 
 from hedgerow.api.access import Caller
@@ -16,6 +17,8 @@ from hedgerow.util.tasks import spawn
 FRESH_SECONDS = 2.0
 _BETWEEN_READS_SECONDS = 0.2
 """Unknown tokens cannot make a front read the refs more often than this."""
+_ADMIN = Caller(FIRST_ADMIN, "admin")
+_digest_of = lru_cache(256)(digest_of)
 
 
 class Tokens:
@@ -34,9 +37,9 @@ class Tokens:
 
     async def caller(self, token: str) -> Caller:
         """Raises `Unavailable`, rather than trust an old list, if the refs cannot be reached."""
-        digest, now = digest_of(token), monotonic()
+        digest, now = _digest_of(token), monotonic()
         if hmac.compare_digest(digest, self._admin):
-            return Caller(FIRST_ADMIN, "admin")
+            return _ADMIN
         # An unknown token may have been made a moment ago, through another front.
         while token and self._as_of < now - (FRESH_SECONDS if digest in self._valid else 0):
             if self._reading is None or self._reading.done():

@@ -10,6 +10,7 @@ import termios
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from http import HTTPStatus
 from time import monotonic
 from typing import cast
@@ -40,7 +41,7 @@ _scratch = memoryview(bytearray(2 * _HEAD_BYTES))
 
 
 class Head:
-    """Raises `httptools.HttpParserError` if it is malformed."""
+    """One that is malformed has no path. Requests share their heads, so none may be changed."""
 
     def __init__(self, text: bytes) -> None:
         self.path = self.authorization = ""
@@ -51,6 +52,8 @@ class Head:
             self._parser.feed_data(text)
         except httptools.HttpParserUpgrade:
             self.keeps_alive = False
+        except httptools.HttpParserError:
+            self.path, self.keeps_alive, self.is_bodiless = "", False, False
         finally:
             del self._parser  # It refers back to this.
 
@@ -70,6 +73,10 @@ class Head:
         self.is_bodiless = self._parser.get_method() == b"HEAD"
 
 
+_parsed = lru_cache(256)(Head)
+"""A client's small requests of one kind have one head, or a few."""
+
+
 class Exchange(asyncio.BufferedProtocol):
     """A connection. `answer` is called for each request, may read its body, and must send one answer."""
 
@@ -82,6 +89,8 @@ class Exchange(asyncio.BufferedProtocol):
         """Of the current request's body."""
         self.moved_bytes = 0
         """Of all the large bodies so far, in either direction."""
+        self.keeps_alive = False
+        """Whether the connection outlives the current answer. `answer` may clear it."""
         self.stops_if_lost = False
         """While it is set, `answer` is cancelled if the client goes."""
         self._shown_bytes = 0
@@ -144,7 +153,11 @@ class Exchange(asyncio.BufferedProtocol):
             self._transport.write(_STATUS_LINES[status] + b"\r\n")
 
     async def send(self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = "") -> None:
-        await self.write(self.begin_answer(status, parts, content_type))
+        pieces = self.begin_answer(status, parts, content_type)
+        if len(pieces) == 1 and not self._is_full and self.is_open:
+            self._transport.write(pieces.pop())
+        if pieces or self._is_full:
+            await self.write(pieces)
 
     def begin_answer(
         self, status: HTTPStatus, parts: Sequence[Bytes], content_type: str = ""
@@ -260,19 +273,16 @@ class Exchange(asyncio.BufferedProtocol):
             if not await self._wait(IDLE_SECONDS):
                 return False
         text, self._held = self._held[: end + len(_END)], self._held[end + len(_END) :]
-        try:
-            self.head = Head(text if end >= 0 else b"")
-        except httptools.HttpParserError:
-            self.head = Head(b"")
-        is_endless = self.head.is_chunked or not self.head.path
-        self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else self.head.size or 0
-        self._shown_bytes = self.moved_bytes
-        if not self.head.path:
+        head = self.head = _parsed(text if end >= 0 else b"")
+        is_endless = head.is_chunked or not head.path
+        self.received_bytes, self._unread_bytes = 0, 2**64 if is_endless else head.size or 0
+        self._shown_bytes, self.keeps_alive = self.moved_bytes, head.keeps_alive
+        if not head.path:
             await self.send(HTTPStatus.BAD_REQUEST, [b"the request is not valid HTTP"], "text/plain")
-        return bool(self.head.path)
+        return bool(head.path)
 
     def _is_reusable(self) -> bool:
-        return self.head.keeps_alive and not self._unread_bytes
+        return self.keeps_alive and not self._unread_bytes
 
     async def _wait(self, timeout_seconds: float) -> bool:
         """Whether anything happened in time. One timer serves many waits, since a timer costs as much as a read."""

@@ -158,7 +158,7 @@ class Front:
             ready, size = monotonic(), sum(map(len, parts))
             self._metrics.count(name, "ok", ready - began, http.received_bytes, size)
             is_write = issubclass(REQUESTS.get(name, object), messages.Operation)
-            http.head.keeps_alive &= self._gathering.keeps(http, is_write, http.received_bytes, size)
+            http.keeps_alive &= self._gathering.keeps(http, is_write, http.received_bytes, size)
             if visit.place and size > JOINED_BYTES:
                 await self._transfers.send(http, visit.place, parts)
                 visit.waited("sending", ready)
@@ -205,9 +205,12 @@ class Front:
             caller.require("write")  # Before an upload is read.
         if size > kind.cost.most_bytes:
             raise InvalidInput(f"a request may have {kind.cost.most_bytes:,} bytes, not {size:,}")
-        request, data = await offload(
-            size, wire.decode_request, await self._receive(http, visit, kind, size), kind
-        )
+        if size <= _SMALL_BYTES:
+            request, data = wire.decode_request(await http.read(), kind)
+        else:
+            body = await self._receive(http, visit, kind, size)
+            request, data = await offload(size, wire.decode_request, body, kind)
+            del body  # Light columns do not need it.
         # Data may stand for far more than its size, as a dictionary's does.
         size = max(size, await weigh(data)) if data and is_operation else size
         request_class, cost_bytes = request.own_cost.of(size, len(data) if data else 0)
@@ -218,12 +221,11 @@ class Front:
             await pace.give_way()
         with pace if request_class in _QUICK else nullcontext():
             answer, table = await serve(self._ready(), self._coordinator, caller, request, data)
-        size = table.get_total_buffer_size() if table else 0
-        return list(await offload(size // 8, wire.encode_parts, answer, table))
+        if table is None:
+            return [wire.encode(answer, None)]
+        return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
 
     async def _receive(self, http: Exchange, visit: Visit, kind: type[Request[Any]], size: int) -> Bytes:
-        if size <= _SMALL_BYTES:
-            return await http.read()
         place = await self._admit(http, visit, *kind.cost.of(size))
         began = monotonic()
         body = await self._transfers.receive(http, place, size)
