@@ -44,7 +44,7 @@ EMPTY_LEAF = OpenLeaf(np.zeros(1 << LEAF_BITS, np.int64), masks.NO_CUTS, {})
 class Nodes(Protocol):
     async def inner(self, pointer: Pointer | None) -> Inner: ...
 
-    async def leaf(self, pointer: Pointer | None) -> OpenLeaf: ...
+    async def find_leaf(self, root: Pointer | None, index: int) -> OpenLeaf: ...
 
     async def mask(self, pointer: Pointer) -> I64: ...
 
@@ -56,10 +56,6 @@ def decode_leaf(leaf: Leaf) -> OpenLeaf:
     if leaf.cuts is None:
         return EMPTY_LEAF._replace(states=from_format_1(found))
     return OpenLeaf(found, masks.decode(leaf.cuts), leaf.large)
-
-
-async def find_leaf(nodes: Nodes, root: Pointer | None, index: int) -> OpenLeaf:
-    return await nodes.leaf(await leaf_pointer(nodes, root, index))
 
 
 async def leaf_pointer(nodes: Nodes, root: Pointer | None, index: int) -> Pointer | None:
@@ -115,7 +111,7 @@ async def rewrite(
 ) -> tuple[Pointer, int]:
     """Append to `out` the nodes of a tree with these states and masks. Returns its root within `out`, and its rows."""
     leaves = {
-        index: add_leaf(changed_leaf(await find_leaf(nodes, root, index), index, own, new_masks, out), out)
+        index: add_leaf(changed_leaf(await nodes.find_leaf(root, index), index, own, new_masks, out), out)
         for index, own in sorted(by_leaf(states).items())
     }
     return await relink(nodes, root, leaves, out)

@@ -106,7 +106,8 @@ async def find(version: Version, matches: Matches, count: int) -> Found:
     matches, states = await _live(version, matches, are_rows)
     held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
     found = Found(*np.zeros((2, count), np.int64))
-    found.rows[matches.queries[held & is_row]] = matches.addresses[held & is_row]
+    at = slice(None) if (are_held_rows := held & is_row).all() else are_held_rows
+    found.rows[matches.queries[at]] = matches.addresses[at]
     if not is_row.all():
         np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
     return found

@@ -1,5 +1,6 @@
 """Reading and writing the commit graph."""
 
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -15,6 +16,7 @@ from hedgerow.storage.objects import NAME_LENGTH, Bytes, is_intact, object_name
 from hedgerow.util.tasks import Cache
 
 _DECODED_BYTES_PER_BYTE = 8
+_LEAF_POINTERS = 1024
 
 
 class NewPack(NamedTuple):
@@ -41,18 +43,12 @@ class Commits:
         self.packs = packs
         self._packs: Cache[Pack] = Cache(cache_bytes // 2)
         self._leaves: Cache[tree.OpenLeaf] = Cache(cache_bytes * 3 // 8)
+        self._leaf_pointers: Cache[Pointer] = Cache(_LEAF_POINTERS)
+        """By a tree's root and a leaf's index. It is empty where there is no leaf."""
         self._masks: Cache[I64] = Cache(cache_bytes // 8)
 
     async def pack(self, name: str) -> Pack:
-        async def fetch() -> tuple[Pack, int]:
-            data = await self.packs.read(name)
-            try:
-                content = pack.decode(name, data)
-            except msgspec.DecodeError:
-                raise NotFound(f"no commit starts with {name}") from None
-            return content, content.size_bytes * _DECODED_BYTES_PER_BYTE
-
-        return self._packs.get(name) or await self._packs.load(name, fetch)
+        return self._packs.get(name) or await self._packs.load(name, partial(self._fetch, name))
 
     def prepare(self, epoch: int, commits: list[StoredCommit], nodes: list[Node]) -> NewPack:
         """Make a pack, on which this process can build before it is stored."""
@@ -77,7 +73,7 @@ class Commits:
 
     async def get(self, commit_id: Pointer) -> StoredCommit:
         name, position = pack.split(commit_id)
-        commits = (await self.pack(name)).commits
+        commits = (self._packs.get(name) or await self.pack(name)).commits
         if position >= len(commits):
             raise NotFound(f"there is no commit {commit_id}")
         return commits[position]
@@ -106,6 +102,13 @@ class Commits:
             self._leaves.put(pointer, leaf, leaf.states.nbytes + leaf.cuts.nbytes + 200 * len(leaf.large))
         return leaf
 
+    async def find_leaf(self, root: Pointer | None, index: int) -> tree.OpenLeaf:
+        """A write looks at one leaf of one tree several times, and the way down takes four nodes."""
+        if (pointer := self._leaf_pointers.get((root, index))) is None:
+            pointer = await tree.leaf_pointer(self, root, index) or ""
+            self._leaf_pointers.put((root, index), pointer, 1)
+        return await self.leaf(pointer or None)
+
     async def mask(self, pointer: Pointer) -> I64:
         if (cuts := self._masks.get(pointer)) is None:
             node = await self._node(pointer)
@@ -114,9 +117,14 @@ class Commits:
             self._masks.put(pointer, cuts, cuts.nbytes)
         return cuts
 
+    async def _fetch(self, name: str) -> tuple[Pack, int]:
+        try:
+            return _decoded(name, await self.packs.read(name))
+        except msgspec.DecodeError:
+            raise NotFound(f"no commit starts with {name}") from None
+
     def _keep(self, name: str, data: Bytes) -> None:
-        content = pack.decode(name, data)
-        self._packs.put(name, content, content.size_bytes * _DECODED_BYTES_PER_BYTE)
+        self._packs.put(name, *_decoded(name, data))
 
     async def _base(self, pointer: Pointer | None) -> Base:
         node = await self._node(pointer) if pointer else Base()
@@ -125,4 +133,9 @@ class Commits:
 
     async def _node(self, pointer: Pointer) -> Node:
         name, position = pack.split(pointer)
-        return (await self.pack(name)).nodes[position]
+        return (self._packs.get(name) or await self.pack(name)).nodes[position]
+
+
+def _decoded(name: str, data: Bytes) -> tuple[Pack, int]:
+    content = pack.decode(name, data)
+    return content, content.size_bytes * _DECODED_BYTES_PER_BYTE

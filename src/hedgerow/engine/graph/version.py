@@ -22,6 +22,8 @@ from hedgerow.util.tasks import map_eagerly
 
 _FEW = 8
 """Up to this many states are quicker to look up one by one."""
+_NUMBERS_A_LEAF = 256
+"""From this many, copying the leaves into one table is quicker than sorting the numbers."""
 _decode_mask = lru_cache(256)(masks.decode)
 
 
@@ -86,7 +88,7 @@ class Version:
         return int((await self.stored_leaf(number >> tree.LEAF_BITS)).states[number & tree.LEAF_MASK])
 
     async def stored_leaf(self, index: int) -> tree.OpenLeaf:
-        return self.drafted.get(index) or await tree.find_leaf(self.nodes, self.base.root, index)
+        return self.drafted.get(index) or await self.nodes.find_leaf(self.base.root, index)
 
     @cached_property
     def tail_by_leaf(self) -> dict[int, dict[int, int]]:
@@ -104,13 +106,20 @@ class Version:
         wanted = numbers if isinstance(numbers, np.ndarray) else np.fromiter(numbers, np.int64)
         if len(wanted) <= _FEW:
             return np.array([await self.state(number) for number in wanted.tolist()], np.int64)
+        indexes = wanted >> tree.LEAF_BITS
+        if len(wanted) >= _NUMBERS_A_LEAF * len(counts := np.bincount(indexes)):
+            met = np.flatnonzero(counts).tolist()
+            table = np.empty((len(counts), 1 << tree.LEAF_BITS), np.int64)
+            for index, leaf in zip(met, await map_eagerly(self.leaf, met, 8), strict=True):
+                table[index] = leaf
+            return table.take(wanted)
         found = np.empty(len(wanted), np.int64)
 
         async def fill(group: tuple[int, I64]) -> None:
             index, at = group
             found[at] = (await self.leaf(index))[wanted[at] & tree.LEAF_MASK]
 
-        await map_eagerly(fill, grouped(wanted >> tree.LEAF_BITS), 8)
+        await map_eagerly(fill, grouped(indexes), 8)
         return found
 
     async def are_live(self, numbers: I64 | Iterable[int]) -> Mask:
@@ -119,10 +128,11 @@ class Version:
 
     async def holds(self, addresses: I64, states: I64 | None = None) -> Mask:
         """Whether each address is part of the content. The caller may have its segments' `states` already."""
-        numbers = addresses >> POSITION_BITS
-        states = await self.states(numbers) if states is None else states
+        states = await self.states(addresses >> POSITION_BITS) if states is None else states
         held: Mask = states & LIVE != 0
-        masked = np.flatnonzero(states & MASKED)
+        if not np.bitwise_or.reduce(states) & MASKED:
+            return held
+        numbers, masked = addresses >> POSITION_BITS, np.flatnonzero(states & MASKED)
         for index, group in grouped(numbers[masked] >> tree.LEAF_BITS):
             at, leaf = masked[group], await self.stored_leaf(index)
             positions = addresses[at] & POSITION_MASK
@@ -204,8 +214,8 @@ class Version:
             premises.removals == self.manifest.removals
             and premises.attaches in (None, self.manifest.attaches)
             and premises.rows in (None, self.manifest.rows)
-            and await self._states_of(premises.states) == list(premises.states.values())
-            and not any(state & LIVE for state in await self._states_of(premises.absent))
+            and await self.listed_states(premises.states) == list(premises.states.values())
+            and not any(state & LIVE for state in await self.listed_states(premises.absent))
         )
 
     async def admits(self, plan: Plan) -> bool:
@@ -219,7 +229,7 @@ class Version:
         """The version after a change that it admits."""
         old = self.manifest
         touched = list({*change.states, *change.seen, *change.shadows})
-        states = dict(zip(touched, await self._states_of(touched), strict=True))
+        states = dict(zip(touched, await self.listed_states(touched), strict=True))
         rows, last, tail_masks = old.rows, old.last, old.masks
         for number, state in change.states.items():
             before = states[number]
@@ -253,8 +263,7 @@ class Version:
     def tail_size(self) -> int:
         tail = self.manifest
         mask_bytes = sum(map(len, tail.masks.values()))
-        columns = len(tail.counts) + 4 * (len(tail.types) + len(tail.reverts))
-        return len(tail.states) + columns + mask_bytes // MASK_BYTES_AN_ENTRY
+        return len(tail.states) + _entries(tail) + mask_bytes // MASK_BYTES_AN_ENTRY
 
     async def flushed(self, out: list[Node]) -> Manifest:
         """The same content with an empty tail. The new nodes go to `out`, for the pack that holds the commit."""
@@ -284,7 +293,8 @@ class Version:
     def _all_types(self) -> dict[str, bytes]:
         return self.shared.types | self.base.types | self.manifest.types
 
-    async def _states_of(self, numbers: dict[int, int] | list[int]) -> list[int]:
+    async def listed_states(self, numbers: dict[int, int] | list[int]) -> list[int]:
+        """`states`, with no NumPy for a few."""
         if len(numbers) <= _FEW:
             return [await self.state(number) for number in numbers]
         found: list[int] = (await self.states(numbers)).tolist()
@@ -308,5 +318,5 @@ class Version:
         return np.array(differing, np.int64)
 
 
-def _entries(base: Base) -> int:
-    return len(base.counts) + 4 * (len(base.types) + len(base.reverts))
+def _entries(maps: Base | Manifest) -> int:
+    return len(maps.counts) + 4 * (len(maps.types) + len(maps.reverts))

@@ -33,7 +33,7 @@ async def rebase(commits: Commits, head: Version, prepared: Prepared) -> Version
             is_stale |= (before & SEEN == 0) & (offered != 0) & ((offered | now) & LIVE != 0)
         if is_stale.any():
             return None
-        after = (await tree.find_leaf(commits, prepared.root, index)).states[at]
+        after = (await commits.find_leaf(prepared.root, index)).states[at]
         states = np.where((after ^ before) & SHADOWS, shadowed(now), now) | after & (SEEN | CONTESTED)
         tail.update(zip(numbers.tolist(), states.tolist(), strict=True))
         for number in numbers[now & MASKED != 0].tolist():

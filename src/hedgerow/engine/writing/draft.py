@@ -208,7 +208,7 @@ class Draft:
 
     async def rivals(self, number: int, segment: Segment, met: I64) -> I64:
         """Those of the segments that a probe for this one's claims met which have one of its keys."""
-        met = np.delete(met, met == number)
+        met = met.compress(met != number)
         if segment.claims_ids or not len(met):
             return met
         keys = set(segment.keys)
@@ -329,8 +329,8 @@ class Draft:
 
     async def _check_counts(self, change: Change, action: str) -> None:
         """The counts must account for the change in the rows held, and in the values that the schema counts."""
-        before = await self.ground.states(change.states)
-        rows = sum(state & ROWS for state in change.states.values()) - sum((before & ROWS).tolist())
+        before = await self.ground.listed_states(change.states)
+        rows = sum(state & ROWS for state in change.states.values()) - sum(state & ROWS for state in before)
         rows += self.ground.manifest.rows - self.target.manifest.rows
         keys = {column: more for column, more in change.counts.items() if is_key_column(column)}
         counted = self.counts.added - self.counts.removed - self.replaced - self.hidden
