@@ -2,7 +2,7 @@
 
 import os
 import struct
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from functools import lru_cache, reduce
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
@@ -112,7 +112,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
         sums = list(_SLOTS.unpack(self.slots)[1::2][slots.start : slots.stop])
 
         def verify(data: Bytes) -> bool:
-            return [_sum(part) & 0xFFFFFFFF for part in _split(data, bounds)] == sums
+            return [each & 0xFFFFFFFF for each in _sums(data, bounds)] == sums
 
         return Span(bounds[0], bounds[-1] - bounds[0], verify)
 
@@ -220,7 +220,7 @@ def encode(
     described = {}
     for name, array in columns.items():
         starts, ends, pages = values.light_pages(array, PAGE_BYTES) or _batches(array)
-        offsets, sums = [offset + end for end in ends], list(map(_sum, _split(pages, ends)))
+        offsets, sums = [offset + end for end in ends], _sums(pages, ends)
         plain_bytes = max(array.nbytes, ends[-1])
         if holders and name == "payload":
             plain_bytes += int(payloads.sizes(columns[APART]).sum())
@@ -232,7 +232,8 @@ def encode(
     stored = packed if claims.exact and not claimed_column(columns) else words
     header = msgspec.msgpack.encode(Header(VERSION, op_id, described))
     object, data = named(objects, epoch, [*parts, stored, header])
-    sums = [_sum(part) & 0xFFFFFFFF for part in _split(packed, bounds)]
+    slots = [0] * (2 * SLOTS)
+    slots[::2], slots[1::2] = bounds[1:], [each & 0xFFFFFFFF for each in _sums(packed, bounds)]
     claims_hash = xxh3_128_digest(packed)
     layout = msgspec.msgpack.encode([claims_hash, producer, described, is_removal])
     content = blake3(layout + xxh3_128_digest(memoryview(data)[first:offset]))
@@ -242,7 +243,7 @@ def encode(
         producer=producer,
         keys=keys,
         claims_offset=offset,
-        slots=_SLOTS.pack(*(number for pair in zip(bounds[1:], sums, strict=True) for number in pair)),
+        slots=_SLOTS.pack(*slots),
         header_offset=offset + len(stored),
         header_length=len(header),
         header_checksum=_sum(header),
@@ -290,9 +291,10 @@ def part_bounds(row_bytes: I64, target_bytes: int) -> list[int]:
     return sorted({0, *cuts.tolist(), len(ends)})
 
 
-def _split(data: Bytes, bounds: list[int]) -> Iterator[memoryview]:
-    view = memoryview(data)
-    return (view[start - bounds[0] : stop - bounds[0]] for start, stop in pairwise(bounds))
+def _sums(data: Bytes, bounds: list[int]) -> list[int]:
+    """The checksums of its parts. It starts at the first bound."""
+    view, first = memoryview(data), bounds[0]
+    return [_sum(view[start - first : stop - first]) for start, stop in pairwise(bounds)]
 
 
 _sum: Callable[[Bytes], int] = xxh3_64_intdigest

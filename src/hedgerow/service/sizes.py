@@ -1,6 +1,7 @@
 """The size of a request's Arrow data once expanded, which is checked before anything expands it."""
 
 import asyncio
+import weakref
 
 import pyarrow as pa
 
@@ -9,10 +10,15 @@ from hedgerow.api import limits
 from hedgerow.errors import InvalidInput
 
 _FEW_CHUNKS = 256
+_last: list[tuple[weakref.ref[pa.Table], int]] = []
+"""A front weighs a request to admit it, and its handler does so next."""
 
 
 async def weigh(data: pa.Table) -> int:
     """The bytes that the data stands for. It is refused if that is more than a write may have."""
+    for table, size_bytes in _last:
+        if table() is data:
+            return size_bytes
     if data.num_rows > limits.MAX_WRITE_ROWS:
         raise InvalidInput(f"a write may have {limits.MAX_WRITE_ROWS:,} rows, not {data.num_rows:,}")
     if data.num_columns > limits.MAX_COLUMNS:
@@ -22,7 +28,9 @@ async def weigh(data: pa.Table) -> int:
     except UnicodeDecodeError:
         raise InvalidInput("the name of a column is not UTF-8") from None
     is_quick = all(values.is_flat(each.type) and each.num_chunks <= _FEW_CHUNKS for _, each in columns)
-    return _weigh(columns) if is_quick else await asyncio.to_thread(_weigh, columns)
+    size_bytes = _weigh(columns) if is_quick else await asyncio.to_thread(_weigh, columns)
+    _last[:] = [(weakref.ref(data), size_bytes)]
+    return size_bytes
 
 
 def _weigh(columns: list[tuple[str, pa.ChunkedArray]]) -> int:

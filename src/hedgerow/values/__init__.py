@@ -17,7 +17,7 @@ from hedgerow.values.hashing import (
     with_marks,
 )
 from hedgerow.values.layout import canonical, row_bytes, without_extensions
-from hedgerow.values.light import Paged, light_pages, read_light_page
+from hedgerow.values.light import Paged, length_range, light_pages, read_light_page
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, storage_type, unify
 from hedgerow.values.pandas_index import without_index
 from hedgerow.values.sparse import restore, thin
@@ -39,6 +39,7 @@ __all__ = [
     "fixed_bytes",
     "former_names",
     "is_flat",
+    "length_range",
     "light_pages",
     "logical_type",
     "padding_bytes",

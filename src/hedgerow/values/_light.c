@@ -209,7 +209,19 @@ done:
     return result;
 }
 
-static PyMethodDef methods[] = {{"encode", encode, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+static PyObject *length_range(PyObject *module, PyObject *given) {
+    Py_buffer offsets;
+    if (PyObject_GetBuffer(given, &offsets, PyBUF_SIMPLE)) return NULL;
+    u32 least = UINT32_MAX, most = 0;
+    for (i64 i = 1, count = offsets.len / 4; i < count; i++) {
+        u32 length = u32_at(offsets.buf, i) - u32_at(offsets.buf, i - 1);
+        least = Py_MIN(least, length), most = Py_MAX(most, length);
+    }
+    PyBuffer_Release(&offsets);
+    return Py_BuildValue("II", least, most);
+}
+
+static PyMethodDef methods[] = {{"encode", encode, METH_VARARGS}, {"length_range", length_range, METH_O}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_light", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__light(void) { return PyModuleDef_Init(&definition); }

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from pyarrow import types
 
 from hedgerow.values.layout import Ints, Mask, Parts, plain_buffers, split, stride
+from hedgerow.values.light import length_range
 from hedgerow.values.logical import bare_type, logical_type, sorted_type, unify
 
 NAME_BYTES = 16
@@ -68,12 +69,11 @@ def _digests(array: pa.Array, t: pa.DataType) -> list[bytes]:
         return [blake3(stream.data).digest() for stream in _streams(split(array, t))]
     found = [_repeated(_PRESENT, len(array))]
     if len(buffers) == 2:
-        offsets = np.frombuffer(buffers[0], np.int32)
-        lengths = offsets[1:] - offsets[:-1]
-        if lengths.max() * np.int64(len(array)) == buffers[1].size:
-            found.append(_repeated(int(lengths[0]).to_bytes(8, "little"), len(array)))
+        shortest, longest = length_range(array)
+        if shortest == longest:
+            found.append(_repeated(longest.to_bytes(8, "little"), len(array)))
         else:
-            found.append(blake3(lengths.astype("<u8").view(np.uint8).data).digest())
+            found.append(blake3(_lengths(np.frombuffer(buffers[0], np.int32)).data).digest())
     return [*found, blake3(memoryview(buffers[-1]).cast("B")).digest()]
 
 
@@ -99,7 +99,7 @@ def _streams(parts: Parts) -> Iterator[NDArray[np.uint8]]:
 
 
 def _lengths(offsets: Ints) -> NDArray[np.uint8]:
-    return np.diff(offsets).astype("<u8").view(np.uint8)
+    return (offsets[1:] - offsets[:-1]).astype("<u8").view(np.uint8)
 
 
 def _counted(text: str) -> str:

@@ -8,6 +8,8 @@ import pyarrow as pa
 from hedgerow.values import _light
 from hedgerow.values.assembly import Layout, assemble, shape
 
+_START = np.zeros(1, np.int64)
+
 
 class Paged(NamedTuple):
     """Page `i` holds the values from `starts[i]`, in the bytes from `offsets[i]`. Both lists end with an end."""
@@ -32,6 +34,11 @@ def light_pages(array: pa.Array, page_bytes: int) -> Paged | None:
     return Paged(bounds[: len(bounds) // 2], bounds[len(bounds) // 2 :], memoryview(pages)[: bounds[-1]])
 
 
+def length_range(array: pa.Array) -> tuple[int, int]:
+    """The bytes of the shortest and the longest of one or more strings or binaries."""
+    return _light.length_range(array.buffers()[1].slice(4 * array.offset, 4 * len(array) + 4))
+
+
 def read_light_page(type: pa.DataType, page: memoryview, count: int, most_bytes: int) -> pa.Array:
     """Raises `ValueError` if the page is malformed, or its values would take more than `most_bytes`."""
 
@@ -41,5 +48,4 @@ def read_light_page(type: pa.DataType, page: memoryview, count: int, most_bytes:
             raise ValueError("a light page stands for too many bytes")
         return pa.allocate_buffer(size)
 
-    first, length = np.array([[0], [count]])
-    return assemble(type, [(0, count, page)], (first, first, length), count, allocate)
+    return assemble(type, [(0, count, page)], (_START, _START, np.array([count])), count, allocate)

@@ -57,12 +57,12 @@ def checked_ids(ids: pa.Array) -> pa.StringArray:
         raise InvalidInput(f"the id in row {pc.index(ids.is_null(), True).as_py()} is null")
     if not len(ids):
         return pa.array([], pa.string())
-    offsets = np.frombuffer(ids.buffers()[1], np.int32, len(ids) + 1, 4 * ids.offset)
-    lengths = offsets[1:] - offsets[:-1]
-    if not lengths.min():
-        raise InvalidInput(f"the id in row {lengths.argmin()} is empty")
-    if lengths.max() > limits.MAX_ID_BYTES:
-        raise InvalidInput(f"the id in row {lengths.argmax()} is longer than {limits.MAX_ID_BYTES} bytes")
+    shortest, longest = values.length_range(ids)
+    if not shortest:
+        raise InvalidInput(f"the id in row {pc.index(ids, '').as_py()} is empty")
+    if longest > limits.MAX_ID_BYTES:
+        row = pc.index(pc.binary_length(ids), longest).as_py()
+        raise InvalidInput(f"the id in row {row} is longer than {limits.MAX_ID_BYTES} bytes")
     return ids
 
 

@@ -191,7 +191,7 @@ class Draft:
         is_removal: bool = False,
     ) -> Staged:
         """Store a segment, give it its place in the log, and find its rivals."""
-        size_bytes = sum(column.nbytes for column in columns.values())
+        size_bytes = sum(column.get_total_buffer_size() for column in columns.values())
         args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
         made_at = (await self.engine.now()).timestamp()
         segment, data, packed = await offload(

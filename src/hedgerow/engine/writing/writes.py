@@ -39,18 +39,20 @@ async def import_rows(
     draft.counts.unchanged += intake.repeats
 
     async def add(given: pa.Table, claims: Claims) -> None:
-        stored, upto = Found(*np.zeros((2, len(given)), np.int64)), draft.target.manifest.last
+        staged = None
         if policy == "attach" and given.nbytes <= _COMPARE_FIRST_BYTES:
             staged = await draft.stage(None, given.column_names, rows.arrays(given), claims)
             if await _keep_if_new(draft, staged, ""):
                 return
+        stored, upto = Found(*np.zeros((2, len(given)), np.int64)), draft.target.manifest.last
+        if staged:
             stored = stored._replace(rows=segment.addresses_of(staged.number, staged.segment))
             upto = max(upto, staged.number)
         matches = await lookup.probe_live(draft.engine, claims, draft.target, upto=upto)
         await rows.join(draft, rows.Offer(claims, stored, given), policy, matches)
 
     # One part at a time, so that the rows take their addresses in the order given.
-    for part in await offload(table.nbytes, segment.cut, table):
+    for part in await _cut(table):
         if policy == "replace" and not are_whole:
             async for whole, claims in completion.completed(draft, table[part], intake.claims.take(part)):
                 await add(whole, claims)
@@ -85,11 +87,11 @@ async def attach(
         addresses, table = addresses[remain], table.filter(remain).combine_chunks()
     if (addresses[1:] < addresses[:-1]).any():
         order = np.argsort(addresses)
-        addresses, table = addresses[order], await offload(table.nbytes, table.take, order)
+        addresses, table = addresses[order], await offload(table.get_total_buffer_size(), table.take, order)
 
     async def add(part: slice) -> None:
-        where, columns = addresses[part], rows.arrays(table[part])
-        if policy != "replace" and table[part].nbytes <= _COMPARE_FIRST_BYTES:
+        where, columns = addresses[part], rows.arrays(given := table[part])
+        if policy != "replace" and given.nbytes <= _COMPARE_FIRST_BYTES:
             staged = await draft.stage(producer, names, columns, claim_addresses(producer, where))
             if await _keep_if_new(draft, staged, f"{producer}/"):
                 return
@@ -98,8 +100,12 @@ async def attach(
         offer = keys.Offer(producer, where, {key: Revisions.first(c) for key, c in columns.items()}, offered)
         await keys.join(draft, offer, ours, policy)
 
-    await map_limited(add, await offload(table.nbytes, segment.cut, table), _PARTS_AT_ONCE)
+    await map_limited(add, await _cut(table), _PARTS_AT_ONCE)
     return await _land(draft, intake, f"the attach to {branch!r}")
+
+
+async def _cut(table: pa.Table) -> list[slice]:
+    return await offload(table.get_total_buffer_size(), segment.cut, table)
 
 
 async def _begin(attempt: Attempt, branch: str, schema: pa.Schema, prefix: str) -> Draft:
