@@ -208,6 +208,25 @@ static PyObject *encode_words(PyObject *self, PyObject *args) {
 }
 
 /* The keys and the details, each as u64. */
+/* The keys and details that claim ascending addresses. */
+static PyObject *claim_words(PyObject *self, PyObject *args) {
+    Py_buffer addresses;
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "Ky*", &seed, &addresses)) return NULL;
+    Py_ssize_t count = 0, most = addresses.len / 8;
+    u64 *words = PyMem_New(u64, 2 * most + 1);
+    for (Py_ssize_t i = 0; words && i < most; count++) {
+        u64 word = u64_at((u8 *)addresses.buf + 8 * i) >> 6, bits = 0, address;
+        for (; i < most && (address = u64_at((u8 *)addresses.buf + 8 * i)) >> 6 == word; i++)
+            bits |= (u64)1 << (address & 63);
+        words[count] = scramble(word + seed, MIX), words[most + count] = bits;
+    }
+    PyObject *result = words ? Py_BuildValue("y#y#", words, 8 * count, words + most, 8 * count) : PyErr_NoMemory();
+    PyMem_Free(words);
+    PyBuffer_Release(&addresses);
+    return result;
+}
+
 static PyObject *decode_words(PyObject *self, PyObject *args) {
     Py_buffer stored;
     unsigned long long seed;
@@ -286,6 +305,7 @@ static PyMethodDef methods[] = {{"hash_strings", hash_strings, METH_VARARGS},
                                 {"has_repeats", has_repeats, METH_VARARGS},
                                 {"pack_claims", pack_claims, METH_VARARGS},
                                 {"encode_words", encode_words, METH_VARARGS},
+                                {"claim_words", claim_words, METH_VARARGS},
                                 {"decode_words", decode_words, METH_VARARGS},
                                 {"squeeze", squeeze, METH_VARARGS},
                                 {"unsqueeze", unsqueeze, METH_VARARGS},

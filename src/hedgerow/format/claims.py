@@ -146,10 +146,7 @@ def claim_ids(secret: bytes, ids: pa.StringArray) -> Claims:
 
 def claim_addresses(producer: str, addresses: I64) -> Claims:
     """The claims of a producer's values at ascending, distinct addresses."""
-    words = addresses >> 6
-    starts = run_starts(words)
-    bits = np.uint64(1) << (addresses & 63).view(np.uint64)
-    return Claims(word_keys(producer, words[starts]), np.bitwise_or.reduceat(bits, starts), exact=False)
+    return _of_words(*_native.claim_words(_seed_of(producer), np.ascontiguousarray(addresses, np.int64)))
 
 
 def word_keys(producer: str, words: I64) -> U64:
@@ -188,7 +185,10 @@ def encode_words(producer: str, claims: Claims) -> bytes:
 
 
 def decode_words(producer: str, stored: bytes | bytearray | memoryview) -> Claims:
-    keys, details = _native.decode_words(_seed_of(producer), stored)
+    return _of_words(*_native.decode_words(_seed_of(producer), stored))
+
+
+def _of_words(keys: bytes, details: bytes) -> Claims:
     return Claims(np.frombuffer(keys, np.uint64), np.frombuffer(details, np.uint64), exact=False)
 
 
