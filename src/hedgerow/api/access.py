@@ -4,10 +4,11 @@
 `Permit` rules on what shows only later: whether the branch is protected, and whether the plan supersedes anything.
 """
 
-from dataclasses import dataclass
 from datetime import datetime
 from fnmatch import fnmatchcase
 from typing import Any, get_args
+
+import msgspec
 
 from hedgerow.api.request import Access, IfProtected, Request
 from hedgerow.errors import Unauthorized
@@ -16,8 +17,7 @@ _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
 
 
-@dataclass(frozen=True)
-class Permit:
+class Permit(msgspec.Struct, frozen=True):
     """What a request that was let in may do to its target."""
 
     token: str
@@ -40,8 +40,7 @@ class Permit:
         raise Unauthorized(f"the branch {self.target!r} is protected: {rule}")
 
 
-@dataclass(frozen=True)
-class Caller:
+class Caller(msgspec.Struct, frozen=True):
     token: str
     """The name of its token."""
     access: Access

@@ -3,9 +3,9 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 
+import msgspec
 import numpy as np
 
 from hedgerow.api import limits
@@ -50,8 +50,7 @@ class Unread(Exception):
     """An attempt cannot go on from a guess. It published nothing, and the refs must be read."""
 
 
-@dataclass(frozen=True)
-class Intent:
+class Intent(msgspec.Struct, frozen=True):
     """Who asks for an operation, under which op id, and a hash of what they ask."""
 
     permit: Permit
@@ -64,8 +63,7 @@ class Intent:
     is_failover: bool = False
 
 
-@dataclass(frozen=True)
-class Attempt:
+class Attempt(msgspec.Struct, frozen=True):
     """One try at an operation, with the refs as they were when it found its op id unused, or as it guesses them.
 
     An attempt on a guess answers only with what it has published under `confirmation`. Its transaction then finds
@@ -84,7 +82,7 @@ class Attempt:
     """If set, its read of the refs was quick, and is right only if what it publishes is guarded by this `REIGN`."""
     archived: asyncio.Future[bytes | None] | None = None
     """For a guess, the op record in the archive."""
-    started: float = field(default_factory=lambda: time.monotonic())
+    started: float = msgspec.field(default_factory=lambda: time.monotonic())
 
     @property
     def is_retry(self) -> bool:

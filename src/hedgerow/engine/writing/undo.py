@@ -1,10 +1,10 @@
 """Removing rows, detaching keys and reverting commits. Each stores new revisions, and costs the size of its change."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow.api.column_names import key_column
 from hedgerow.api.outcomes import Commit
