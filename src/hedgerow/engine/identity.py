@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hedgerow.engine.incarnation import Incarnation
-from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.errors import WrongStore
 from hedgerow.format import VERSION, check_version, marks, pack, records
 from hedgerow.format.marks import HISTORY, History, Mark
 from hedgerow.format.records import Epoch, LogPart, Store, decode, encode, ref_in
@@ -99,13 +99,6 @@ async def open_store(refs: Refs, objects: Objects) -> Identity:
     """Raises `WrongStore` unless the objects are those of the refs. It writes only to found a store."""
     while (identity := await read(refs)) is None:
         await _found(refs, objects)
-    if not identity.revision:  # The other nodes may be of a release that cannot list marks.
-        try:
-            await objects.marks()
-        except Unavailable:
-            if await _holds_any(objects, await _witnesses(refs)) is not False:
-                return identity
-            raise
     return (await survey(refs, objects, identity.store)).identity
 
 
