@@ -129,9 +129,7 @@ def revert(cell: Cell, before: Content, after: Content, moment: Moment) -> Cell:
 
 def _is_late(writing: Writing, cut: Cut, choose: Choose) -> bool:
     wrote, removed = writing.moment, cut.moment
-    if writing.how == "merge" or cut in writing.put.over or wrote.end < removed.start:
-        return False
-    if writing.how != "write" and not choose(("does this write?", writing.how), (True, False)):
+    if writing.how != "write" or cut in writing.put.over or wrote.end < removed.start:
         return False
     return removed.end < wrote.start or choose(("which came later?", wrote, removed), (True, False))
 

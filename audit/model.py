@@ -145,17 +145,14 @@ class Draft:
         for block in new.differences(old):
             for slot, cell in new[block].items():
                 before, after = value(old[block].get(slot, EMPTY)), value(cell)
-                if (
-                    slot != ROW
-                    and self._never_had(block)
-                    and self.choose("skip a stranger's keys?", (True, False))
-                ):
-                    continue
-                undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
-                self.rule(block, slot, before, undo)
+                if slot == ROW or self._has_had(block, slot.payload):
+                    undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
+                    self.rule(block, slot, before, undo)
 
-    def _never_had(self, block: Block) -> bool:
-        return ROW not in self.samples.get(block, self.before[block])
+    def _has_had(self, block: Block, payload: Content) -> bool:
+        """A key belongs to an id and a payload, so a commit from elsewhere may have keys that have no row here."""
+        row = self.samples.get(block, self.before[block]).get(ROW, EMPTY)
+        return any(payload_of(writing.put.content) == payload for writing in row.writings)
 
     def merge(self, source: State) -> None:
         self.source = source

@@ -63,9 +63,10 @@ def _misfit(outcome: Outcome, reply: Reply) -> tuple[bool, list[str]]:
     return bool(outcome.error), outcome.counts.errors(*counts)
 
 
-def _best(model: Model, op: Operation) -> Outcome:
-    """Of the outcomes that the model allows, the one that best fits a commit's counts."""
-    return min(model.outcomes(_change(op), *_rests_on(op)), key=lambda outcome: _misfit(outcome, op.reply))
+def _fitting(model: Model, op: Operation) -> list[Outcome]:
+    """The outcomes that the model allows and that fit a commit's counts, or else the nearest."""
+    outcomes = sorted(model.outcomes(_change(op), *_rests_on(op)), key=lambda each: _misfit(each, op.reply))
+    return [each for each in outcomes if not any(_misfit(each, op.reply))] or outcomes[:1]
 
 
 class _Replay(NamedTuple):
@@ -109,8 +110,8 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
         request, reply = op.request, op.reply
         if any(parent not in model.commits for parent in _rests_on(op)):
             continue
-        fits = [each for each in model.outcomes(_change(op), *_rests_on(op)) if not any(_misfit(each, reply))]
-        outcome = fits[min(picks.get(commit, 0), len(fits) - 1)] if fits else _best(model, op)
+        fits = _fitting(model, op)
+        outcome = fits[min(picks.get(commit, 0), len(fits) - 1)]
         doubts += [(commit, at) for at, each in enumerate(fits) if at and _differ(each.state, fits[0].state)]
         state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
         model.add(
@@ -132,7 +133,7 @@ def _differ(one: State, other: State) -> bool:
 
 
 def _check_dry_run(history: History, op: Operation, model: Model) -> None:
-    if model.commits.keys() >= {*op.reply.parents} and any(_misfit(_best(model, op), op.reply)):
+    if model.commits.keys() >= {*op.reply.parents} and any(_misfit(_fitting(model, op)[0], op.reply)):
         history.blame(5, f"{op} foretold {op.reply}, which a merge would not give")
 
 
