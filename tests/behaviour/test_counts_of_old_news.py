@@ -1,6 +1,10 @@
 """A merge counts as suppressed what is new to its target, and never what the target has had."""
 
+import asyncio
+
 import pytest
+
+from hedgerow.engine.writing import suppressed
 
 
 def write(branch, cell, value, replace=False):
@@ -48,3 +52,44 @@ def test_a_twin_is_counted_once_though_its_source_has_gathered_something_else(st
         leave_out(other, "row" if cell == "row" else "detached")
         store.merge(other.name, into=n.twin)
         assert counts(store.merge(n.twin, into=n.main)) == (0, 0, expected)
+
+
+@pytest.mark.parametrize("has_a_twin", [False, True])
+def test_a_row_that_a_revert_took_from_elsewhere_is_counted_once(store, n, has_a_twin):
+    write(other := store.create_branch(n.other), "row", 1)
+    store.create_branch(n.source)
+    store.revert(leave_out(other, "row").id, on=n.source)
+    main = store.create_branch(n.main, source=None if has_a_twin else n.source)
+    write(main, "row", 1)
+    leave_out(main, "row")
+    assert [store.merge(n.source, n.main).suppressed for _ in range(2)] == [has_a_twin, 0]
+
+
+def test_what_a_subset_brought_is_not_counted_when_it_is_merged_again(store, n, cell):
+    write(store.create_branch(n.source, source=n.base), cell, 1)
+    store.pin(n.source, n.subset, where="id != 'z'")
+    main = store.create_branch(n.main, source=n.base)
+    assert counts(store.merge(n.subset, n.main)) == (1, 0, 0)
+    leave_out(main, cell)
+    assert counts(store.merge(n.subset, n.main)) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("address", ["folder"], indirect=True)
+def test_a_twin_is_not_counted_by_a_merge_that_another_of_it_overtakes(store, n, cell, monkeypatch):
+    for name in n.twin, n.main:
+        write(store.create_branch(name, source=n.base), cell, 1)
+    leave_out(store.branch(n.main), cell)
+    write(other := store.create_branch(n.other, source=n.base), cell, 2)
+    leave_out(other, "row" if cell == "row" else "detached")
+    store.merge(n.other, into=n.main)
+    store.merge(n.twin, into=n.other)
+    count, merges = suppressed.count, []
+
+    async def overtaken(*args):
+        monkeypatch.undo()
+        await count(*args)
+        merges.append(await asyncio.to_thread(store.merge, n.twin, n.main))
+
+    monkeypatch.setattr(suppressed, "count", overtaken)
+    merges.append(store.merge(n.other, into=n.main))
+    assert [merge.suppressed for merge in merges] == [1, 0]

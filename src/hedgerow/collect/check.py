@@ -8,7 +8,7 @@ from hedgerow.collect import deletion, epochs, keys, logparts, mark, parts, spar
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
-from hedgerow.engine.cells import index_audit
+from hedgerow.engine.cells import index_check
 from hedgerow.engine.core import Engine
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import records
@@ -78,7 +78,7 @@ class _Check:
         batch: dict[int, Segment] = {}
 
         async def test() -> None:
-            for name, number in (await index_audit.mend(self._engine, copies, batch)).items():
+            for name, number in (await index_check.mend(self._engine, copies, batch)).items():
                 del copies[name]
                 self._report.damaged += 1
                 self._note(Finding("damaged", name, f"it was wrong about segment {number}, and is rebuilt"))

@@ -16,10 +16,7 @@ from hedgerow.engine.cells import merge_rules, shapes, stored_cells
 from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Occasion, Policy, Put, Refusal
 from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.cells.stored_cells import NOW
-from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, Mask, grouped
-from hedgerow.format.states import SEEN
-from hedgerow.util.tasks import offload
 
 WORK_BYTES = 1 << 13
 """Ruling on a cell that is like no other takes about as long as other work on this many bytes."""
@@ -77,22 +74,13 @@ def rule(
     return Rulings(encoded.tolist(), refusals, *(outcomes >> bit & 1 != 0 for bit in range(_FACTS)))
 
 
-async def are_news(target: Version, ours: Sequence[Step], theirs: Sequence[Step], asked: Mask) -> Mask:
-    """For the asked cells, whether their content comes from a put, or a rerun of one, that the target has not had.
-
-    Only then does a merge count it as suppressed. The source may have stored it again with something else.
-    """
-    at = np.flatnonzero(asked)
-    is_new, times = await offload(
-        len(at) * WORK_BYTES, _for_each, _compare_puts, ours, theirs, at, len(asked)
-    )
-    numbers = np.fromiter(map(msgspec.msgpack.decode, times), np.int64, len(at))
-    found: Mask = (is_new != 0) | ((numbers != 0) & (await target.states(numbers) & SEEN == 0))
-    return found
+def compare_puts(ours: Sequence[Step], theirs: Sequence[Step], asked: Mask) -> tuple[Mask, I64]:
+    """For the asked cells: whether a put that stands in theirs is unknown to ours, and the latest time that differs."""
+    is_new, times = _for_each(_compare_puts, ours, theirs, np.flatnonzero(asked), len(asked))
+    return is_new != 0, np.fromiter(map(msgspec.msgpack.decode, times), np.int64, len(times))
 
 
 def _compare_puts(mine: Cell, other: Cell, _: Namer) -> tuple[int, bytes]:
-    """Whether a put that stands there is unknown here, and when the latest that is known otherwise was written."""
     puts = {n: other.puts[n] for n in chain(*other.standing.values()) if other.puts[n] != mine.puts.get(n)}
     # A revert can make a first put, on a branch that never had the cell. It has no time to tell it by.
     is_new = any(name not in mine.puts or put == Put(name, 0) for name, put in puts.items())

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.limits import MAX_READ_ROWS
-from hedgerow.engine.cells import index_audit, lookup
+from hedgerow.engine.cells import index_check, lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
@@ -115,7 +115,7 @@ async def get(engine: Engine, version: Version, ids: pa.ChunkedArray, columns: l
     count, found = await _answer(engine, version, addresses, back, stored, bundled=False)
     if not found["id"].equals(checked.slice(0, count)):
         numbers = distinct(addresses >> POSITION_BITS).tolist()
-        await index_audit.mend(engine, engine.index.copies(), await engine.segments.entries(numbers))
+        await index_check.mend(engine, engine.index.copies(), await engine.segments.entries(numbers))
         raise Unavailable("the index led to the row of another id")
     return selection.as_table(found, schema)
 

@@ -19,7 +19,7 @@ from hedgerow.engine.cells.rulings import Step
 from hedgerow.engine.cells.value_revisions import LINK, Revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.writing import patches
+from hedgerow.engine.writing import patches, suppressed
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch
@@ -166,10 +166,9 @@ class _Join:
         hidden_added, hidden_removed = _count(arrives & ~after), _count(removed & ~before)
         if self.policy in MERGES:
             is_out = brought & (self.suppressed | ~after & (in_source | arrives))
-            # A write's own revision is news, or it would not be offered.
-            if len(at := np.flatnonzero(is_out & ~arrives & ~self.theirs.is_first & ~self.theirs.is_bare)):
-                is_out[at] = await rulings.are_news(draft.target, *await self._steps(at), is_out[at])
-            draft.counts.suppressed += _count(is_out)
+            if len(at := np.flatnonzero(is_out & ~arrives)):
+                await suppressed.count(draft, *await self._steps(at), is_out[at])
+            draft.counts.suppressed += _count(is_out & arrives)
             hidden_added = 0
         draft.counts.added += _count(added) + hidden_added
         draft.counts.removed += _count(removed & shows) + hidden_removed

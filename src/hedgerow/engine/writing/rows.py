@@ -17,6 +17,7 @@ from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevision
 from hedgerow.engine.cells.rulings import Rulings
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.writing import suppressed
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format import payloads as large
@@ -207,10 +208,9 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
     offered = np.ones(len(known), bool) if policy == "undo" else offer.present() & ~ruled.suppressed
     is_kept = ruled.keeps_ours | (ours.rows == 0)
     if policy in MERGES and ruled.suppressed.any():
-        is_news = await draft.target.states(offer.stored.rows >> POSITION_BITS) & SEEN == 0
-        asked = ruled.suppressed & ~is_news
-        is_news[asked] = await rulings.are_news(draft.target, sides[0], sides[1], asked)
-        draft.counts.suppressed += int(np.count_nonzero(ruled.suppressed & is_news))
+        # A row that a revert took from elsewhere is offered by every merge, though its revision is not new.
+        is_old = await draft.target.states(np.maximum(*offer.stored) >> POSITION_BITS) & SEEN != 0
+        await suppressed.count(draft, sides[0], sides[1], ruled.suppressed & ~is_old)
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
 
