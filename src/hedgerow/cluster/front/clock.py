@@ -5,7 +5,6 @@ therefore keeps the others' time against its own monotonic clock, and uses its w
 """
 
 import asyncio
-import struct
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
@@ -13,6 +12,7 @@ from datetime import UTC, datetime
 from functools import partial
 from statistics import median_low
 
+from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.settings.config import Cluster
@@ -23,9 +23,7 @@ TOLERANCE_SECONDS = 1.0
 """Clocks that are this close agree. An answer that took longer says too little, and is dropped."""
 _POLL_SECONDS = 10.0
 _TRUSTED_SECONDS = 60.0
-_MOST_VOTERS = 5
-"""Where no node holds the refs."""
-_TIME = struct.Struct("<d")
+_TIME = Method[None, float]("home", "time")
 
 
 class Clock:
@@ -41,11 +39,7 @@ class Clock:
 
     @classmethod
     def of(cls, cluster: Cluster, peers: Peers) -> "Clock":
-        async def read(call: Callable[[], Awaitable[bytes]]) -> float:
-            return float(_TIME.unpack(await call())[0])
-
-        voters = [node for node in cluster.nodes if node.refs] or cluster.nodes[:_MOST_VOTERS]
-        return cls([partial(read, partial(peers.call, node, "home", "time", b"")) for node in voters])
+        return cls([partial(_TIME.call, peers, node, None) for node in cluster.nodes if node.refs])
 
     async def now(self) -> datetime:
         """It waits for the voters only at the start, or after this process or its monotonic clock has leapt."""
@@ -108,7 +102,7 @@ async def _offset_of(voter: Callable[[], Awaitable[float]]) -> float:
 
 
 def clock_handlers() -> Mapping[str, Handler]:
-    async def tell(_: bytes) -> bytes:
-        return _TIME.pack(time.time())
+    async def tell(_: None) -> float:
+        return time.time()
 
-    return {"time": tell}
+    return _TIME.served_by(tell)

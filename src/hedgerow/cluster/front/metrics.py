@@ -64,6 +64,7 @@ class _Report(msgspec.Struct, array_like=True):
 
 
 _COUNT = Method[_Report, None]("home", "count")
+_TEXT = Method[None, bytes]("home", "metrics")
 
 
 class FrontMetrics:
@@ -95,7 +96,7 @@ class FrontMetrics:
                     report = None
 
     async def text(self) -> bytes:
-        return await self._peers.call(self._me, "home", "metrics", b"")
+        return await _TEXT.call(self._peers, self._me, None)
 
 
 class NodeMetrics:
@@ -109,7 +110,7 @@ class NodeMetrics:
         self._surveyed: tuple[float, asyncio.Task[NodeReport]] | None = None
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {**_COUNT.served_by(self._count), "metrics": self._text}
+        return {**_COUNT.served_by(self._count), **_TEXT.served_by(self._text)}
 
     async def _count(self, report: _Report) -> None:
         if report.made_at <= self._counted.get(report.pid, 0):
@@ -119,7 +120,7 @@ class NodeMetrics:
         for labels, tally in report.tallies.items():
             self._tallies.setdefault(labels, _Tally()).add(tally)
 
-    async def _text(self, _: bytes) -> bytes:
+    async def _text(self, _: None) -> bytes:
         now = monotonic()
         if self._surveyed is None or now - self._surveyed[0] > _REPORT_SECONDS:
             self._surveyed = now, asyncio.create_task(self._survey.report(self._me))
