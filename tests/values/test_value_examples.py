@@ -13,6 +13,7 @@ from hedgerow.values import (
     as_text,
     canonical,
     equal,
+    length_range,
     logical_type,
     row_bytes,
     table_hash,
@@ -188,3 +189,9 @@ def test_a_table_hashed_at_once_has_the_hash_of_its_parts(items):
         hasher = Hasher(pa.schema([("k", array.type)]))
         hasher.update(pa.table({"k": array}))
         assert table_hash({"k": array}, [array.type]) == hasher.hexdigest()
+
+
+def test_the_range_of_lengths_is_that_of_the_slice():
+    texts = pa.array(["", "é", "abc", "d" * 70_000])
+    ranges = [length_range(each) for each in (texts, texts[1:3], texts[3:], texts[:1])]
+    assert ranges == [(0, 70_000), (2, 3), (70_000, 70_000), (0, 0)]

@@ -131,3 +131,17 @@ async def test_a_cancelled_wait_leaves_the_gate_free(is_admitted):
     assert gate.waiting == 0
     places[1].leave()
     assert gate.admit_now(last)
+
+
+@on_uvloop
+async def test_closing_one_connection_leaves_the_next_with_the_same_head_open():
+    keeps = [True, False]
+
+    async def answer(http):
+        http.keeps_alive &= keeps.pop()
+        await http.send(HTTPStatus.OK, [])
+
+    for expected in b"close", b"keep-alive":
+        async with connected(answer) as (reader, writer):
+            writer.write(request(b"/now", b""))
+            assert (await reader.readuntil(b"\r\n\r\n")).endswith(b"Connection: %b\r\n\r\n" % expected)
