@@ -208,8 +208,7 @@ class FolderObjects(Local):
         descriptor = os.open(unfinished, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
-            while rest:
-                rest = rest[os.write(descriptor, rest) :]
+            self._fill(descriptor, rest)
             os.fsync(descriptor)
             os.rename(unfinished, target)
         except OSError:
@@ -219,6 +218,10 @@ class FolderObjects(Local):
         finally:
             os.close(descriptor)
         sync_folder(self.epoch_folder(epoch_of(name)))
+
+    def _fill(self, descriptor: int, rest: memoryview) -> None:
+        while rest:
+            rest = rest[os.write(descriptor, rest) :]
 
     def _get(self, name: str, span: Span | None) -> Bytes:
         data = self._read(name, *extent(span))

@@ -13,6 +13,7 @@ from hedgerow.cluster.replicas.messages import GET, PUT, FeedPage, FeedRequest, 
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import Absent, Bytes, Damaged, passes
 from hedgerow.storage.reserve import using_reserve
 
@@ -22,10 +23,10 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     layout = Placement(cluster).layout
 
     async def put(body: bytes) -> Bytes:
-        name, uses_reserve, data = PUT.request(body)
+        name, uses_reserve, is_cold, data = PUT.request(body)
         if not await passes(name, None, data):
             raise Unavailable(f"the bytes that arrived are not those of {name}")
-        with using_reserve(uses_reserve):
+        with using_reserve(uses_reserve), putting_cold(is_cold):
             await disk.objects.start_put(name, data)
         return PUT.answer(disk.free_share())
 

@@ -1,6 +1,7 @@
 """What nodes say to each other's `blobs` role."""
 
 import asyncio
+import struct
 from typing import Literal, TypeAlias
 
 import msgspec
@@ -9,6 +10,7 @@ from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage.cold import is_cold
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.storage.reserve import reserve_is_open
 
@@ -24,22 +26,24 @@ class Read(msgspec.Struct, array_like=True):
 
 
 class _Put:
-    """The request is a name, whether it may use the reserve, and the bytes. The answer is the disk's free share."""
+    """The request is a name, whether it may use the reserve and is cold, and the bytes. The answer is the free share."""
 
     name = "put"
+    _HEAD = struct.Struct(f"{NAME_LENGTH}s??")
     _PARTS = 1 << 31
 
     def start(self, peers: Peers, node: Node, name: str, data: Bytes) -> asyncio.Future[bytes]:
         try:
-            return peers.start(node, "blobs", self.name, [name.encode(), bytes([reserve_is_open()]), data])
+            head = self._HEAD.pack(name.encode(), reserve_is_open(), is_cold())
+            return peers.start(node, "blobs", self.name, [head, data])
         except Unavailable as error:
             refused = asyncio.get_running_loop().create_future()
             refused.set_exception(error)
             return refused
 
-    def request(self, body: Bytes) -> tuple[str, bool, memoryview]:
-        view = memoryview(body)
-        return str(view[:NAME_LENGTH], "ascii"), bool(view[NAME_LENGTH]), view[NAME_LENGTH + 1 :]
+    def request(self, body: Bytes) -> tuple[str, bool, bool, memoryview]:
+        name, uses_reserve, cold = self._HEAD.unpack_from(body)
+        return name.decode(), uses_reserve, cold, memoryview(body)[self._HEAD.size :]
 
     def answer(self, free_share: float) -> bytes:
         return int(free_share * self._PARTS).to_bytes(4)

@@ -18,6 +18,7 @@ from hedgerow.format import payloads, records, segment
 from hedgerow.format.claims import POSITION_BITS, Claims, claim_ids, distinct
 from hedgerow.format.records import PART_PRODUCER, decode
 from hedgerow.format.segment import Segment
+from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import BULK_KEYS
 from hedgerow.util.tasks import offload
@@ -95,7 +96,8 @@ async def _write(
 
     (entry, data, packed), lists = await offload(int(bounds[-1]) * _THREAD_FACTOR, encode)
     engine.index.announce(entry, packed)
-    await engine.objects.put(entry.object, data)
+    with putting_cold():
+        await engine.objects.put(entry.object, data)
     if (number := await engine.committer.append(entry, fence)) is None:
         raise Stale
     return number, entry, {row[0]: _held(number, entry, token, *row) for row in zip(*lists, strict=True)}

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from hedgerow.errors import Unavailable
+from hedgerow.storage import cold
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import records, writes
 from hedgerow.storage.object_logs.listing import LOG, Listing, View, changing
@@ -204,6 +205,9 @@ class LoggedObjects(FolderObjects):
                 if os.fstat(file.fileno()).st_nlink:
                     sync_folder(self.epoch_folder(epoch))
                     return os.dup(file.fileno())
+
+    def _fill(self, descriptor: int, rest: memoryview) -> None:
+        super()._fill(descriptor, rest[cold.write_start(descriptor, rest) :] if cold.is_cold() else rest)
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         def read(listing: Listing) -> Bytes | None:

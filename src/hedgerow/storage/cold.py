@@ -1,0 +1,53 @@
+"""Cold objects: the parts of uploads. They outweigh all else, and nobody waits to read them.
+
+A node writes them past the page cache, where they would cost a fresh page for each 4 KiB, and evict what is read.
+See `journal/writing-audio.md`.
+"""
+
+import fcntl
+import mmap
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+
+STEP_BYTES = 1 << 20
+CACHED_BYTES = 32 << 10
+"""About this much of an object's end goes through the cache. A part lists its chunks there, which is read at once."""
+
+_is_cold = ContextVar("is_cold", default=False)
+_own = threading.local()
+
+
+def is_cold() -> bool:
+    return _is_cold.get()
+
+
+@contextmanager
+def putting_cold(is_on: bool = True) -> Iterator[None]:
+    """It holds for the puts of this task and of those that it starts, on whichever disks they reach."""
+    token = _is_cold.set(is_on)
+    try:
+        yield
+    finally:
+        _is_cold.reset(token)
+
+
+def write_start(descriptor: int, data: memoryview) -> int:
+    """Write the start of a new file directly, as far as the file system lets it. Returns the count of bytes.
+
+    The caller writes the rest as usual, and so meets any error that is not just a refusal of direct writes.
+    """
+    if not hasattr(_own, "aligned"):
+        _own.aligned = memoryview(mmap.mmap(-1, STEP_BYTES, mmap.MAP_PRIVATE))
+    flags, written = fcntl.fcntl(descriptor, fcntl.F_GETFL), 0
+    end = (len(data) // CACHED_BYTES - 1) * CACHED_BYTES
+    with suppress(OSError):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        while written < end:
+            step = _own.aligned[: end - written]
+            step[:] = data[written : written + len(step)]
+            written += os.write(descriptor, step)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+    return written
