@@ -12,7 +12,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 
+WRITES_AT_ONCE = 2
 STEP_BYTES = 1 << 20
+"""A small write waits for all that the disk was given before it. So a process gives it only so many steps."""
 CACHED_BYTES = 32 << 10
 """About this much of an object's end goes through the cache. A part lists its chunks there, which is read at once."""
 

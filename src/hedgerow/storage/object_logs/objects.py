@@ -60,6 +60,7 @@ class LoggedObjects(FolderObjects):
         super().__init__(path)
         self._waiting: list[_Put] = []
         self._is_appending = False
+        self._cold_turns = asyncio.Semaphore(cold.WRITES_AT_ONCE)
         self._views: dict[int, View] = {}
         self._places = Places(self.log_file)
 
@@ -70,7 +71,7 @@ class LoggedObjects(FolderObjects):
         """`put`, for a caller who would otherwise need a task, and may have found that there is no copy yet."""
         data = memoryview(data).cast("B")
         if len(data) > records.LARGEST_BYTES or (not is_new and super().holds(name)):
-            return spawn(super().put(name, data))
+            return spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data))
         loop = asyncio.get_running_loop()
         stored = loop.create_future()
         self._waiting.append(_Put(name, data, stored, (epoch_of(name), reserve_is_open())))
@@ -131,6 +132,10 @@ class LoggedObjects(FolderObjects):
         prefix, files = epoch_prefix(epoch), super().list_names(epoch)
         logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
         return list({*files, *logged}) if files else logged
+
+    async def _put_cold(self, name: str, data: Bytes) -> None:
+        async with self._cold_turns:
+            await super().put(name, data)
 
     def _append_next(self) -> None:
         """Write the puts that wait, of the oldest one's kind."""
