@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
 from enum import IntEnum
+from io import BytesIO
 from typing import TypeAlias, cast
 
 from hedgerow.api.hosts import PROTOCOL
@@ -21,7 +22,6 @@ Body: TypeAlias = Bytes | list[Bytes]
 
 _HEAD = struct.Struct("<IIBB")
 """The length of the body, the call's number, the `Kind`, and the length of the method's name."""
-_LONGEST_HEAD_BYTES = _HEAD.size + 255
 _JOINED_BYTES = 32 << 10
 _WRITE_BYTES = 512 << 10
 _KEEP_ALIVE = (
@@ -59,11 +59,14 @@ class Framed(asyncio.Protocol):
 
     def __init__(self) -> None:
         self.transport: asyncio.Transport | None = None
-        self._chunks: list[Bytes] = []
+        self._head = b""
+        """The start of a frame, short of its body."""
+        self._unfinished: tuple[int, int, bytes, BytesIO] | None = None
+        """A frame whose body is being copied into place. `BytesIO` takes and gives its bytes without a copy."""
+        self._lacking_bytes = 0
         self._outgoing: deque[Bytes] = deque()
         self._outgoing_bytes = 0
         self._is_paused = False
-        self._held = 0
 
     def on_frame(self, kind: int, number: int, method: bytes, body: bytes) -> None:
         raise NotImplementedError
@@ -133,33 +136,27 @@ class Framed(asyncio.Protocol):
             self.transport = None
 
     def data_received(self, data: bytes) -> None:
-        at = self._finish_frame(data) if self._chunks else 0
+        at = 0
+        if self._unfinished:
+            kind, number, method, body = self._unfinished
+            at = body.write(memoryview(data)[: self._lacking_bytes])
+            self._lacking_bytes -= at
+            if self._lacking_bytes or not self.transport:
+                return
+            self._unfinished = None
+            self.on_frame(kind, number, method, body.getvalue())
+        elif self._head:
+            data = self._head + data
         while len(data) - at >= _HEAD.size and self.transport:
             length, number, kind, method_length = _HEAD.unpack_from(data, at)
             if length > self.max_body_bytes:
                 return self.abort()
-            if (end := (start := at + _HEAD.size + method_length) + length) > len(data):
+            if (start := at + _HEAD.size + method_length) > len(data):
                 break
-            self.on_frame(kind, number, data[at + _HEAD.size : start], data[start:end])
-            at = end
-        if at < len(data):
-            self._chunks, self._held = [memoryview(data)[at:]], len(data) - at
-
-    def _finish_frame(self, data: bytes) -> int:
-        """Go on with a frame whose start came earlier. Returns how much of the data belongs to it."""
-        self._chunks.append(memoryview(data))
-        self._held += len(data)
-        if len(self._chunks[0]) < _LONGEST_HEAD_BYTES:
-            self._chunks = [memoryview(b"".join(self._chunks))]
-        if self._held < _HEAD.size:
-            return len(data)
-        length, number, kind, method_length = _HEAD.unpack_from(first := self._chunks[0])
-        if length > self.max_body_bytes:
-            self.abort()
-        if (spare := self._held - (start := _HEAD.size + method_length) - length) < 0 or not self.transport:
-            return len(data)
-        chunks, self._chunks, self._held = self._chunks, [], 0
-        chunks[-1] = chunks[-1][: len(chunks[-1]) - spare]
-        chunks[0] = chunks[0][start:]
-        self.on_frame(kind, number, bytes(first[_HEAD.size : start]), b"".join(chunks))
-        return len(data) - int(spare)
+            method, at = data[at + _HEAD.size : start], start + length
+            if at <= len(data):
+                self.on_frame(kind, number, method, data[start:at])
+            else:
+                self._unfinished = kind, number, method, (body := BytesIO(bytes(length)))
+                self._lacking_bytes = length - body.write(memoryview(data)[start:])
+        self._head = data[at:]

@@ -76,9 +76,10 @@ class _Caller(Framed):
         self._listener.callers.discard(self)
 
     def data_received(self, data: bytes) -> None:
+        goes_on = self._lacking_bytes > len(data)
         super().data_received(data)
         # A ping would wait behind a long upload, so show that it is being read.
-        if self._held > len(data) and not self._stranger and monotonic() - self._alive_at > _ALIVE_SECONDS:
+        if goes_on and not self._stranger and monotonic() - self._alive_at > _ALIVE_SECONDS:
             self._alive_at = monotonic()
             self.send(Kind.ALIVE)
 
