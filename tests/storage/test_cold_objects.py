@@ -1,0 +1,93 @@
+"""Cold objects go past the page cache, a few at a time, and are otherwise like any other."""
+
+import asyncio
+import errno
+import fcntl
+import os
+import random
+import threading
+
+import pytest
+
+from hedgerow.errors import Unavailable
+from hedgerow.storage import cold
+from hedgerow.storage.object_logs import LoggedObjects, records
+from hedgerow.storage.objects import object_name
+
+MIB = 1 << 20
+DATA = random.Random(0).randbytes(4 * MIB + 2731)
+
+
+def is_direct(descriptor):
+    return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT)
+
+
+async def put_cold(objects, data):
+    with cold.putting_cold():
+        await objects.put(name := object_name(1, data), data)
+    return await objects.get(name)
+
+
+@pytest.mark.parametrize("size", [10, records.LARGEST_BYTES + 1, 3 * MIB, len(DATA)])
+def test_it_reads_back(tmp_path, size):
+    assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA[:size])) == DATA[:size]
+
+
+def test_only_its_end_goes_through_the_cache_and_all_of_any_other(tmp_path, monkeypatch):
+    try:
+        os.close(os.open(tmp_path / "probe", os.O_CREAT | os.O_WRONLY | os.O_DIRECT))
+    except OSError:
+        pytest.skip("this file system has no direct writes")
+    objects, cached, write = LoggedObjects(tmp_path / "objects"), [], os.write
+    monkeypatch.setattr(
+        os, "write", lambda to, data: cached.append(0 if is_direct(to) else len(data)) or write(to, data)
+    )
+    asyncio.run(put_cold(objects, DATA))
+    assert cold.CACHED_BYTES <= sum(cached) < 2 * cold.CACHED_BYTES
+    asyncio.run(objects.put(object_name(2, DATA), DATA))
+    assert cached[-1] == len(DATA)
+
+
+@pytest.mark.parametrize("taken", [0, 4096, MIB])
+def test_a_file_system_may_refuse_direct_writes_at_any_point(tmp_path, monkeypatch, taken):
+    write = os.write
+
+    def refusing(to, data):
+        if not is_direct(to):
+            return write(to, data)
+        if room := taken - os.fstat(to).st_size:
+            return write(to, data[:room])
+        raise OSError(errno.EINVAL, "refused")
+
+    monkeypatch.setattr(os, "write", refusing)
+    assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA)) == DATA
+
+
+def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch):
+    def failing(to, data):
+        raise OSError(errno.EIO, "it failed")
+
+    monkeypatch.setattr(os, "write", failing)
+    with pytest.raises(Unavailable, match="it failed"):
+        asyncio.run(put_cold(LoggedObjects(tmp_path), DATA))
+    assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+def test_others_do_not_wait_behind_those_that_wait_for_the_disk(tmp_path, monkeypatch):
+    objects, begun, may_write = LoggedObjects(tmp_path), [], threading.Event()
+    monkeypatch.setattr(cold, "write_start", lambda *_: begun.append(1) or may_write.wait() * 0)
+    parts = [DATA[start:] for start in range(20)]
+
+    async def run():
+        puts = asyncio.gather(*(put_cold(objects, part) for part in parts))
+        try:
+            while len(begun) < cold.WRITES_AT_ONCE:
+                await asyncio.sleep(0.005)
+            for other in b"small", DATA[::-1]:
+                await asyncio.wait_for(objects.put(object_name(1, other), other), 60)
+            assert len(begun) == cold.WRITES_AT_ONCE
+        finally:
+            may_write.set()
+        assert await puts == parts
+
+    asyncio.run(run())
