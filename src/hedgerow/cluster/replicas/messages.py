@@ -26,7 +26,7 @@ class Read(msgspec.Struct, array_like=True):
 
 
 class _Put:
-    """The request is a name, whether it may use the reserve and is cold, and the bytes. The answer is the free share."""
+    """The request is a name, whether it may use the reserve and is cold, and the bytes. It answers the free share."""
 
     name = "put"
     _HEAD = struct.Struct(f"{NAME_LENGTH}s??")
