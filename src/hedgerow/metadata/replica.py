@@ -134,8 +134,10 @@ class Replica:
             self._stand()
 
     def lose_leader(self) -> None:
-        """Do not wait out the silence of a leader whose process is known to have ended."""
+        """Do not wait out the silence of a leader that is known to have ended or resigned."""
         self._silence = max(self._silence, ELECTION_TIMEOUT_TICKS)
+        if not (self.election or self.reign):
+            self._stand()
 
     def named(self, nomination: Nomination | None) -> None:
         """Take the arbiter's answer. None means that it gave none."""
@@ -281,6 +283,8 @@ class Replica:
     def _stand(self, newcomer: str | None = None) -> None:
         order = self._order if self._order_ticks > 0 else Order()
         self.election = Election(self.me, self._members, order, newcomer)
+        # Those who stood a moment earlier were told that this member still heard its leader.
+        self._letters += [(name, self._report(name)) for name in self._members if name != self.me]
         self._poll(self.election)
 
     def _poll(self, election: Election) -> None:

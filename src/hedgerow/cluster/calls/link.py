@@ -7,6 +7,7 @@ off: its calls fail, and it is suspect until it is heard from again.
 
 import asyncio
 import ssl
+from collections.abc import Callable
 from itertools import count
 from time import monotonic
 from weakref import WeakKeyDictionary
@@ -72,6 +73,7 @@ _watchdogs: WeakKeyDictionary[asyncio.AbstractEventLoop, _Watchdog] = WeakKeyDic
 class Link:
     def __init__(self, node: Node, role: Role, secret: str, tls: ssl.SSLContext | None) -> None:
         self.suspect = False
+        self.on_suspicion: Callable[[], None] = lambda: None
         self._role, self._name = role, node.name
         self._label = f"{role} on {node.name}"
         self._address = node.host, node.ports[role]
@@ -205,6 +207,7 @@ class Link:
     def give_up(self, reason: str, kind: type[Unavailable] = Unavailable) -> None:
         if not self.suspect:
             self.suspect, self._suspect_since = True, monotonic()
+            self.on_suspicion()
         self._fail_all(reason, kind)
         if self not in self._watchdog.watched:
             self._watchdog.watch(self, monotonic())

@@ -40,6 +40,8 @@ class Peers:
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
         self._links: dict[tuple[str, int, bool], Link] = {}
+        self.on_suspicion: list[Callable[[Node, Role], None]] = []
+        """Each is called as soon as a process becomes suspect."""
 
     async def call(self, node: Node, role: Role, method: str, body: Body) -> bytes:
         """Run a handler on a node. After `Unavailable`, it may or may not have run, or may yet run.
@@ -105,7 +107,12 @@ class Peers:
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)
+            link.on_suspicion = partial(self._announce, node, role)
         return link
+
+    def _announce(self, node: Node, role: Role) -> None:
+        for listener in self.on_suspicion:
+            listener(node, role)
 
 
 class Hedging:

@@ -25,7 +25,7 @@ from hedgerow.cluster.journal.protocol import (
     LeaderMethod,
     Status,
 )
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.metadata.election import Order
 from hedgerow.storage.refs import Entry, Guard
@@ -55,6 +55,7 @@ class JournalRefs:
         self._calls = 0
         self._is_watched = False
         self.reach = Reach(peers, self._members)
+        peers.on_suspicion.append(self._suspect)
 
     async def get(self, *keys: str) -> list[Entry | None]:
         return await self.call(GET, keys)
@@ -142,6 +143,11 @@ class JournalRefs:
         self._calls += 1
         if not self._is_watched:
             self._watch_later()
+
+    def _suspect(self, node: Node, role: Role) -> None:
+        """A commit is sent only once, so it must not be wasted on a leader that is known to be gone."""
+        if role == "journal" and node == self._leader:
+            self._doubt(self._leader)
 
     def _doubt(self, leader: Node) -> None:
         if self._leader is leader:

@@ -14,7 +14,7 @@ from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.protocol import GREETING, LETTER, State, Status, folder_of
 from hedgerow.cluster.journal.transfers import Transfers
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.arbiter import Arbiter
 from hedgerow.metadata.election import Order
@@ -60,6 +60,7 @@ class Runner:
         self._seconds_waited = 0
         self._holds = Holds()
         self._started = self._loop.time()
+        peers.on_suspicion.append(self._suspect)
 
     async def run(self) -> None:
         """Raises if a write fails."""
@@ -121,6 +122,15 @@ class Runner:
         if election.could_win() and self._arbiter_failure:
             return f"a leader to be named: {self._arbiter_failure}"
         return election.waiting_for()
+
+    def _suspect(self, node: Node, role: Role) -> None:
+        if role == "journal":
+            self._lose(node.zone)
+
+    def _lose(self, zone: str) -> None:
+        if zone == self.member.replica.leader != self._zone:
+            self.member.replica.lose_leader()
+            self.wake()
 
     def _receive(self, sender: str, message: Message) -> None:
         self.member.receive(sender, message)
