@@ -82,8 +82,12 @@ def connect_arbiter(cluster: Cluster, me: Node) -> Arbiter:
     if etcd := cluster.etcd:
         return Arbiter(etcd.endpoints, client_tls(etcd.ca, etcd.certificate, etcd.key), secrets.cluster_id)
     members = sorted(cluster.members(), key=lambda node: node.zone != me.zone)
-    urls = [f"https://{node.address('etcd')}" for node in members]
+    urls = list(map(url_of, members))
     return Arbiter(urls, secrets.client_context(), secrets.cluster_id)
+
+
+def url_of(member: Node) -> str:
+    return f"https://{member.address('etcd')}"
 
 
 def _encode(nomination: Nomination) -> bytes:

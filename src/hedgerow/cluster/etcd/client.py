@@ -21,6 +21,7 @@ class Pair(msgspec.Struct, gc=False):
 
 class Header(msgspec.Struct):
     revision: int = 0
+    member_id: int = 0
 
 
 class Range(msgspec.Struct):
@@ -38,6 +39,15 @@ class Transaction(msgspec.Struct):
     responses: list[_Response] = []
 
 
+class Status(msgspec.Struct):
+    header: Header
+    leader: int = 0
+
+    @property
+    def leads(self) -> bool:
+        return self.leader == self.header.member_id
+
+
 class Client(AbstractAsyncContextManager["Client"]):
     """Each call goes to one member, once. Make the client in the event loop that will use it."""
 
@@ -51,6 +61,13 @@ class Client(AbstractAsyncContextManager["Client"]):
     async def transact(self, url: str, **request: Any) -> Transaction:
         """After `Unavailable`, the transaction may or may not be applied, now or later."""
         return await self._call(url, "kv/txn", request, Transaction)
+
+    async def status(self, url: str) -> Status:
+        return await self._call(url, "maintenance/status", {}, Status)
+
+    async def hand_over(self, url: str, member_id: int) -> None:
+        """Only etcd's leader takes this."""
+        await self._call(url, "maintenance/transfer-leadership", {"targetID": str(member_id)}, msgspec.Raw)
 
     async def close(self) -> None:
         await self._session.close()

@@ -10,12 +10,13 @@ import asyncio
 import logging
 import re
 import shutil
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
 from time import monotonic
 
-from hedgerow.cluster.etcd.arbiter import Arbiter
+from hedgerow.cluster.etcd.arbiter import Arbiter, url_of
+from hedgerow.cluster.etcd.parting import keep_apart
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.etcd_process import EtcdProcess, listen_url
 from hedgerow.cluster.node.protocol import EtcdState, Generation, Supervisors
@@ -23,6 +24,7 @@ from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage import own_files
+from hedgerow.util.tasks import spawn
 
 _FLAGS = (
     "--initial-cluster-state=new",
@@ -81,13 +83,16 @@ class EtcdMember:
             self._news.set()
         return self._state()
 
-    async def run(self) -> None:
+    async def run(self, leads_journal: Callable[[], Awaitable[bool]]) -> None:
         arbiter = Arbiter([self._process.url], self._secrets.client_context(), self._secrets.cluster_id)
+        others = [url_of(node) for node in self._members if node != self._me]
+        parting = spawn(keep_apart(self._process.url, others, self._secrets.client_context(), leads_journal))
         try:
             while True:
                 self._news.clear()
                 await _until_first(self._tend(arbiter), self._news.wait())
         finally:
+            parting.cancel()
             await self._process.stop()
             await arbiter.close()
 

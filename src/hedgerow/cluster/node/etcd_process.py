@@ -8,6 +8,7 @@ from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 from pathlib import Path
 
+from hedgerow.cluster.etcd.arbiter import url_of
 from hedgerow.cluster.etcd.version import Program
 from hedgerow.cluster.node import children
 from hedgerow.cluster.settings.config import Node
@@ -33,7 +34,7 @@ class EtcdProcess:
 
     @property
     def url(self) -> str:
-        return f"https://{self._me.address('etcd')}"
+        return url_of(self._me)
 
     async def start(self, program: Program, folder: Path, *flags: str, threads: int) -> None:
         """Serve clients on the node's `etcd` port. Clients and peers need the node certificate."""

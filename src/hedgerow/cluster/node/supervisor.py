@@ -102,7 +102,10 @@ class _Supervisor:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._keep_running("journal"))
                 if self._etcd:
-                    group.create_task(self._etcd.run())
+                    group.create_task(self._etcd.run(self._leads))
+
+    async def _leads(self) -> bool:
+        return (await journal.ask_status(self._peers, self._me)).state == "leading"
 
     async def _join(self) -> None:
         """A member's journal marks its folder. Other nodes do so too, and then forbid founding the cluster again."""
