@@ -1,6 +1,7 @@
 """Calls to other nodes: whom to ask, and when to ask someone else."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
@@ -40,6 +41,8 @@ class Peers:
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
         self._links: dict[tuple[str, int, bool], Link] = {}
+        self._once_suspect: defaultdict[str, frozenset[Link]] = defaultdict(frozenset)
+        """By node. Other threads read them."""
         self.on_suspicion: list[Callable[[Node, Role], None]] = []
         """Each is called as soon as a process becomes suspect."""
 
@@ -63,8 +66,13 @@ class Peers:
         if link := self._links.get((node.host, node.ports[role], False)):
             link.give_up(reason)
 
-    def is_suspect(self, node: Node, role: Role) -> bool:
-        """Whether the process failed to answer, and has not been heard from since."""
+    def is_suspect(self, node: Node, role: Role | None) -> bool:
+        """Whether the process failed to answer, and has not been heard from since.
+
+        With no role, whether any of the node's has. Machines mostly fail whole, so the rest are best avoided.
+        """
+        if role is None:
+            return node.name in self._once_suspect and any(it.suspect for it in self._once_suspect[node.name])
         usual, bulk = (
             self._links.get((node.host, node.ports[role], False)),
             self._links.get((node.host, node.ports[role], True)),
@@ -107,10 +115,11 @@ class Peers:
         link = self._links.get(key)
         if link is None:
             link = self._links[key] = Link(node, role, self._secret, self._tls)
-            link.on_suspicion = partial(self._announce, node, role)
+            link.on_suspicion = partial(self._announce, link, node, role)
         return link
 
-    def _announce(self, node: Node, role: Role) -> None:
+    def _announce(self, link: Link, node: Node, role: Role) -> None:
+        self._once_suspect[node.name] |= {link}
         for listener in self.on_suspicion:
             listener(node, role)
 

@@ -1,11 +1,14 @@
 """Which of its holders to ask about a part of the index, and when to ask another."""
 
 import asyncio
+import math
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
+from hedgerow.cluster.calls.delays import Delay
 from hedgerow.cluster.calls.peers import Peers, first_answer
 from hedgerow.cluster.indexing.protocol import Frequent, Part
 from hedgerow.cluster.settings.config import Node
@@ -17,8 +20,6 @@ Request = TypeVar("Request")
 Answer = TypeVar("Answer")
 
 _HEDGE_SECONDS = 0.35
-_HALF_LIFE_SECONDS = 1.5
-"""A holder's slowness is forgotten at this pace, so that it is tried again."""
 _MARGIN_SECONDS = 0.01
 """A later holder must be this much quicker. One that is asked about every segment need not read the log."""
 _FAILURE_SECONDS = 1
@@ -37,17 +38,15 @@ class Holders:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._now = asyncio.get_running_loop().time
-        self._waits: dict[str, tuple[float, float]] = {}
-        """By node: about how long its slower answers have taken, and when the last came."""
+        self._delays = defaultdict[str, Delay](Delay)
 
     def in_order(self, part: Part) -> Sequence[Node]:
         """The one that has lately been quickest comes first."""
-        now, is_suspect = self._now(), self._peers.is_suspect
+        now = self._now()
         costs = [
-            (is_suspect(node, "index"), self._wait(node, now) + at * _MARGIN_SECONDS, at)
-            for at, node in enumerate(part.holders)
+            (self._expected(node, now) + at * _MARGIN_SECONDS, at) for at, node in enumerate(part.holders)
         ]
-        return [part.holders[at] for *_, at in sorted(costs)]
+        return [part.holders[at] for _, at in sorted(costs)]
 
     async def ask(self, method: Frequent[Request, Answer], asks: Sequence[Ask[Request]]) -> list[Answer]:
         """While all goes well, it needs no task and one timer."""
@@ -78,7 +77,8 @@ class Holders:
         except Unavailable as error:
             call = asyncio.get_running_loop().create_future()
             call.set_exception(error)
-        call.add_done_callback(partial(self._note, node, self._now()))
+        self._delays[node.name].begin(began := self._now())
+        call.add_done_callback(partial(self._note, node, began))
         return call
 
     async def _race(
@@ -104,11 +104,13 @@ class Holders:
             return await first()
         return await first_answer([first, others], seconds_left)
 
-    def _wait(self, node: Node, now: float) -> float:
-        seconds, noted = self._waits.get(node.name, (0.0, now))
-        return float(seconds * 0.5 ** (max(now - noted, 0) / _HALF_LIFE_SECONDS))
+    def _expected(self, node: Node, now: float) -> float:
+        seconds = self._delays[node.name].expected(now)
+        if not self._peers.is_suspect(node, None):
+            return seconds
+        return math.inf if self._peers.is_suspect(node, "index") else max(seconds, _HEDGE_SECONDS)
 
     def _note(self, node: Node, began: float, call: asyncio.Future[bytes]) -> None:
         now, failure = self._now(), None if call.cancelled() else call.exception()
         seconds = _FAILURE_SECONDS if failure and not isinstance(failure, Absent) else now - began
-        self._waits[node.name] = max(seconds, (3 * self._wait(node, now) + seconds) / 4), now
+        self._delays[node.name].end(now, seconds, is_peak=True)

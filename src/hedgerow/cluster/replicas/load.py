@@ -12,6 +12,7 @@ from time import monotonic
 
 import numpy as np
 
+from hedgerow.cluster.calls.delays import Delay
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
@@ -25,9 +26,6 @@ LEAST_DELAY_SECONDS = 0.004
 """Below this, a machine is simply idle."""
 FAILURE_SECONDS = 5.0
 """What a refusal counts as."""
-HALF_LIFE_SECONDS = 2.0
-"""Bad news fades, so that a machine that was slow is tried again."""
-NEWS_WEIGHT = 0.3
 NOISE = 0.25
 """It keeps writers that know the same from all choosing the same."""
 
@@ -42,24 +40,14 @@ OWN_COST = -4.0
 
 
 @dataclass(slots=True)
-class _Machine:
-    delay: float = 0
-    """The seconds that a tiny put has lately taken."""
-    timed_at: float = 0
-    puts: int = 0
-    """Those under way."""
-    silent_since: float = 0
+class _Machine(Delay):
+    """Its delay is that of a tiny put."""
+
     free_share: float = 1
 
     def room(self, now: float) -> float:
         """A machine that has not been tried lately may be empty, or nobody would ever find out."""
         return max(self.free_share, 1e-9) if now - self.timed_at < ROOM_KNOWN_SECONDS else 1
-
-    def remembered(self, now: float) -> float:
-        return float(self.delay * 0.5 ** ((now - self.timed_at) / HALF_LIFE_SECONDS))
-
-    def expected(self, now: float) -> float:
-        return max(self.remembered(now), now - self.silent_since if self.puts else 0, LEAST_DELAY_SECONDS)
 
 
 class Load:
@@ -76,27 +64,22 @@ class Load:
         self._most_choices = min(8 * prod(map(len, self._rivals)), MOST_CHOICES) if has_choice else 1
 
     def begin(self, node: Node) -> float:
-        machine, now = self._machines[node.name], monotonic()
-        if not machine.puts:
-            machine.silent_since = now
-        machine.puts += 1
+        self._machines[node.name].begin(now := monotonic())
         return now
 
     def end(self, node: Node, began: float, size_bytes: int, free_share: float | None) -> None:
         """A put has ended. If it failed, there is no `free_share`."""
         machine, now = self._machines[node.name], monotonic()
         seconds = FAILURE_SECONDS if free_share is None else (now - began) / _weight(size_bytes)
-        machine.delay = (1 - NEWS_WEIGHT) * machine.remembered(now) + NEWS_WEIGHT * seconds
-        machine.timed_at = machine.silent_since = now
-        machine.puts -= 1
+        machine.end(now, seconds)
         if free_share is not None:
             machine.free_share = free_share
 
     def expected_seconds(self, node: Node, size_bytes: int) -> float:
-        return self._machines[node.name].expected(monotonic()) * _weight(size_bytes)
+        return self._expected(node, monotonic()) * _weight(size_bytes)
 
     def usual_seconds(self, size_bytes: int) -> float:
-        delays = [machine.delay for machine in self._machines.values() if machine.delay]
+        delays = [machine.seconds for machine in self._machines.values() if machine.seconds]
         return median(delays or [LEAST_DELAY_SECONDS]) * _weight(size_bytes)
 
     def choices(self, size_bytes: int) -> int:
@@ -108,9 +91,15 @@ class Load:
         owners = self._placement.owner_table[np.frombuffer(hash_starts, ">u2") >> 4]
         return int(by_position[owners].sum(axis=1).argmin())
 
+    def _expected(self, node: Node, now: float) -> float:
+        is_suspect = self._peers.is_suspect(node, None) and node.name != self._me.name
+        return max(
+            self._machines[node.name].expected(now), FAILURE_SECONDS if is_suspect else LEAST_DELAY_SECONDS
+        )
+
     def _costs(self, rivals: list[Node]) -> dict[str, float]:
         now, machines = monotonic(), [self._machines[node.name] for node in rivals]
-        delays = [machine.expected(now) for machine in machines]
+        delays = [self._expected(node, now) for node in rivals]
         usual_delay = median(delays)
         usual_share = median([machine.room(now) for machine in machines])
         costs = {}
@@ -120,8 +109,6 @@ class Load:
             if node.name == self._me.name:
                 cost += OWN_COST * (room >= OWN_ROOM_SHARE and delay <= OWN_DELAY_RATIO * usual_delay)
                 delay = max(delay, usual_delay)  # Its own disk always looks quick, with no link in the way.
-            elif self._peers.is_suspect(node, "blobs"):
-                delay = max(delay, FAILURE_SECONDS)
             costs[node.name] = cost + log(delay)
         return costs
 

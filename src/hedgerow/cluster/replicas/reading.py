@@ -127,7 +127,8 @@ class Reader:
     def _nearest_first(self, nodes: list[Node]) -> list[Node]:
         def distance(node: Node) -> tuple[bool, bool, float]:
             is_near = self._me.storage and node.zone == self._me.zone
-            return self._peers.is_behind(node, "blobs"), not is_near, random.random()
+            is_ailing = self._peers.is_behind(node, "blobs") or self._peers.is_suspect(node, None)
+            return is_ailing, not is_near, random.random()
 
         return sorted(nodes, key=distance)
 
