@@ -4,6 +4,7 @@ import asyncio
 import logging
 from time import monotonic, process_time
 
+from hedgerow.cluster.journal.starvation import Starvation
 from hedgerow.metadata.replica import ELECTION_TIMEOUT_TICKS, TICK_SECONDS
 
 MOST_SECONDS = ELECTION_TIMEOUT_TICKS * TICK_SECONDS / 3
@@ -19,12 +20,14 @@ class Holds:
     def __init__(self) -> None:
         self.longest_seconds = 0.0
         """A loop that is merely busy shows `_LOOK_SECONDS`."""
+        self.starvation = Starvation()
         self._at, self._used = monotonic(), process_time()
         self._look()
 
     def _look(self) -> None:
         at, used = monotonic(), process_time()
         held = min(at - self._at, used - self._used)
+        self.starvation.note(at - self._at, max(_LOOK_SECONDS, used - self._used))
         self._at, self._used, self.longest_seconds = at, used, max(self.longest_seconds, held)
         if held >= MOST_SECONDS:
             logger.warning("the journal's loop was held for %.2f s", held)

@@ -34,6 +34,7 @@ class Status(msgspec.Struct, frozen=True):
     """The seconds since the member read its files."""
     held_seconds: float = 0
     """The longest that its loop has been held since."""
+    starved_share: float = 0
 
 
 class LeaderMethod(Method[Request, Answer]):
@@ -58,6 +59,8 @@ LEADS = LeaderMethod[None, bool]("leads")
 
 LETTER = "letter"
 """From one member to another. It has no answer."""
+RESIGNATION = "resignation"
+"""Likewise, from a leader. It holds the leader's zone."""
 LEADER = Method[None, Node | None]("journal", "leader")
 GREETING = Method[Node, None]("journal", "greeting")
 STATUS = Method[None, Status]("journal", "status")

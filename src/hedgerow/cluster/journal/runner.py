@@ -12,9 +12,10 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.holds import Holds
-from hedgerow.cluster.journal.protocol import GREETING, LETTER, State, Status, folder_of
+from hedgerow.cluster.journal.protocol import GREETING, LETTER, RESIGNATION, STATUS, State, Status, folder_of
+from hedgerow.cluster.journal.starvation import LEAST_SHARE, should_resign
 from hedgerow.cluster.journal.transfers import Transfers
-from hedgerow.cluster.settings.config import Cluster, Node, Role
+from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.arbiter import Arbiter
 from hedgerow.metadata.election import Order
@@ -28,6 +29,11 @@ KEPT_BYTES = 32 << 20
 """Of committed batches, in memory. A member that is further behind gets a snapshot."""
 _SECOND_TICKS = 10
 _ARBITER_RETRY_SECONDS = 0.02
+_STARVED_SECONDS = 0.2
+"""Times the share that a candidate loses, this lets one that loses less be named first."""
+_RESIGNED_SECONDS = 1.0
+_CALM_SECONDS = 5.0
+"""A leader does not resign for starvation sooner than this after an election."""
 
 _LETTER = msgpack.Decoder(tuple[str, Message])
 
@@ -59,12 +65,13 @@ class Runner:
         self._said: tuple[object, ...] = ()
         self._seconds_waited = 0
         self._holds = Holds()
-        self._started = self._loop.time()
+        self._started = self._elected = self._loop.time()
+        self._resigned = float("-inf")
         peers.on_suspicion.append(self._suspect)
 
     async def run(self) -> None:
         """Raises if a write fails."""
-        await asyncio.gather(self._disk.failure, self._tick_forever())
+        await asyncio.gather(self._disk.failure, self._tick_forever(), self._watch_starvation())
 
     def wake(self) -> None:
         """Take a turn once all that has arrived has been passed in."""
@@ -77,6 +84,9 @@ class Runner:
         is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
         if sender in self._nodes and is_intact:
             self._receive(sender, message)
+
+    def on_resignation(self, body: bytes) -> None:
+        self._lose(body.decode())
 
     def on_greeting(self, sender: Node) -> None:
         """A zone's member may have been replaced or moved since this process read the cluster file."""
@@ -105,6 +115,7 @@ class Runner:
             waiting_for=self._waiting_for(),
             uptime=self._loop.time() - self._started,
             held_seconds=self._holds.longest_seconds,
+            starved_share=self._holds.starvation.share,
         )
 
     def _state(self) -> State:
@@ -157,6 +168,7 @@ class Runner:
         if self.member.is_serving:
             self.serving.set()
         else:
+            self._elected = self._loop.time()
             self.serving.clear()
 
     def _send(self, zone: str, message: Message) -> None:
@@ -170,8 +182,11 @@ class Runner:
     async def _ask_arbiter(self, after: int) -> None:
         nomination = None
         try:
-            if self.member.replica.is_voter and not self.is_fit():
-                await asyncio.sleep(TICK_SECONDS * _SECOND_TICKS)  # Any other member comes first.
+            is_unfit = not self.is_fit() or self._loop.time() - self._resigned < _RESIGNED_SECONDS
+            if self.member.replica.is_voter and is_unfit:
+                await asyncio.sleep(_RESIGNED_SECONDS)  # Any other member comes first.
+            elif (share := self._holds.starvation.share) > LEAST_SHARE:
+                await asyncio.sleep(share * _STARVED_SECONDS)
             nomination, self._arbiter_failure = await self._arbiter.nominate(after, self._zone), None
         except Unavailable as error:
             self._arbiter_failure = str(error)
@@ -198,15 +213,38 @@ class Runner:
                 await asyncio.sleep(TICK_SECONDS)
 
     def _every_second(self) -> None:
-        for zone, node in self._nodes.items():
-            if zone != self._zone and not self._peers.is_suspect(node, "journal"):
-                spawn(self._greet(node))
+        for node in self._others():
+            spawn(self._greet(node))
         if self.member.is_serving and len(self._nodes) > 1 and not self.is_fit():
-            self.allow(Order())
+            self._resign()
         reason = self._waiting_for()
         self._seconds_waited = self._seconds_waited + 1 if reason else 0
         if self._seconds_waited % 60 == 3:
             logger.warning("waiting for %s", reason)
+
+    def _others(self) -> list[Node]:
+        """The other members that answer."""
+        others = (node for zone, node in self._nodes.items() if zone != self._zone)
+        return [node for node in others if not self._peers.is_suspect(node, "journal")]
+
+    async def _watch_starvation(self) -> NoReturn:
+        starvation = self._holds.starvation
+        while True:
+            await self.serving.wait()
+            await asyncio.sleep(2 * TICK_SECONDS)
+            if starvation.share > LEAST_SHARE and self._loop.time() - self._elected > _CALM_SECONDS:
+                others = (await STATUS.each(self._peers, self._others(), None)).values()
+                if self.member.is_serving and should_resign(starvation.share, others, majority(self._nodes)):
+                    logger.warning(
+                        "this machine loses %.0f%% of its time, so it resigns", 100 * starvation.share
+                    )
+                    self._resign()
+
+    def _resign(self) -> None:
+        self._resigned = self._loop.time()
+        self.allow(Order())
+        for node in self._others():
+            self._peers.tell(node, "journal", RESIGNATION, self._zone.encode())
 
     async def _greet(self, node: Node) -> None:
         """Letters get no answers, so they would neither keep a connection ready nor show that it is dead."""

@@ -1,0 +1,44 @@
+"""The share of its time that a member loses to its machine: to a host, a quota, or other programs.
+
+Every operation passes the leader and the queues beside it, so a leader that is starved resigns for one that is not.
+"""
+
+from collections.abc import Collection
+from math import exp
+
+import psutil
+
+from hedgerow.cluster.journal.protocol import Status
+
+LEAST_SHARE = 0.2
+"""A member that loses less is not starved."""
+_MEMORY_SECONDS = 1.5
+_LONGEST_LOSS_SECONDS = 0.1
+"""One stall counts for no more, since it is over by the time that it is seen."""
+_STEAL_SECONDS = 5.0
+
+
+class Starvation:
+    def __init__(self) -> None:
+        self._late = self._stolen = self._untimed_seconds = 0.0
+        self._times = psutil.cpu_times()
+
+    @property
+    def share(self) -> float:
+        return max(self._late, self._stolen)
+
+    def note(self, seconds: float, due_seconds: float) -> None:
+        """A timer fired after `seconds`. Its own wait and the process's work account for `due_seconds`."""
+        lost = min(max(seconds - due_seconds, 0), _LONGEST_LOSS_SECONDS)
+        span = due_seconds + lost
+        self._late += (1 - exp(-span / _MEMORY_SECONDS)) * (lost / span - self._late)
+        self._untimed_seconds += seconds
+        if self._untimed_seconds > _STEAL_SECONDS:  # A host steals in slices too short to make a timer late.
+            before, self._times, self._untimed_seconds = self._times, psutil.cpu_times(), 0.0
+            self._stolen = (self._times.steal - before.steal) / max(sum(self._times) - sum(before), 1)
+
+
+def should_resign(own_share: float, others: Collection[Status], majority: int) -> bool:
+    """Whether the others can elect a leader among themselves, and one of them loses under half as much."""
+    shares = [status.starved_share for status in others if status.state == "following"]
+    return own_share > LEAST_SHARE and len(shares) >= majority and min(shares) < own_share / 2
