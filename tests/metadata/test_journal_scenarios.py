@@ -1,10 +1,10 @@
 """Races too narrow for the storms to meet, and what waits for an operator."""
 
 import pytest
-from journal_world import EMPTY, FOREIGN, FOUNDED, SEED, Disk, World
+from journal_world import EMPTY, FOREIGN, FOUNDED, SEED, TICK, Disk, World
 
 from hedgerow.metadata.chain import Batch, Chain, Position
-from hedgerow.metadata.election import Order
+from hedgerow.metadata.election import Election, Order
 from hedgerow.metadata.leadership import Leadership
 from hedgerow.metadata.member import FAILED, Member
 from hedgerow.metadata.messages import Ack, Append, Standing, Vote, VoteRequest
@@ -174,3 +174,41 @@ def test_a_peek_guards_a_commit_only_within_its_reign():
     story.crash(first)
     story.run(2000)
     assert try_with(reign) is None
+
+
+@pytest.mark.parametrize("has_rule", [True, False])
+def test_a_deposed_leader_that_still_has_followers_gives_way(has_rule, monkeypatch):
+    """It hears a majority, counting two that do not vote, and keeps the voter that the better journal needs."""
+    if not has_rule:
+        monkeypatch.setattr(Election, "is_outdone", lambda _: False)
+    story = Story(5)
+    (old,) = story.leaders()
+    loyal, *rest = [node for node in story.nodes.values() if node is not old]
+    disks, end = {node: node.disk for node in rest}, story.now + 6000
+    story._cut = {(a.name, b.name): (end, False) for a in rest for b in (old, loyal)}
+    old.paused_until = loyal.paused_until = story.now + 3000
+    story.run(2999)
+    (new,) = (node for node in story.leaders() if node is not old)
+    for node in rest:
+        if node is not new:
+            story.crash(node)
+            node.disk = disks[node]
+            story.start(node)
+    story._cut = {pair: (end, False) for name in story.nodes for pair in ((name, new.name), (new.name, name))}
+    story.run(13_000)
+    assert all(node.member.replica.is_voter for node in story.nodes.values()) == has_rule
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_members_that_learn_of_their_leaders_end_one_by_one_elect_another_without_a_tick(size, monkeypatch):
+    story = Story(size)
+    (old,) = story.leaders()
+    story.crash(old)
+    story.run(10)
+    monkeypatch.setattr(Member, "tick", lambda _: None)
+    for node in story.nodes.values():
+        if node.member:
+            story._step(node, node.member, node.member.replica.lose_leader)
+            story.run(20)
+    story.run(TICK)
+    assert len(story.leaders()) == 1

@@ -68,14 +68,6 @@ def test_members_keep_one_history_and_recover_by_themselves(first):
         assert sum(each[kind] for each in seen) >= 50, f"the storms had few {kind}"
 
 
-@pytest.mark.parametrize("seed", [1758, 4997])
-def test_a_deposed_leader_that_still_has_followers_gives_way(seed, monkeypatch):
-    storm(seed)
-    monkeypatch.setattr(election.Election, "is_outdone", lambda _: False)
-    with pytest.raises(AssertionError, match="did not recover"):
-        storm(seed)
-
-
 @pytest.mark.parametrize("mutation", MUTATIONS)
 def test_the_storms_notice_when(mutation, monkeypatch):
     plant(monkeypatch, *MUTATIONS[mutation])

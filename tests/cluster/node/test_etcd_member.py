@@ -220,3 +220,15 @@ async def test_a_lone_node_runs_no_etcd(rig):
     await rig.serve()
     await rig.write()
     assert rig.pid("a", "etcd") is None
+
+
+@with_rig("abc")
+async def test_etcds_leader_moves_away_from_the_journals(rig):
+    await rig.serve()
+    await rig.lead_etcd(await rig.leader())
+
+    async def are_apart():
+        status = await rig.ask_etcd(await rig.leader(), "status")
+        return "leader" in status and status["leader"] != status["header"]["member_id"]
+
+    await eventually(are_apart)
