@@ -56,7 +56,7 @@ from hedgerow.metadata.messages import (
 )
 
 TICK_SECONDS = 0.1
-ELECTION_TIMEOUT_TICKS = 6
+ELECTION_TIMEOUT_TICKS = 5
 """A member that has heard no leader for this long tries to lead."""
 _FREE_TICKS = 4
 _RESIGN_TICKS = 10
