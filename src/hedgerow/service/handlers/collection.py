@@ -1,6 +1,7 @@
 """Collecting and checking. Both may outlast any timeout, so they run in the background and the client polls."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -11,13 +12,16 @@ from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
-from hedgerow.util.tasks import retry, spawn
+from hedgerow.storage.objects import Absent, Damaged
+from hedgerow.util.tasks import spawn
 
 T = TypeVar("T")
 
 _POLL_SECONDS = 0.5
 _KEPT_SECONDS = 60
 _TRIES = 4
+_OUTAGE_SECONDS = 60
+_LONGEST_PAUSE_SECONDS = 5
 
 _jobs: dict[tuple[int, object], asyncio.Task[Any]] = {}
 
@@ -60,7 +64,14 @@ async def _poll(
 
 
 async def _persist(work: Callable[[], Coroutine[Any, Any, T]]) -> T | Failure:
-    try:
-        return await retry(work, (2**tried - 1 for tried in range(1, _TRIES)), Unavailable)
-    except Unavailable as error:
-        return Failure.of(error)
+    """An outage is borne for as long as a client bears it by default. An object that is gone will hardly come back."""
+    now = asyncio.get_running_loop().time
+    tries, deadline = 0, math.inf
+    while True:
+        try:
+            return await work()
+        except Unavailable as error:
+            tries, deadline = tries + 1, min(deadline, now() + _OUTAGE_SECONDS)
+            if tries >= _TRIES and (isinstance(error, Absent | Damaged) or now() >= deadline):
+                return Failure.of(error)
+        await asyncio.sleep(min(2**tries - 1, _LONGEST_PAUSE_SECONDS))
