@@ -9,12 +9,13 @@ from msgspec import msgpack
 from msgspec.structs import asdict
 
 from hedgerow.cli.status import _state
+from hedgerow.cluster.journal import Status
 from hedgerow.cluster.node import status
 from hedgerow.cluster.node.protocol import Usage
 from hedgerow.errors import Unavailable
 
 
-def surveyed(monkeypatch, positions):
+def surveyed(monkeypatch, positions, logged=900):
     """The status of three nodes that only hold an index, given the positions that the last one reports."""
     answers = {"a": repeat(900), "b": repeat(900), "c": positions}
     nodes = [SimpleNamespace(name=name, zone=name, index=True, storage=False, refs=False) for name in answers]
@@ -32,6 +33,10 @@ def surveyed(monkeypatch, positions):
             cpu_by_role={}, **{f: 0 for f in Usage.__struct_fields__ if f != "cpu_by_role"}
         )
 
+    async def member(*_):
+        return Status("following", True, "a", 1, 1, 1, 0, "", None, segments=logged)
+
+    monkeypatch.setattr(status.Survey, "_member", member)
     monkeypatch.setattr(status, "Secrets", lambda _: SimpleNamespace(client_context=lambda: None))
     monkeypatch.setattr(status, "Supervisors", lambda _: SimpleNamespace(status=no_status, usage=usage))
     cluster = SimpleNamespace(nodes=nodes, secrets="", zones=lambda: answers)
@@ -46,3 +51,7 @@ def test_a_node_is_not_up_before_its_index_is(monkeypatch, positions):
 
 def test_an_index_that_is_a_moment_behind_is_up(monkeypatch):
     assert surveyed(monkeypatch, chain([880, 890], repeat(905))) == (["up"] * 3, 1)
+
+
+def test_indexes_that_all_lag_alike_after_a_restart_are_not_up(monkeypatch):
+    assert surveyed(monkeypatch, repeat(900), logged=5000) == (["indexing"] * 3, -2)

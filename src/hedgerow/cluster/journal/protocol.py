@@ -35,6 +35,8 @@ class Status(msgspec.Struct, frozen=True):
     held_seconds: float = 0
     """The longest that its loop has been held since."""
     starved_share: float = 0
+    segments: int = 0
+    """The number of the last in the log."""
 
 
 class LeaderMethod(Method[Request, Answer]):

@@ -17,6 +17,7 @@ from hedgerow.cluster.journal.starvation import LEAST_SHARE, should_resign
 from hedgerow.cluster.journal.transfers import Transfers
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import Unavailable
+from hedgerow.format import records
 from hedgerow.metadata.arbiter import Arbiter
 from hedgerow.metadata.election import Order
 from hedgerow.metadata.files import Files
@@ -103,6 +104,7 @@ class Runner:
 
     def status(self) -> Status:
         member, replica = self.member, self.member.replica
+        log_end = member.table.get(records.LOG_END)
         return Status(
             state=self._state(),
             is_voter=replica.is_voter,
@@ -116,6 +118,7 @@ class Runner:
             uptime=self._loop.time() - self._started,
             held_seconds=self._holds.longest_seconds,
             starved_share=self._holds.starvation.share,
+            segments=records.decode(log_end[0], type=int) if log_end else 0,
         )
 
     def _state(self) -> State:

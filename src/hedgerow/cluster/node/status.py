@@ -40,6 +40,7 @@ class NodeReport(msgspec.Struct):
     refs_leading: bool | None = None
     refs_revision: int | None = None
     refs_keys: int | None = None
+    refs_segments: int | None = None
     refs_held_seconds: float | None = None
     etcd_serving: bool | None = None
     cpu_seconds: float | None = None
@@ -57,7 +58,7 @@ class NodeReport(msgspec.Struct):
     full: bool | None = None
     index_position: int | None = None
     indexing: bool | None = None
-    """Its index does not answer, or is well behind another node's."""
+    """Its index does not answer, or is well behind the log."""
     queues: dict[str, int] | None = None
 
 
@@ -69,7 +70,7 @@ class Survey:
 
     async def status(self) -> dict[str, Any]:
         reports = await asyncio.gather(*map(self.report, self._cluster.nodes))
-        newest = max(report.index_position or 0 for report in reports)
+        newest = max(max(report.index_position or 0, report.refs_segments or 0) for report in reports)
         pairs = zip(self._cluster.nodes, reports, strict=True)
         await asyncio.gather(
             *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up)
@@ -105,11 +106,11 @@ class Survey:
             report.refs_serving = member.is_voter and member.leader is not None
             report.refs_leading, report.queues = member.state == "leading", queues
             report.refs_revision, report.refs_keys = member.revision, member.keys
-            report.refs_held_seconds = member.held_seconds
+            report.refs_held_seconds, report.refs_segments = member.held_seconds, member.segments
         return report
 
     async def _judge_index(self, node: Node, report: NodeReport, newest: int) -> None:
-        """Under load every index is a moment behind some other, so it is given that moment."""
+        """Under load every index is a moment behind the log, so it is given that moment."""
         with suppress(TimeoutError):
             async with asyncio.timeout(_INDEX_LAG_SECONDS):
                 while report.index_position is not None and report.index_position < newest:
