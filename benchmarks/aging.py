@@ -76,7 +76,7 @@ async def commit_many(engine: Engine, count: int, is_repeated: bool, lease: Leas
         entries = [await store(rows(LEAST_SIZE))] * count
     else:
         entries = await map_limited(lambda _: store(rows()), range(count), 128)
-    numbers = await map_limited(lambda entry: engine.homes.append(entry, fence), entries, 512)
+    numbers = await map_limited(lambda entry: engine.committer.append(entry, fence), entries, 512)
     states = [entry.size | LIVE | SEEN | check_of(entry.object) << CHECK_SHIFT for entry in entries]
     counts = dict.fromkeys(("id", "payload"), sum(entry.size for entry in entries))
     ref = await directory.get(engine, "main")

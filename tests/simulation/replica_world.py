@@ -9,10 +9,12 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from unittest.mock import patch
+from zlib import crc32
 
 from world import SimulatedLoop
 
 from hedgerow.cluster.replicas import blob_handlers, keep, keeper, load, open_objects, writing
+from hedgerow.cluster.replicas.catalog import Catalog
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -185,6 +187,12 @@ class World:
         self.loop.call_later(0.001, done, written)
 
 
+def stamp_of_contents(catalog, epoch):
+    """Files have the real clock's times. With this, a saved disk is a snapshot, and not a copy of its files."""
+    files = Path(catalog._disk.objects.epoch_folder(epoch)).glob("[!i]*")
+    return repr(sorted((path.name, crc32(path.read_bytes())) for path in files)).encode()
+
+
 def simulate(seed, names, story, settings=()):
     """Run `await story(world)`."""
     with ExitStack() as stack:
@@ -195,6 +203,7 @@ def simulate(seed, names, story, settings=()):
             *((random, name, getattr(world.random, name)) for name in ("random", "gauss", "sample")),
             (os, "urandom", world.random.randbytes),
             (keeper, "thread_time", lambda: 0),
+            (Catalog, "_stamp", stamp_of_contents),
             (writes, "write_and_close", world.write),
             (FolderObjects, "room", lambda self: 1 << 40),
             (Disk, "free_share", lambda self: 0.5),

@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 from replica_world import simulate
 
-from hedgerow.cluster.replicas import following, keeper, placement, writing
+from hedgerow.cluster.replicas import catalog, following, keeper, placement, writing
 from hedgerow.errors import Unavailable
 from hedgerow.storage.naming import named
 from hedgerow.storage.objects import Absent, object_name
@@ -27,7 +27,7 @@ class Storm:
     """Any machines may stop or be cut off. Only a minority of zones have lost data and are not yet whole again."""
 
     def __init__(self, world, faults=FAULTS):
-        self.faults = faults
+        self.faults, self.losses = faults, LOSSES
         self.world, self.random = world, world.random
         self.machines = list(world.machines.values())
         self.acknowledged = {}
@@ -63,8 +63,11 @@ class Storm:
             if self.acknowledged:
                 machine.spawn(self.try_get(machine, self.random.choice(list(self.acknowledged))))
 
+    def epoch(self):
+        return 1 + int(self.world.loop.now) // 30
+
     async def put(self, machine):
-        epoch, data = 1 + int(self.world.loop.now) // 30, self.random.randbytes(100)
+        epoch, data = self.epoch(), self.random.randbytes(100)
         is_chosen = self.random.random() < 0.3
         name, data = named(machine.objects, epoch, [data]) if is_chosen else (object_name(epoch, data), data)
         await machine.objects.put(name, data)
@@ -108,7 +111,7 @@ class Storm:
         for _ in range(8):
             self.use(self.random.choice(others))
         await asyncio.sleep(0.2)
-        self.bring_down(victim, self.random.choice(LOSSES), 0)
+        self.bring_down(victim, self.random.choice(self.losses), 0)
 
     def bring_down(self, machine, fault, until):
         may_harm = len({each.node.zone for each in {machine, *self.harmed}}) <= self.minority
@@ -175,6 +178,25 @@ def storm(world):
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_no_acknowledged_object_is_lost_or_denied(layout, seed):
     simulate(seed, layout, storm)
+
+
+class StormOfOldDisks(Storm):
+    """Puts go to any of many epochs, and no patrol comes by: only notes and saved cursors show what is new."""
+
+    SETTINGS = ((catalog.Catalog, "_patrol", lambda _: None), (catalog, "NOTES_LEFT", 1))
+
+    def __init__(self, world):
+        super().__init__(world, ["pause", "cut", "stall", "outage", "empty", *["save", "old", "crash"] * 3])
+        self.losses = ["old"]
+
+    def epoch(self):
+        return self.random.randrange(1, 9)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS // 2))
+@pytest.mark.parametrize("layout", LAYOUTS[:3])
+def test_nor_is_one_in_an_epoch_that_only_a_note_points_to(layout, seed):
+    simulate(seed, layout, lambda world: StormOfOldDisks(world).run(), StormOfOldDisks.SETTINGS)
 
 
 async def yes(*_):

@@ -1,5 +1,7 @@
 import asyncio
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 from replica_rig import eventually, with_rig
@@ -106,7 +108,7 @@ async def test_a_node_does_not_deny_a_copy_whose_loss_its_keeper_has_yet_to_noti
     await rig.start()
     [(name, data)] = (await rig.fill(1)).items()
     await rig.until("a", lambda status: status.whole and status.objects == 1)
-    monkeypatch.setattr(Catalog, "scan", lambda self: None)
+    monkeypatch.setattr(Catalog, "scan", lambda *_: None)
     await asyncio.sleep(0.2)
     rig.harm("a", data, how)
     await assert_never_absent(rig, name)
@@ -127,7 +129,15 @@ async def test_a_log_that_is_cut_and_written_on_is_refilled(rig):
     await eventually(restored)
 
 
-@pytest.mark.parametrize("harm", [lambda data: data[:-30], lambda data: data[:-1] + bytes([data[-1] ^ 1])])
+@pytest.mark.parametrize(
+    "harm",
+    [
+        "UPDATE batches SET data = substr(data, 25)",
+        "UPDATE batches SET data = zeroblob(length(data))",
+        "UPDATE summary SET data = substr(data, 2)",
+        "DELETE FROM summary",
+    ],
+)
 @with_rig
 async def test_a_damaged_feed_hides_no_copy(rig, harm):
     rig.describe("a b c")
@@ -137,21 +147,24 @@ async def test_a_damaged_feed_hides_no_copy(rig, harm):
         await rig.until(node, lambda status: status.objects == 10)
     await rig.stop("b")
     shutil.rmtree(rig.folder / "b")
-    file = rig.folder / "a" / "repair" / "feed"
-    file.write_bytes(harm(file.read_bytes()))
-    await rig.start("b c")
+    await rig.stop("a")
+    with closing(sqlite3.connect(rig.folder / "a/repair/catalog.sqlite")) as db, db:
+        db.execute(harm)
+    await rig.start("a b c")
     await rig.settled(stored)
 
 
-@pytest.mark.parametrize("harm", [lambda file: file.write_bytes(b"\xff"), lambda file: file.unlink()])
+@pytest.mark.parametrize(
+    "harm", [lambda file: file.write_bytes(b"\xff"), lambda file: file.unlink(missing_ok=True)]
+)
 @with_rig
 async def test_a_node_is_whole_again_after_damage_to_any_note(rig, harm):
     rig.describe("a b c")
     await rig.start()
     stored = await rig.fill(10)
-    for note in "whole", "progress", "feed", "catalog/*":
+    for note in "whole", "progress", "catalog.sqlite", "catalog.sqlite-wal":
         await rig.settled(stored)
-        harm(next((rig.folder / "a" / "repair").glob(note)))
+        harm(rig.folder / "a" / "repair" / note)
         stored |= await rig.fill(1)
     await rig.settled(stored)
 

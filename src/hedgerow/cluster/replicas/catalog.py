@@ -1,37 +1,40 @@
-"""The keeper's list of the copies on its disk: a file of names for each epoch, made anew at every start.
+"""The keeper's list of the copies on its disk. It outlasts the keeper, so a start costs the same at any age.
 
-A scan lists only the epochs whose folders or logs have changed. Calls block, and must come from one thread at a time.
+A scan looks at the epochs that writers have noted as changed, and patrols some of the others for losses. It lists only
+those whose folders or logs have changed. Calls block, and must come from one thread at a time.
 """
 
 import os
+import sqlite3
 import time
+from collections.abc import Mapping
 from contextlib import suppress
-from pathlib import Path
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from hedgerow.cluster.replicas.catalog_file import CatalogFile, Epoch, Summary
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import (
-    RECORD,
-    FeedWriter,
-    Names,
-    distinct,
-    epochs_of,
-    pack,
-    slots_of,
-    unpack,
-)
+from hedgerow.cluster.replicas.messages import Cursor
+from hedgerow.cluster.replicas.names import Names, distinct, epochs_of, pack, slots_of, unpack, without
 from hedgerow.storage import own_files
 from hedgerow.storage.object_logs.listing import LOG
-from hedgerow.storage.objects import EPOCH, NAME, epoch_prefix
+from hedgerow.storage.objects import EPOCH, NAME, epoch_of
+from hedgerow.storage.syncing import sync_folder
 from hedgerow.util.tasks import Cache
 
 CACHED_BYTES = 64 << 20
 _ARRAY_BYTES = 300
 WEIGHED_AT_ONCE = 5_000
+PATROLLED_AT_ONCE = 1024
+NOTES_LEFT = 4
+"""The newest epochs stay noted as changed, which spares their writers a sync."""
+FEEDS_KEPT = 64
 SETTLED_SECONDS = 2
 """A file's times are coarse: until they are this old, a second change could leave them as they were."""
+NO_EPOCH = 1 << 32
+_NO_FOLDER = b""
 
 
 class CopiesLost(Exception):
@@ -39,68 +42,71 @@ class CopiesLost(Exception):
 
 
 class Catalog:
-    def __init__(self, disk: Disk, owned_slots: NDArray[np.bool_]) -> None:
-        self.counts: dict[int, int] = {}
-        self.misplaced_counts: dict[int, int] = {}
+    def __init__(self, disk: Disk, layout: str, owned_slots: NDArray[np.bool_]) -> None:
         self._disk = disk
+        self._changes = disk.objects.changes
         self._owned_slots = owned_slots
-        self._stamps: dict[int, list[tuple[int, int]] | None] = {}
-        self._bytes: dict[int, int] = {}
-        self._unweighed: set[int] = set()
         self._cache = Cache[Names](CACHED_BYTES)
-        self._folder = disk.catalog
-        own_files.remove(self._folder, EPOCH)
-        self._folder.mkdir(parents=True, exist_ok=True)
-        disk.objects.path.mkdir(exist_ok=True)
+        self._patrol_before = NO_EPOCH
+        for folder in disk.notes, disk.objects.path:
+            folder.mkdir(parents=True, exist_ok=True)
         self._inode = disk.objects.path.stat().st_ino
-        self._feed = FeedWriter(disk, [])
+        self._file = self._resume(layout) or self._begin(layout)
+        self.summary = summary = self._file.summary
+        summary.earlier = [*summary.earlier, Cursor(summary.feed_id, summary.end)][-FEEDS_KEPT:]
+        summary.feed_id, summary.scans = os.urandom(16), 0
+        self._take_notes([])
 
-    def scan(self) -> None:
+    def close(self) -> None:
+        self._file.close()
+
+    def scan(self, followed: Mapping[str, Cursor]) -> None:
+        """Also save how far the other nodes' feeds have been followed."""
         if self._disk.objects.path.stat().st_ino != self._inode:
             raise CopiesLost(f"{self._disk.objects.path} was replaced")
-        for epoch in sorted({*self._disk.objects.list_epochs(), *self.counts}):
-            stamp = self._stamp(epoch)
-            if stamp is None or stamp != self._stamps.get(epoch):
-                self._scan_epoch(epoch)
-                self._stamps[epoch] = stamp
-                self._unweighed.add(epoch)
-        if self._feed.length > 2 * sum(self.counts.values()) + 10_000:
-            self._feed = FeedWriter(self._disk, map(self._listed, sorted(self.counts)))
-        self._feed.end_scan()
+        self._file.watch(noted := self._changes.epochs())
+        if old := noted[:-NOTES_LEFT]:
+            self._take_notes(old)
+        self._visit_watched()
+        self._patrol()
+        self._weigh()
+        self._disk.sync_wanted()  # The feeds will not offer those again.
+        self.summary.followed = dict(followed)
+        self.summary.scans += 1
+        self._file.save()
+        self._file.check_saved()
 
     def names(self, epoch: int) -> Names:
         """An epoch's names, sorted."""
         if (names := self._cache.get(epoch)) is None:
-            names = np.fromfile(self._file(epoch), RECORD) if epoch in self.counts else np.empty(0, RECORD)
-            names.sort(kind="stable")
+            if (
+                len(names := np.sort(self._file.names(epoch), kind="stable"))
+                != self._file.epoch(epoch).objects
+            ):
+                raise sqlite3.DatabaseError(f"the catalog has lost names of epoch {epoch}")
             self._remember(epoch, names)
         return names
 
-    def weigh(self) -> int:
-        """The bytes of the copies. After a start, the total takes some calls to add up."""
-        room = WEIGHED_AT_ONCE
-        while self._unweighed and room > 0:
-            epoch, sizes = self._unweighed.pop(), []
-            with suppress(FileNotFoundError), os.scandir(self._disk.objects.epoch_folder(epoch)) as files:
-                for file in files:
-                    with suppress(FileNotFoundError):
-                        if file.name == LOG:
-                            sizes.append(file.stat().st_blocks * 512)
-                        elif NAME.fullmatch(file.name):
-                            sizes.append(file.stat().st_size)
-            self._bytes[epoch] = sum(sizes)
-            room -= 1 + len(sizes)
-        return sum(self._bytes.values())
+    def epoch_before(self, epoch: int) -> int | None:
+        return next((it.number for it in self._file.epochs(f"number < {epoch}", 1)), None)
+
+    def misplacing(self) -> list[int]:
+        return sorted(epoch.number for epoch in self._file.epochs("misplaced"))
 
     def misplaced(self, epoch: int) -> list[str]:
         return unpack(self._not_owned(self.names(epoch)))
 
     def drop(self, epoch: int, names: list[str]) -> None:
         """Remove copies that were handed over. Their going is then neither a loss nor a deletion."""
-        if names and epoch in self.counts:
+        if names:
             self._forget(epoch, pack(names))
-            self._stamps[epoch] = None
+            self._file.save(durably=True)
             self._disk.objects.remove(names)
+
+    def offer_again(self, name: str) -> None:
+        """A follower may have passed over a copy while it was lost."""
+        self._forget(epoch_of(name), pack([name]))
+        self._add(epoch_of(name), pack([name]))
 
     def lacking(self, offered: Names) -> list[str]:
         """The offered names that are neither here nor deleted. Those that are here enter the catalog."""
@@ -110,53 +116,107 @@ class Catalog:
         offered = distinct(offered)
         for group in np.split(offered, np.flatnonzero(np.diff(epochs_of(offered))) + 1):
             epoch = int(epochs_of(group)[0])
-            unknown = _without(group, self.names(epoch))
-            if names := unpack(unknown):
+            if names := unpack(without(group, self.names(epoch))):
                 here = self._disk.objects.holding(names)
                 self._add(epoch, np.sort(pack(here)))
                 if len(here) < len(names):
                     lacking += set(names) - here - self._disk.deleted(epoch)
         return lacking
 
-    def _listed(self, epoch: int) -> Names:
-        return np.sort(pack(self._disk.objects.list_names(epoch)))
+    def _resume(self, layout: str) -> CatalogFile | None:
+        """The last keeper's catalog, unless either it or the objects have been replaced without the other."""
+        with suppress(sqlite3.Error):
+            file = CatalogFile(self._disk.catalog)
+            ours = {f"{file.summary.id}-{file.summary.takings - behind}" for behind in (0, 1)}
+            if file.summary.layout == layout and set() < self._changes.receipts() <= ours:
+                return file
+            file.close()
+        return None
 
-    def _scan_epoch(self, epoch: int) -> None:
-        listed = self._listed(epoch)
+    def _begin(self, layout: str) -> CatalogFile:
+        own_files.remove(self._disk.notes / "catalog", EPOCH)  # These two are of earlier releases.
+        (self._disk.notes / "feed").unlink(missing_ok=True)
+        file = CatalogFile(self._disk.catalog, Summary(os.urandom(16).hex(), layout))
+        sync_folder(self._disk.notes.parent)
+        file.watch(self._disk.objects.list_epochs())
+        return file
+
+    def _take_notes(self, epochs: list[int]) -> None:
+        self.summary.takings += 1
+        self._file.save(durably=True)
+        self._changes.take(epochs, f"{self.summary.id}-{self.summary.takings}")
+
+    def _visit_watched(self) -> None:
+        for count, epoch in enumerate(reversed(self._file.epochs("is_watched")), 1):
+            self._visit(epoch)
+            if count % 256 == 0:  # One long transaction would make a log as large as the file.
+                self._file.save()
+
+    def _patrol(self) -> None:
+        """Look at the next epochs, from the newest back. It goes on for as long as it finds changes."""
+        while True:
+            epochs = self._file.epochs(f"number < {self._patrol_before}", PATROLLED_AT_ONCE)
+            changed = [self._visit(epoch) for epoch in epochs if not epoch.is_watched]
+            if len(epochs) < PATROLLED_AT_ONCE:
+                break
+            self._patrol_before = epochs[-1].number
+            if not any(changed):
+                return
+        self._patrol_before = NO_EPOCH
+        self._file.watch(self._disk.objects.list_epochs(), if_new=True)
+
+    def _visit(self, epoch: Epoch) -> bool:
+        """Returns whether it may have changed."""
+        stamp = self._stamp(epoch.number)
+        if has_changed := stamp is None or stamp != epoch.stamp:
+            self._list(epoch.number)
+            self._file.update(epoch.number, stamp=stamp, is_watched=stamp is None, is_weighed=False)
+        elif epoch.is_watched:
+            self._file.update(epoch.number, is_watched=False)
+        return has_changed
+
+    def _list(self, epoch: int) -> None:
+        listed = np.sort(pack(self._disk.objects.list_names(epoch)))
         known = self.names(epoch)
-        new = _without(listed, known)
+        new = without(listed, known)
         if len(known) + len(new) > len(listed):
             # A listing can skip a file that is being replaced.
-            gone = pack(
-                name for name in unpack(_without(known, listed)) if not self._disk.objects.holds(name)
-            )
-            if lost := set(unpack(gone)) - self._disk.deleted(epoch):
+            gone = [name for name in unpack(without(known, listed)) if not self._disk.objects.holds(name)]
+            if lost := set(gone) - self._disk.deleted(epoch):
                 raise CopiesLost(f"{len(lost)} copies are gone from the disk, such as {min(lost)}")
-            self._forget(epoch, gone)
+            self._forget(epoch, pack(gone))
         self._add(epoch, new)
 
+    def _weigh(self) -> None:
+        """In a new catalog, the total takes some scans to add up."""
+        room = WEIGHED_AT_ONCE
+        while room > 0 and (due := self._file.epochs("NOT is_weighed", 1)):
+            epoch, sizes = due[0].number, []
+            with suppress(FileNotFoundError), os.scandir(self._disk.objects.epoch_folder(epoch)) as files:
+                for file in files:
+                    with suppress(FileNotFoundError):
+                        if file.name == LOG:
+                            sizes.append(file.stat().st_blocks * 512)
+                        elif NAME.fullmatch(file.name):
+                            sizes.append(file.stat().st_size)
+            self._file.update(epoch, stored_bytes=sum(sizes), is_weighed=True)
+            room -= 1 + len(sizes)
+
     def _forget(self, epoch: int, gone: Names) -> None:
-        kept = _without(self.names(epoch), np.sort(gone))
-        self._file(epoch).write_bytes(kept.tobytes())
-        self._unweighed.add(epoch)
+        kept = without(self.names(epoch), gone := np.sort(gone))
+        self._file.remove(epoch, gone)
         self._record(epoch, kept)
 
     def _add(self, epoch: int, new: Names) -> None:
         if len(new):
             known = self.names(epoch)
-            with open(self._file(epoch), "ab") as file:
-                file.write(new.tobytes())
-            self._feed.append(new)
+            self._file.append(epoch, new)
             self._record(epoch, np.insert(known, np.searchsorted(known, new), new))
-            self._stamps[epoch] = None
 
     def _record(self, epoch: int, names: Names) -> None:
         self._remember(epoch, names)
-        self.counts[epoch] = len(names)
-        self.misplaced_counts[epoch] = len(self._not_owned(names))
-        if not len(names):
-            del self.counts[epoch], self.misplaced_counts[epoch]
-            self._file(epoch).unlink()
+        misplaced = len(self._not_owned(names))
+        self._file.update(epoch, objects=len(names), misplaced=misplaced, stamp=None, is_watched=True)
 
     def _remember(self, epoch: int, names: Names) -> None:
         self._cache.put(epoch, names, min(names.nbytes + _ARRAY_BYTES, CACHED_BYTES))
@@ -164,21 +224,12 @@ class Catalog:
     def _not_owned(self, names: Names) -> Names:
         return names[~self._owned_slots[slots_of(names)]]
 
-    def _stamp(self, epoch: int) -> list[tuple[int, int]] | None:
+    def _stamp(self, epoch: int) -> bytes | None:
         found = []
         with suppress(FileNotFoundError):
             found.append(os.stat(folder := self._disk.objects.epoch_folder(epoch)))
             found.append(os.stat(f"{folder}/{LOG}"))
-        settled = found and all(abs(time.time() - each.st_ctime) > SETTLED_SECONDS for each in found)
-        return [(each.st_ino, each.st_ctime_ns) for each in found] if settled else None
-
-    def _file(self, epoch: int) -> Path:
-        return self._folder / epoch_prefix(epoch)
-
-
-def _without(names: Names, sorted_others: Names) -> Names:
-    if not len(sorted_others):
-        return names
-    nearest = sorted_others[np.minimum(np.searchsorted(sorted_others, names), len(sorted_others) - 1)]
-    absent: NDArray[np.bool_] = nearest != names
-    return names[absent]
+        if any(abs(time.time() - each.st_ctime) <= SETTLED_SECONDS for each in found):
+            return None
+        parts = [(each.st_ino, each.st_ctime_ns, each.st_size) for each in found]
+        return msgspec.msgpack.encode(parts) if found else _NO_FOLDER

@@ -4,10 +4,10 @@
     repair/whole           the layout under which it became whole
     repair/wanted/<name>   a copy to fetch again
     repair/deleted/<epoch> names that repair must not bring back
-    repair/catalog/<epoch> the names that the keeper has seen here
+    repair/catalog.sqlite  the names that the keeper has seen here, and how far it has followed the others
     repair/progress        the keeper's counts
 
-No note needs to survive a crash. Being whole is a lock rather than a file, so that it ends with the keeper,
+A note that is lost costs only time. Being whole is a lock rather than a file, so that it ends with the keeper,
 and cannot come back with an old disk.
 """
 
@@ -23,12 +23,14 @@ from pathlib import Path
 
 import msgspec
 
+from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage import own_files
 from hedgerow.storage.object_logs import LoggedObjects
-from hedgerow.storage.objects import EPOCH, NAME, Absent, Damaged, epoch_of, epoch_prefix, prefix_of
+from hedgerow.storage.objects import EPOCH, NAME, Absent, Damaged, epoch_of, epoch_prefix
+from hedgerow.storage.syncing import sync_folder
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
 WEIGHING_SECONDS = 0.25
@@ -38,7 +40,7 @@ class Disk:
     def __init__(self, node: Node) -> None:
         self.objects = LoggedObjects(Path(node.data, "objects"))
         self.notes = Path(node.data, "repair")
-        self.catalog = self.notes / "catalog"
+        self.catalog = self.notes / "catalog.sqlite"
         self._wanted = self.notes / "wanted"
         self._deleted = self.notes / "deleted"
         self._free_share, self._weigh_at = 1.0, 0.0
@@ -56,7 +58,7 @@ class Disk:
         # In this order: repair stores a copy before it clears the note, or declares the node whole.
         if (
             self.whole_layout() == layout
-            and not self._was_lost(name)
+            and self._was_lost(name) is False
             and not (self._wanted / name).exists()
             and not self.objects.holds(name)
         ):
@@ -116,6 +118,11 @@ class Disk:
     def stop_wanting(self, name: str) -> None:
         (self._wanted / name).unlink(missing_ok=True)
 
+    def sync_wanted(self) -> None:
+        if self.wanted():
+            sync_folder(self._wanted)
+            sync_folder(self.notes)
+
     def wanted(self) -> list[str]:
         return [path.name for path in own_files.files(self._wanted, NAME)]
 
@@ -148,12 +155,13 @@ class Disk:
             draft.write_bytes(msgspec.json.encode(progress))
             draft.replace(self.notes / "progress")
 
-    def _was_lost(self, name: str) -> bool:
-        """Whether a copy that cannot be found was here. The keeper may not know yet that it has gone."""
+    def _was_lost(self, name: str) -> bool | None:
+        """Whether a copy that cannot be found was here, if that is known. The keeper may yet have to notice."""
         try:
-            seen = (self.catalog / prefix_of(name)).read_bytes()
-        except FileNotFoundError:
-            return False
+            with reading(self.catalog) as catalog:
+                seen = catalog.names(epoch_of(name)).tobytes()
+        except Unavailable:
+            return None
         return bytes.fromhex(name) in seen and name not in self.deleted(epoch_of(name))
 
     def _note_deleted(self, names: Sequence[str]) -> None:
@@ -161,6 +169,8 @@ class Disk:
         for epoch, group in groupby(sorted(names), epoch_of):
             with open(self._deleted / epoch_prefix(epoch), "ab", buffering=0) as file:
                 file.write("".join(f"\n{name}" for name in group).encode())
+                os.fdatasync(file.fileno())
+        sync_folder(self._deleted)
 
     @contextmanager
     def _opened(self) -> Iterator[int]:

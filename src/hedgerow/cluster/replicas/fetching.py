@@ -6,8 +6,8 @@ from typing import TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import Names, pack
 from hedgerow.cluster.replicas.messages import INSPECT
+from hedgerow.cluster.replicas.names import Names, pack
 from hedgerow.cluster.replicas.reading import READS_A_CALL, Reader
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable

@@ -2,15 +2,16 @@
 
 import asyncio
 import logging
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import RECORD, Names, distinct, pack, slots_of
 from hedgerow.cluster.replicas.fetching import Fetcher, FindLacking
-from hedgerow.cluster.replicas.messages import FEED, FeedRequest
+from hedgerow.cluster.replicas.messages import FEED, Cursor, FeedPage, FeedRequest
+from hedgerow.cluster.replicas.names import RECORD, Names, distinct, pack, slots_of
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import BACKLOG_SECONDS, RESTART_SECONDS
@@ -33,8 +34,10 @@ class Source:
     """How far we have followed one other node."""
 
     node: Node
+    cursor: Cursor
+    kept: Cursor
+    """Where to go on from after a start."""
     feed_id: bytes = b""
-    position: int = 0
     layout: str | None = ""
     """Its layout when last asked; None if it did not answer."""
     is_whole: bool = False
@@ -59,8 +62,10 @@ class Follower:
         disk: Disk,
         peers: Peers,
         find_lacking: FindLacking,
+        followed: Mapping[str, Cursor],
     ) -> None:
-        self.sources = [Source(node) for node in placement.nodes if node.name != me.name]
+        cursors = {node: followed.get(node.name, Cursor()) for node in placement.nodes}
+        self.sources = [Source(node, it, it) for node, it in cursors.items() if node.name != me.name]
         self.waiting_for: list[str] = []
         self._placement = placement
         self._me = me
@@ -149,18 +154,20 @@ class Follower:
     async def _take_page(self, source: Source) -> bool:
         asked_in_pass = self._pass
         try:
-            slots = self._slots if self._is_whole else self._slots | self._spare_slots
-            request = FeedRequest(source.feed_id, source.position, slots.tobytes())
+            slots = self._slots.tobytes(), (self._spare_slots & (not self._is_whole)).tobytes()
+            request = FeedRequest(self._me.name, self._placement.layout, source.cursor, *slots)
             page = await FEED.call(self._peers, source.node, request)
         except Unavailable:
             source.layout = None
             source.lacking.clear()
             raise
         source.layout, source.is_whole = page.layout, page.whole
-        if page.feed_id != source.feed_id:
-            source.feed_id, source.position, source.drained_at_scans = page.feed_id, 0, -1
+        if page.cursor.feed_id != source.feed_id:
+            source.feed_id, source.drained_at_scans = page.cursor.feed_id, -1
             source.scans_when_first_seen.clear()
-            source.spare_names.clear()
+            if source.spare_names:  # It may have lost some of them.
+                source.cursor, source.spare_names = source.kept, []
+                return True
         if asked_in_pass == self._pass:
             source.scans_when_first_seen.setdefault(page.whole, page.scans)
         offered = np.frombuffer(page.names, RECORD)
@@ -169,10 +176,23 @@ class Follower:
             source.spare_names.append(offered[~is_owned])
         is_waiting = self._is_whole and not page.more
         await self._fetch_offered(source, offered[is_owned], LATE_SECONDS if is_waiting else 0)
-        source.position = page.position
+        source.cursor = page.cursor
+        source.kept = self._to_keep(source.kept, page)
         if not page.more:
             source.drained_at_scans = page.scans
         return page.more
+
+    def _to_keep(self, kept: Cursor, page: FeedPage) -> Cursor:
+        """A spare may yet be sent a copy that it has passed over, so a start goes back to what some owner lacked."""
+        feed_id, position = page.cursor
+        if not self._placement.has_spares:
+            return page.cursor
+        position = min(position, page.settled)
+        return (
+            Cursor(feed_id, position)
+            if position > (kept.position if kept.feed_id == feed_id else 0)
+            else kept
+        )
 
     async def _fetch_offered(self, source: Source, offered: Names, grace_seconds: float = 0) -> None:
         source.lacking = set(await self._find_lacking(offered) if len(offered) else ())

@@ -8,8 +8,8 @@ from msgspec import structs
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import read_feed
-from hedgerow.cluster.replicas.messages import GET, PUT, FeedPage, FeedRequest, Inspection, NodeStatus, Read
+from hedgerow.cluster.replicas.feed import Feed
+from hedgerow.cluster.replicas.messages import GET, PUT, Inspection, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
@@ -20,7 +20,8 @@ from hedgerow.storage.reserve import using_reserve
 
 def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     disk = Disk(me)
-    layout = Placement(cluster).layout
+    placement = Placement(cluster)
+    layout, feed = placement.layout, Feed(placement, me, disk)
 
     async def put(body: bytes) -> Bytes:
         name, uses_reserve, is_cold, data = PUT.request(body)
@@ -49,9 +50,6 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     async def glance(names: list[str]) -> Inspection:
         return Inspection(layout, await asyncio.to_thread(disk.glance, names))
 
-    async def feed(request: FeedRequest) -> FeedPage:
-        return await asyncio.to_thread(read_feed, disk, request, layout)
-
     async def status(_: None) -> NodeStatus:
         disk.objects.path.mkdir(parents=True, exist_ok=True)
         usage = shutil.disk_usage(disk.objects.path)
@@ -77,5 +75,5 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
         **messages.INSPECT.served_by(inspect),
         **messages.GLANCE.served_by(glance),
-        **messages.FEED.served_by(feed),
+        **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
     }

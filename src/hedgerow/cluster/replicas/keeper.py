@@ -5,23 +5,24 @@ import logging
 import random
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from time import monotonic, thread_time
 from typing import NoReturn, TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.replicas.catalog import Catalog
+from hedgerow.cluster.replicas.catalog import NO_EPOCH, Catalog
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.feed import unpack
 from hedgerow.cluster.replicas.following import Follower
 from hedgerow.cluster.replicas.messages import (
     GLANCE,
     INSPECT,
+    Cursor,
     Inspection,
     Progress,
 )
+from hedgerow.cluster.replicas.names import unpack
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -44,23 +45,27 @@ T = TypeVar("T")
 
 
 async def keep(cluster: Cluster, me: Node, peers: Peers) -> None:
-    """Run until cancelled. After any surprise, lost files included, start again as if the disk were old."""
+    """Run until cancelled. After any surprise, lost files included, start again with a new catalog."""
     if not me.storage:
         await asyncio.Event().wait()
     placement, disk = Placement(cluster), Disk(me)
-    thread = ThreadPoolExecutor(1, "catalog")
-    try:
-        while True:
-            try:
-                catalog = await asyncio.get_running_loop().run_in_executor(
-                    thread, Catalog, disk, placement.slots(me)
-                )
-                await Keeper(placement, me, disk, peers, catalog, thread).run()
-            except* Exception as errors:
-                logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
-            await asyncio.sleep(1)
-    finally:
-        thread.shutdown(cancel_futures=True)
+    while True:
+        try:
+            await _keep_once(placement, me, disk, peers)
+        except* Exception as errors:
+            logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
+            with suppress(OSError):
+                disk.catalog.unlink()
+        await asyncio.sleep(1)
+
+
+async def _keep_once(placement: Placement, me: Node, disk: Disk, peers: Peers) -> None:
+    def open_catalog() -> Catalog:
+        return stack.enter_context(closing(Catalog(disk, placement.layout, placement.slots(me))))
+
+    with ExitStack() as stack, ThreadPoolExecutor(1, "catalog") as thread:
+        catalog = await asyncio.get_running_loop().run_in_executor(thread, open_catalog)
+        await Keeper(placement, me, disk, peers, catalog, thread).run()
 
 
 class Keeper:
@@ -80,10 +85,11 @@ class Keeper:
         self._catalog = catalog
         self._thread = thread
         self._reader = Reader(placement, me, disk, peers)
-        self._follower = Follower(placement, me, disk, peers, partial(self._in_thread, catalog.lacking))
+        find_lacking = partial(self._in_thread, catalog.lacking)
+        self._follower = Follower(placement, me, disk, peers, find_lacking, catalog.summary.followed)
 
     async def run(self) -> None:
-        await self._in_thread(self._catalog.scan)
+        await self._in_thread(self._catalog.scan, self._catalog.summary.followed)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
             group.create_task(self._scan_forever())
@@ -95,18 +101,17 @@ class Keeper:
         return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
 
     async def _scan_forever(self) -> NoReturn:
-        def scan(lacking: set[str], waiting_for: list[str]) -> float:
+        def scan(lacking: set[str], waiting_for: list[str], followed: dict[str, Cursor]) -> float:
             began = thread_time()
-            self._catalog.scan()
-            objects = sum(self._catalog.counts.values())
-            misplaced = sum(self._catalog.misplaced_counts.values())
-            missing = len(lacking.union(self._disk.wanted()))
-            self._disk.report(Progress(objects, missing, misplaced, waiting_for, self._catalog.weigh()))
+            self._catalog.scan(followed)
+            held, missing = self._catalog.summary, len(lacking.union(self._disk.wanted()))
+            self._disk.report(Progress(held.objects, missing, held.misplaced, waiting_for, held.stored_bytes))
             return thread_time() - began
 
         while True:
             lacking = set().union(*(source.lacking for source in self._follower.sources))
-            cpu_seconds = await self._in_thread(scan, lacking, self._follower.waiting_for)
+            followed = {source.node.name: source.kept for source in self._follower.sources}
+            cpu_seconds = await self._in_thread(scan, lacking, self._follower.waiting_for, followed)
             await asyncio.sleep(SCAN_SECONDS + cpu_seconds)
             # A node that is catching up waits for our scans.
             rest_until = monotonic() + min(cpu_seconds / SCAN_CPU_SHARE, LONGEST_SCAN_REST_SECONDS)
@@ -121,29 +126,34 @@ class Keeper:
                 if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
                     with suppress(Absent):
                         await self._disk.objects.put(name, await self._reader.get(name, None))
+                        await self._in_thread(self._catalog.offer_again, name)
                         logger.warning("restored the copy of %s on %s", name, self._me.name)
                 self._disk.stop_wanting(name)
 
     async def _scrub(self) -> None:
-        """Verify every copy. The order is random, so that frequent restarts starve no epoch."""
+        """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""
         await asyncio.to_thread(self._disk.objects.tidy)
         await asyncio.to_thread(self._disk.forget_old_deletions)
-        epochs = list(await self._in_thread(self._catalog.counts.copy))
-        for epoch in random.sample(epochs, len(epochs)):
-            for name in unpack(await self._in_thread(self._catalog.names, epoch)):
-                cost = SCRUB_LEAST_COST_BYTES
-                try:
-                    cost = max(cost, len(await self._disk.objects.get(name)))
-                except Damaged:
-                    self._disk.want(name)
-                except Unavailable:
-                    pass
-                await asyncio.sleep(cost / SCRUB_BYTES_PER_SECOND)
+        before = partial(self._in_thread, self._catalog.epoch_before)
+        middle = 1 + int(random.random() * (1 + (await before(NO_EPOCH) or 0)))
+        for epoch, least in (middle, 0), (NO_EPOCH, middle):
+            while (epoch := await before(epoch) or -1) >= least:
+                await self._scrub_epoch(epoch)
+
+    async def _scrub_epoch(self, epoch: int) -> None:
+        for name in unpack(await self._in_thread(self._catalog.names, epoch)):
+            cost = SCRUB_LEAST_COST_BYTES
+            try:
+                cost = max(cost, len(await self._disk.objects.get(name)))
+            except Damaged:
+                self._disk.want(name)
+            except Unavailable:
+                pass
+            await asyncio.sleep(cost / SCRUB_BYTES_PER_SECOND)
 
     async def _hand_over(self) -> None:
         """Drop the copies that other machines own, once they have fetched them."""
-        counts = self._catalog.misplaced_counts.copy()
-        for epoch in (epoch for epoch, count in counts.items() if count):
+        for epoch in await self._in_thread(self._catalog.misplacing):
             names = await self._in_thread(self._catalog.misplaced, epoch)
             for start in range(0, len(names), HAND_OVER_BATCH):
                 # A node that runs with an older cluster file still looks for the copies here.

@@ -2,7 +2,7 @@
 
 import asyncio
 import struct
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
@@ -67,19 +67,28 @@ class Inspection(msgspec.Struct):
     conditions: list[Condition]
 
 
+class Cursor(NamedTuple):
+    feed_id: bytes = b""
+    position: int = 0
+
+
 class FeedRequest(msgspec.Struct):
-    feed_id: bytes
-    position: int
+    node: str
+    layout: str
+    cursor: Cursor
     slots: bytes
     """A byte for each slot, nonzero if the caller wants its names."""
+    spare_slots: bytes
+    """The same, for names that have not settled."""
 
 
 class FeedPage(msgspec.Struct):
-    feed_id: bytes
-    position: int
+    cursor: Cursor
     """Where to go on from."""
     names: bytes
     more: bool
+    settled: int
+    """Every node but the caller has what it owns of the feed up to this position."""
     scans: int
     """How many scans of the folder had ended before this page was read."""
     whole: bool

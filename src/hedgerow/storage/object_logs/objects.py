@@ -14,6 +14,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage import cold
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.object_logs import records, writes
+from hedgerow.storage.object_logs.changes import Changes
 from hedgerow.storage.object_logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.object_logs.places import Places
 from hedgerow.storage.objects import (
@@ -58,6 +59,7 @@ class LoggedObjects(FolderObjects):
 
     def __init__(self, path: str | Path) -> None:
         super().__init__(path)
+        self.changes = Changes(self.path)
         self._waiting: list[_Put] = []
         self._is_appending = False
         self._cold_turns = asyncio.Semaphore(cold.WRITES_AT_ONCE)
@@ -104,6 +106,7 @@ class LoggedObjects(FolderObjects):
         await self._in_thread(
             "write", partial(self._with_log, epoch, lambda listing: os.fdatasync(listing.log.descriptor))
         )
+        await self._in_thread("write", partial(self.changes.note, epoch))
 
     def holds(self, name: str) -> bool:
         return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
@@ -167,10 +170,24 @@ class LoggedObjects(FolderObjects):
                 writes.write_and_close(descriptor, parts, done)
 
     def _on_written(self, batch: list[_Put], size: int, written: int) -> None:
-        if written == size:
-            return self._settle(batch, None)
-        cause = os.strerror(-written) if written < 0 else "the disk took only a part"
-        self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
+        if written != size:
+            cause = os.strerror(-written) if written < 0 else "the disk took only a part"
+            self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
+        elif self.changes.is_noted(epoch := batch[0].kind[0]):
+            self._settle(batch, None)
+        else:
+            spawn(self._note_and_settle(epoch, batch))
+
+    async def _note_and_settle(self, epoch: int, batch: list[_Put]) -> None:
+        try:
+            await self._in_thread("write", partial(self.changes.note, epoch))
+        except Exception as error:
+            return self._settle(batch, error)
+        self._settle(batch, None)
+
+    def _write(self, name: str, data: Bytes) -> None:
+        super()._write(name, data)
+        self.changes.note(epoch_of(name))
 
     def _settle(self, batch: list[_Put], error: Exception | None) -> None:
         for _, _, stored, _ in batch:
@@ -279,6 +296,9 @@ class LoggedObjects(FolderObjects):
                 self._with_log(epoch, erase, flags=os.O_RDWR)
             self._views.pop(epoch, None)
         super().remove(names)
+        for epoch in set(map(epoch_of, names)):
+            with suppress(OSError):  # A full disk must still be able to delete.
+                self.changes.note(epoch)
 
     def _with_log(
         self, epoch: int, work: Callable[[Listing], T], waits: bool = True, flags: int = os.O_RDONLY

@@ -1,0 +1,187 @@
+"""The SQLite database in which a catalog outlasts its keeper. Only the keeper writes to it.
+
+A power cut takes it back to an earlier commit, which is as an old disk would be. Whoever finds it damaged removes it,
+and the keeper then makes another.
+"""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from xxhash import xxh3_64_digest
+
+from hedgerow.cluster.replicas.messages import Cursor
+from hedgerow.cluster.replicas.names import RECORD, Names, without
+from hedgerow.errors import Unavailable
+
+BATCH_NAMES = 4096
+
+_SCHEMA = """
+PRAGMA journal_mode = WAL;
+BEGIN;
+CREATE TABLE summary (id INTEGER PRIMARY KEY, data BLOB, checksum BLOB);
+CREATE TABLE batches (position INTEGER PRIMARY KEY, epoch INTEGER, data BLOB, checksum BLOB);
+CREATE INDEX batches_by_epoch ON batches (epoch);
+CREATE TABLE epochs (number INTEGER PRIMARY KEY, stamp, objects, misplaced, stored_bytes, is_watched, is_weighed);
+CREATE INDEX watched ON epochs (number) WHERE is_watched;
+CREATE INDEX unweighed ON epochs (number) WHERE NOT is_weighed;
+CREATE INDEX misplacing ON epochs (number) WHERE misplaced;
+"""
+
+
+class Summary(msgspec.Struct):
+    id: str
+    layout: str
+    feed_id: bytes = b""
+    end: int = 0
+    """The position of the last batch of names."""
+    earlier: list[Cursor] = []
+    """The feeds of the last starts, each with the position up to which this one agrees with it."""
+    scans: int = 0
+    takings: int = 0
+    """How often the keeper has taken notes of changes."""
+    followed: dict[str, Cursor] = {}
+    """For each other node, where the next start goes on in its feed."""
+    objects: int = 0
+    misplaced: int = 0
+    stored_bytes: int = 0
+
+
+class Epoch(NamedTuple):
+    number: int
+    stamp: bytes | None = None
+    """Of its folder and log when they were listed, unless they could change without changing it."""
+    objects: int = 0
+    misplaced: int = 0
+    stored_bytes: int = 0
+    is_watched: bool = True
+    """Whether every scan looks at it."""
+    is_weighed: bool = True
+
+
+class Reading:
+    """Its calls raise `sqlite3.DatabaseError` on damage."""
+
+    def __init__(self, db: sqlite3.Connection) -> None:
+        self._db = db
+
+    def saved_summary(self) -> Summary:
+        data, checksum = self._db.execute("SELECT data, checksum FROM summary").fetchone() or (None, None)
+        return msgspec.msgpack.decode(_verified(0, data, checksum), type=Summary)
+
+    def names(self, epoch: int) -> Names:
+        """In no order."""
+        batches = [names for _, names in self._batches("epoch = ?", epoch)]
+        return np.concatenate([np.empty(0, RECORD), *batches])
+
+    def batches_after(self, position: int) -> Iterator[tuple[int, Names]]:
+        return self._batches("position > ?", position)
+
+    def _batches(self, condition: str, value: int) -> Iterator[tuple[int, Names]]:
+        query = f"SELECT position, data, checksum FROM batches WHERE {condition} ORDER BY position"
+        for position, data, checksum in self._db.execute(query, [value]):
+            yield position, np.frombuffer(_verified(position, data, checksum), RECORD)
+
+
+@contextmanager
+def reading(path: Path) -> Iterator[Reading]:
+    """The last commit, for any process."""
+    try:
+        inode = path.stat().st_ino
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", 0.1, uri=True)) as db:
+            db.execute("BEGIN")
+            yield Reading(db)
+            if path.stat().st_ino != inode:  # We may have read the log of its successor.
+                raise FileNotFoundError
+    except (OSError, sqlite3.OperationalError) as error:
+        raise Unavailable(f"the keeper has not listed the objects yet: {error}") from None
+    except sqlite3.DatabaseError as error:
+        path.unlink(missing_ok=True)
+        raise Unavailable(f"{path} was damaged: {error}") from None
+
+
+class CatalogFile(Reading):
+    """Changes, those to `summary` included, take effect together at `save`."""
+
+    def __init__(self, path: Path, new: Summary | None = None) -> None:
+        """With `new`, it replaces whatever is there."""
+        for suffix in ("", "-wal", "-shm") if new else ():
+            Path(f"{path}{suffix}").unlink(missing_ok=True)
+        super().__init__(sqlite3.connect(path, check_same_thread=False))
+        self._path = path
+        try:
+            self._db.executescript(f"PRAGMA synchronous = NORMAL; {_SCHEMA if new else ''}")
+            self.summary = new or self.saved_summary()
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        self._db.close()
+
+    def save(self, *, durably: bool = False) -> None:
+        data = msgspec.msgpack.encode(self.summary)
+        self._db.execute("REPLACE INTO summary VALUES (0, ?, ?)", [data, xxh3_64_digest(data)])
+        self._db.commit()
+        if durably:  # Syncing any commit syncs those before it.
+            self._db.executescript(
+                "PRAGMA synchronous = FULL; PRAGMA user_version = 1; PRAGMA synchronous = NORMAL"
+            )
+
+    def check_saved(self) -> None:
+        """Just after `save`: other processes must read what this one, which has a cache, has written."""
+        with reading(self._path) as saved:
+            if saved.saved_summary() != self.summary:
+                raise sqlite3.DatabaseError(f"{self._path} was replaced")
+
+    def epoch(self, number: int) -> Epoch:
+        row = self._db.execute("SELECT * FROM epochs WHERE number = ?", [number]).fetchone()
+        return Epoch._make(row) if row else Epoch(number)
+
+    def epochs(self, condition: str, limit: int = -1) -> list[Epoch]:
+        """The newest first."""
+        query = f"SELECT * FROM epochs WHERE {condition} ORDER BY number DESC LIMIT ?"
+        return list(map(Epoch._make, self._db.execute(query, [limit])))
+
+    def watch(self, numbers: list[int], *, if_new: bool = False) -> None:
+        known = "NOTHING" if if_new else "UPDATE SET is_watched = 1"
+        statement = f"INSERT INTO epochs VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (number) DO {known}"
+        self._db.executemany(statement, map(Epoch, numbers))
+
+    def update(self, number: int, **changes: object) -> None:
+        """An epoch with nothing to remember is dropped."""
+        old = self.epoch(number)
+        new = old._replace(**changes)  # type: ignore[arg-type]
+        self.summary.objects += new.objects - old.objects
+        self.summary.misplaced += new.misplaced - old.misplaced
+        self.summary.stored_bytes += new.stored_bytes - old.stored_bytes
+        if new.stamp or new.objects or new.stored_bytes or new.is_watched:
+            self._db.execute("REPLACE INTO epochs VALUES (?, ?, ?, ?, ?, ?, ?)", new)
+        else:
+            self._db.execute("DELETE FROM epochs WHERE number = ?", [number])
+
+    def append(self, epoch: int, names: Names) -> None:
+        for start in range(0, len(names), BATCH_NAMES):
+            self.summary.end += 1
+            self._put(self.summary.end, epoch, names[start : start + BATCH_NAMES])
+
+    def remove(self, epoch: int, sorted_gone: Names) -> None:
+        for position, names in list(self._batches("epoch = ?", epoch)):
+            if not len(kept := without(names, sorted_gone)):
+                self._db.execute("DELETE FROM batches WHERE position = ?", [position])
+            elif len(kept) < len(names):
+                self._put(position, epoch, kept)
+
+    def _put(self, position: int, epoch: int, names: Names) -> None:
+        row = position, epoch, (data := names.tobytes()), xxh3_64_digest(data, position)
+        self._db.execute("REPLACE INTO batches VALUES (?, ?, ?, ?)", row)
+
+
+def _verified(position: int, data: object, checksum: object) -> bytes:
+    if not isinstance(data, bytes) or xxh3_64_digest(data, position) != checksum:
+        raise sqlite3.DatabaseError("a checksum does not match")
+    return data
