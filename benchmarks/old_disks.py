@@ -1,4 +1,4 @@
-"""How long a node's storage takes to be whole after a restart, by the age of the disks. Only that part of three nodes runs.
+"""How long a restarted node takes to be whole, by the age of the disks. Only the storage of three nodes runs.
 
     python benchmarks/old_disks.py FOLDER OBJECTS EPOCHS
 

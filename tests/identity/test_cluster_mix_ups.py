@@ -166,6 +166,7 @@ def test_a_node_with_the_disk_of_another_store_stands_aside(lab, tmp_path):
     (other := lab()).write("theirs")
     other.down()
     (ours := lab(3)).write("a")
+    eventually(lambda: not local.await_whole(ours.folder))  # Only a majority need have begun to store.
     ours.down()
     (disk := ours.folder / "node1/objects").rename(tmp_path / "own")
     shutil.copytree(other.folder / "node1/objects", disk)
