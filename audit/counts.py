@@ -48,14 +48,11 @@ class Counts:
         copies = {w for w in theirs.writings if w.how != "merge" and w.put in names(theirs, value(theirs))}
         # The same `prefer` or restore, done on both sides, is one revision (law 4).
         known = {writing.put for writing in ours.writings}
-        news = {
-            w.put.content
-            for w in brought
-            if w.put not in known or w.how == "write" or (w.how == "revert" and w.put.is_first)
-        }
+        is_news = not copies & ours.writings and any(
+            w.put not in known or w.how == "write" or (w.how == "revert" and w.put.is_first) for w in copies
+        )
         for content in {writing.put.content for writing in brought}:
-            is_left_out = content == value(theirs) and content in news and not copies & ours.writings
-            if is_left_out and in_force(both, content):
+            if content == value(theirs) and is_news and in_force(both, content):
                 self.suppressed += size
             elif content != value(both) or (not shows and content == value(ours)):
                 self.unneeded += size * (not shows or bool(in_force(both, content)))
