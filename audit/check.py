@@ -36,7 +36,6 @@ def change(op):
         request.get("keys", ()),
         request.get("replace", False),
         request.get("prefer"),
-        request.get("source"),
     )
 
 
@@ -292,7 +291,11 @@ class Checker:
             self.demand(not is_forbidden, "access", "a writer changed a protected branch:", op)
         state = self.state(family, head) if best.error else best.state
         self.model(family).add(
-            answer["id"], answer["parents"], state, request.get("commit", request.get("source"))
+            answer["id"],
+            answer["parents"],
+            state,
+            request.get("commit", request.get("source")),
+            request["ref"],
         )
 
     def is_limited(self, op):

@@ -37,7 +37,6 @@ class Change:
     keys: Sequence[str] = ()
     replace: bool = False
     prefer: str | None = None
-    source: str | None = None  # the name that a merge is given
 
 
 class Rivals(NamedTuple):
@@ -68,7 +67,8 @@ class Commit(NamedTuple):
     parents: Sequence[str] = ()
     reverts: Mapping[str, Reverts] = {}
     reverted: str | None = None
-    source: str | None = None
+    source: str | None = None  # the name that a merge was given
+    branch: str | None = None  # on which it was made
     stands_for: str | None = None  # Law 4: a commit that changed nothing is as good as its parent.
 
 
@@ -241,7 +241,14 @@ class Model:
         kept = {block: whole[block] for block, row in rows.items() if row is not None and passes(dict(row))}
         self.commits[commit] = Commit(State().updated(kept), (source,), self.commits[source].reverts)
 
-    def add(self, commit: str, parents: Sequence[str], state: State, named: str | None = None) -> None:
+    def add(
+        self,
+        commit: str,
+        parents: Sequence[str],
+        state: State,
+        named: str | None = None,
+        branch: str | None = None,
+    ) -> None:
         """`named` is the commit that it reverts, or the name that a merge was given."""
         reverted, source = (None, named) if len(parents) > 1 else (named, None)
         reverts = dict(self.commits[parents[0]].reverts)
@@ -259,10 +266,18 @@ class Model:
                 reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
         is_idle = len(parents) == 1 and not state.has_other_values(self.commits[parents[0]].state)
         stands_for = self._last_change(parents[0]) if is_idle else None
-        self.commits[commit] = Commit(state, parents, reverts, reverted, source, stands_for)
+        self.commits[commit] = Commit(state, parents, reverts, reverted, source, branch, stands_for)
 
     def _last_change(self, commit: str) -> str:
         return self.commits[commit].stands_for or commit
+
+    def _continues(self, commit: str, merge: str) -> bool:
+        """Whether it is the source of that merge, with further commits of the branch that was named."""
+        (_, merged), name = self.commits[merge].parents, self.commits[merge].source
+        commit = self._last_change(commit)
+        while commit != merged and name and self.commits[commit].branch == name:
+            commit = self.commits[commit].parents[0]
+        return commit == merged
 
     def _first_parents(self, commit: str) -> Iterator[str]:
         while parents := self.commits[commit].parents:
@@ -281,7 +296,7 @@ class Model:
                 todo += self.commits[top].parents
         return found
 
-    def _brings_reverted_work(self, head: str, source: str, name: str | None, choose: Choose) -> bool:
+    def _brings_reverted_work(self, head: str, source: str, choose: Choose) -> bool:
         for merge, (reverts, stands) in self.commits[head].reverts.items():
             if stands is False:
                 continue
@@ -291,11 +306,7 @@ class Model:
             is_further = merge not in self.ancestors(source) and source not in self.ancestors(head)
             brought = self.commits[merge].state.has_other_values(self.commits[target].state)
             is_same = self._last_change(source) == self._last_change(merged)
-            is_named = (
-                name is not None
-                and name == self.commits[merge].source
-                and merged in self.ancestors(source, without=merge)
-            )
+            is_named = self._continues(source, merge)
             is_again = (is_same or is_named) and not {merge, *reverts} & self.ancestors(source)
             if stands and (source == merged or is_again or (merged in own and is_further and brought)):
                 return True
@@ -316,7 +327,7 @@ class Model:
             else:
                 draft.merge(self.commits[other].state)
                 refusals = [Outcome("Conflict")] * draft.is_refused
-                if self._brings_reverted_work(head, other, change.source, choose):
+                if self._brings_reverted_work(head, other, choose):
                     refusals.append(Outcome("Conflict", was_reverted=True))
                 if refusals:
                     return iter(refusals)

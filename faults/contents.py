@@ -50,7 +50,6 @@ def _change(op: Operation) -> Change:
         [f"{request.producer}/{key}" for key in request.keys],
         request.force,
         request.prefer,
-        request.source,
     )
 
 
@@ -114,9 +113,8 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
         outcome = fits[min(picks.get(commit, 0), len(fits) - 1)]
         doubts += [(commit, at) for at, each in enumerate(fits) if at and _differ(each.state, fits[0].state)]
         state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
-        model.add(
-            commit, reply.parents, state, request.source if request.kind in ("revert", "merge") else None
-        )
+        names = (ref and ref.partition("#")[0] for ref in (request.source, request.ref))
+        model.add(commit, reply.parents, state, *names)
         promise = 3 if request.kind == "attach" else 5
         if outcome.error:
             rivals = (outcome.rivals or [])[:4]

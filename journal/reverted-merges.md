@@ -42,11 +42,11 @@ The two checkers, each written from the laws, pulled this corner three ways.
 | It refuses only that very commit. | A retry on the source is a new commit, and was let in (law 4). |
 | It refuses nothing if the branch had seen all of the source's segments. | A source whose own commits added nothing was let in, though its merge was reverted. |
 | It refuses nothing if the source's commit was already in the branch's history. | Nothing, in 600 random histories of the audit. But the promise is that the branch or commit whose merge was reverted is refused. |
-| **If the branch had that commit, it refuses the commit, and the ref that the merge named. A commit that changed nothing stands for its parent, on both sides.** | Nothing. |
+| **If the branch had that commit, it refuses the commit, and what the named branch has added to it. A commit that changed nothing stands for its parent, on both sides.** | Nothing. |
 
 History alone cannot keep the promise. `idle` and `team` are forked at one commit, the empty merge of `idle` is reverted, and each then writes a row. The two histories have
-one shape, yet `idle` is "that branch with further commits" and `team` is ordinary work. So the name decides, which a merge records. A pin of `idle` is let in, and leaves nothing out.
-So is `idle` itself if 0.4.0 made the revert, since format 2 did not say which merge it undid.
+one shape, yet `idle` is "that branch with further commits" and `team` is ordinary work. So the name decides, which a merge records. We first compared it with the name that the next merge was given, which refused other work under a reused name: racing clients showed that within 25 runs. It is now compared with the lines of the further commits.
+A fork of `idle` with work of its own is let in, and leaves nothing out. So is `idle` itself if 0.4.0 made the revert, since format 2 did not say which merge it undid.
 
 Passing over idle commits closed another hole in law 4: a job that retried its import before its merge let in every fork of its real work.
 

@@ -47,8 +47,8 @@ def test_the_revert_of_an_empty_merge_refuses_that_branch_and_that_commit_alone(
         assert_refused(store, source, n.main, revert)
     assert twin.import_rows(retry).added == 0
     assert_refused(store, n.twin, n.main, revert)
-    idle.import_rows({"id": ["further"]})
-    assert_refused(store, n.idle, n.main, revert)
+    for source in idle.import_rows({"id": ["further"]}).id, n.idle:
+        assert_refused(store, source, n.main, revert)
 
     assert store.merge(between.name, n.main).added == 0
     assert store.merge(n.job, n.main).added == 2
@@ -65,6 +65,14 @@ def test_a_second_merge_that_was_reverted_refuses_its_branch_and_no_fork_of_the_
     job.import_rows({"id": ["further"]})
     assert_refused(store, n.job, n.main, revert)
     assert store.merge(n.between, n.main).added == 1
+
+
+def test_a_new_branch_does_not_inherit_the_refusal_with_the_name(store, n, fork, job):
+    fork(n.idle)
+    revert = store.revert(store.merge(n.idle, n.main).id, n.main)
+    store.delete_branch(n.idle)
+    fork(n.idle, n.job).import_rows({"id": ["more"]})
+    assert store.merge(n.idle, n.main).parents[0] == revert.id
 
 
 def test_a_retry_before_the_merge_lets_no_fork_of_the_work_in(store, n, fork, job):

@@ -109,7 +109,7 @@ class Merge:
         draft, source = await asyncio.gather(
             Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
         )
-        await reverted.refuse_repeat(draft, self._action, self._source, source_id, source)
+        await reverted.refuse_repeat(draft, self._action, source_id, source)
         await reverted.note_merge(draft, source)
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}

@@ -3,7 +3,7 @@
 A branch has seen all that a reverted merge brought, so merging its source again would bring only the further commits,
 and leave the rest out uncounted. That is refused, unless the source has the revert too, or got the work from the
 branch. If the branch had the work before that merge, so has each of its forks: then only that commit is refused, and
-the ref that was named. A commit that changed nothing stands for its parent throughout (law 4).
+what the merged branch has added to it. A commit that changed nothing stands for its parent throughout (law 4).
 
 A change to what stands counts among the manifest's removals, so it makes every plan that missed it stale.
 """
@@ -63,7 +63,7 @@ async def note_merge(draft: Draft, source: Version) -> None:
                 draft.reverts[entry] = ""
 
 
-async def refuse_repeat(draft: Draft, action: str, name: str, source_id: Pointer, source: Version) -> None:
+async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
     """Raise the `Conflict` of a source whose merge stands reverted, with or without further commits."""
     engine, commits = draft.engine, draft.engine.commits
     for entry, op_id in await _suspects(draft, source):
@@ -73,11 +73,11 @@ async def refuse_repeat(draft: Draft, action: str, name: str, source_id: Pointer
         revert_id = await _revert(engine, op_id)
         if source_id != merged_id and await _has(engine, source_id, revert_id):
             continue
-        if await _last_change(engine, source_id) == work:
+        if (further := await _last_change(engine, source_id)) == work:
             raise revert_conflict(action, revert_id, source_id, source_id)
         route = _Route(engine, *work, merge := await _if_kept(engine, merge_id), await commits.get(revert_id))
-        is_meant = (merge and merge.source == name) or await route.brought_work()
-        if is_meant and await route.is_direct(source_id):
+        is_same = merge and further and _continues(further[1], await commits.get(merged_id), merge.source)
+        if (is_same or await route.brought_work()) and await route.is_direct(source_id):
             raise revert_conflict(action, revert_id, source_id, merged_id)
 
 
@@ -171,6 +171,14 @@ async def _last_change(engine: Engine, commit_id: Pointer) -> tuple[Pointer, Sto
 def _follows(commit: StoredCommit, earlier: StoredCommit) -> bool:
     """Whether a commit is `earlier`, or has it among the first parents on its nearest lines."""
     return {**commit.forks, commit.line: commit.depth}.get(earlier.line, -1) >= earlier.depth
+
+
+def _continues(commit: StoredCommit, earlier: StoredCommit, branch: str) -> bool:
+    """Whether a commit is `earlier` with further ones, all of them made on a branch of this name."""
+    lines = [
+        line for line, depth in {**commit.forks, commit.line: commit.depth}.items() if depth > earlier.depth
+    ]
+    return _follows(commit, earlier) and all(line.startswith(f"{branch}\t") for line in lines)
 
 
 async def _may_follow(version: Version, lasts: list[int]) -> Mask:
