@@ -262,7 +262,7 @@ class Model:
                 merge, stands = earlier, not stands
             known = reverts.get(merge, unknown).commits
             if len(self.commits[merge].parents) > 1:
-                is_own = reverted in set(self._first_parents(parents[0])) and known <= self._chain(reverted)
+                is_own = known <= self._chain(reverted) <= set(self._first_parents(parents[0]))
                 reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
         is_idle = len(parents) == 1 and not state.has_other_values(self.commits[parents[0]].state)
         stands_for = self._last_change(parents[0]) if is_idle else None
