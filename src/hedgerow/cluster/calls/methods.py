@@ -35,6 +35,16 @@ class Method(Generic[Request, Answer]):
     def _answers(self) -> msgpack.Decoder[Answer]:
         return msgpack.Decoder(get_args(self.__orig_class__)[1])
 
+    @property
+    def name(self) -> str:
+        return self._name
+
+    def request_in(self, body: bytes) -> Request:
+        return self._requests.decode(body)
+
+    def answer_in(self, body: bytes) -> Answer:
+        return self._answers.decode(body)
+
     async def call(self, peers: Peers, node: Node, request: Request) -> Answer:
         return self._answers.decode(await peers.call(node, self._role, self._name, msgpack.encode(request)))
 

@@ -99,9 +99,9 @@ class _Caller(Framed):
             elif hint := self._listener.hints.get(method):
                 hint(body)
         except Exception as error:  # Otherwise it would end the connection, and all the other calls on it.
-            failure = _failure(method, error)
+            refusal = failure(method, error)
             if kind == Kind.CALL:
-                self._reply(number, failure)
+                self._reply(number, refusal)
 
     def _reply(self, number: int, answer: Body | Unavailable) -> None:
         if isinstance(answer, Unavailable):
@@ -121,12 +121,12 @@ class _Caller(Framed):
                 raise Unavailable(f"there is no method {method!r}")
             self.send(Kind.ANSWER, number, body=await listener.handlers[method](body))
         except Exception as error:
-            self._reply(number, _failure(method, error))
+            self._reply(number, failure(method, error))
         finally:
             listener.held_bytes -= len(body)
 
 
-def _failure(method: bytes, error: Exception) -> Unavailable:
+def failure(method: bytes, error: Exception) -> Unavailable:
     if isinstance(error, Unavailable):
         return error
     logger.error("%s failed", method.decode(), exc_info=error)

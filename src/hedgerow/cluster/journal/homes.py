@@ -7,13 +7,14 @@ and the leader, which every operation passes, does not build packs.
 import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.calls.serving import Handler
+from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.log_calls import APPEND, ENTRIES
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -27,6 +28,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.records import encode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.objects import Objects
+from hedgerow.util.tasks import spawn
 
 _CACHE_BYTES = 64 << 20
 _OPENING_SECONDS = 1.0
@@ -78,21 +80,30 @@ class QueueHome:
         self._opened.set()
 
     def handlers(self) -> Mapping[str, Handler]:
-        return {**_LAND.served_by(self._land), **QUEUES.served_by(self._lengths)}
+        return QUEUES.served_by(self._lengths)
 
-    async def _land(self, request: tuple[str, Proposal]) -> Commit | None:
-        incarnation, proposal = request
-        committer = self._committer or await self._await_opening()
+    def prompts(self) -> Mapping[str, Prompt]:
+        return {_LAND.name: self._land}
+
+    def _land(self, body: bytes, reply: Reply) -> None:
+        if not (committer := self._committer):
+            spawn(self._land_once_open(body, reply))
+            return
+        incarnation, proposal = _LAND.request_in(body)
         if incarnation != committer.incarnation:
-            raise Replaced
-        return await committer.land(proposal)
+            return reply(Replaced())
+        committer.queues.submit(proposal, partial(_answer, reply))
 
     async def _lengths(self, _: None) -> dict[str, int]:
         return self._committer.queues.lengths() if self._committer else {}
 
-    async def _await_opening(self) -> LocalCommitter:
+    async def _land_once_open(self, body: bytes, reply: Reply) -> None:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._opened.wait(), _OPENING_SECONDS)
         if not self._committer:
-            raise Unavailable("it has yet to open the store")
-        return self._committer
+            return reply(Unavailable("it has yet to open the store"))
+        self._land(body, reply)
+
+
+def _answer(reply: Reply, result: Commit | Exception | None) -> None:
+    reply(failure(_LAND.name.encode(), result) if isinstance(result, Exception) else encode(result))

@@ -44,13 +44,6 @@ class LeaderMethod(Method[Request, Answer]):
 
     def __init__(self, name: str) -> None:
         super().__init__("journal", name)
-        self.name = name
-
-    def request_in(self, body: bytes) -> Request:
-        return self._requests.decode(body)
-
-    def answer_in(self, body: bytes) -> Answer:
-        return self._answers.decode(body)
 
 
 GET = LeaderMethod[tuple[str, ...], list[Entry | None]]("get")

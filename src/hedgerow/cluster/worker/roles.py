@@ -97,7 +97,7 @@ async def run_home(
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     queues, objects = QueueHome(), open_objects(cluster, me, peers)
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
-    await serve(cluster, me, "home", handlers)
+    await serve(cluster, me, "home", handlers, prompts=queues.prompts())
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)

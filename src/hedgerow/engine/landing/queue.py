@@ -2,7 +2,10 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeAlias
 
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.recall import Recall
@@ -20,10 +23,13 @@ MAX_BATCH = 256
 _MAX_BATCH_TAIL = 256
 
 
-@dataclass
+Answer: TypeAlias = Callable[[Commit | Exception | None], None]
+
+
+@dataclass(slots=True)
 class _Waiting:
     proposal: Proposal
-    answer: asyncio.Future[Commit | None]
+    answer: Answer
     grants: int
     """How many reservations had been granted when it came."""
 
@@ -50,6 +56,13 @@ class _Queue:
         self.waiting.extendleft(reversed(held))
         return batch
 
+    async def refuse(self, stale: _Waiting) -> None:
+        """Answer once it is worth planning again."""
+        await self.reservations.turn(stale.proposal)
+        if stale.proposal.reserve_seconds and self.flights:  # They left before its reservation.
+            await self.flights[-1].ended.wait()
+        stale.answer(None)
+
 
 class Queues:
     def __init__(self, refs: Refs, commits: Commits, recall: Recall) -> None:
@@ -64,20 +77,20 @@ class Queues:
 
     async def land(self, proposal: Proposal) -> Commit | None:
         """The durable commit, or None if the proposal is stale and nothing was done."""
+        answer: asyncio.Future[Commit | None] = asyncio.get_running_loop().create_future()
+        self.submit(proposal, partial(_settle, answer))
+        return await answer
+
+    def submit(self, proposal: Proposal, answer: Answer) -> None:
+        """`land`, for a caller who would otherwise need a task."""
         if (queue := self._queues.get(proposal.name)) is None:
             changed = asyncio.Event()
             queue = self._queues[proposal.name] = _Queue(Reservations(self._refs, changed), changed)
             spawn(self._run(proposal.name, queue))
         if len(queue.waiting) >= MAX_WAITING:
-            raise Unavailable(f"the queue of {proposal.name!r} is full")
-        waiting = _Waiting(proposal, asyncio.get_running_loop().create_future(), queue.reservations.grants)
-        queue.waiting.append(waiting)
+            return answer(Unavailable(f"the queue of {proposal.name!r} is full"))
+        queue.waiting.append(_Waiting(proposal, answer, queue.reservations.grants))
         queue.changed.set()
-        if (commit := await waiting.answer) is None:
-            await queue.reservations.turn(proposal)
-            if proposal.reserve_seconds and queue.flights:  # They left before its reservation.
-                await queue.flights[-1].ended.wait()
-        return commit
 
     async def _run(self, name: str, queue: _Queue) -> None:
         flights = queue.flights
@@ -95,13 +108,11 @@ class Queues:
     async def _answer(
         self, queue: _Queue, taken: list[_Waiting], flight: Flight, ahead: Flight | None
     ) -> None:
-        """An answer is done already if its caller has gone."""
         try:
             batch = await self._swaps.land([waiting.proposal for waiting in taken], flight, ahead)
         except Exception as error:
             for waiting in taken:
-                if not waiting.answer.done():
-                    waiting.answer.set_exception(error)
+                waiting.answer(error)
             return
         finally:
             queue.flights.remove(flight)
@@ -109,8 +120,18 @@ class Queues:
         for proposal in batch.proposals if batch else ():
             queue.reservations.release(proposal.op_id)
         for waiting in taken:
-            commit = batch.commits.get(id(waiting.proposal)) if batch else None
-            if not waiting.answer.done():
-                waiting.answer.set_result(commit)
-            if commit is None:
+            if commit := batch and batch.commits.get(id(waiting.proposal)):
+                waiting.answer(commit)
+            else:
                 queue.reservations.request(waiting.proposal)
+                spawn(queue.refuse(waiting))
+
+
+def _settle(answer: asyncio.Future[Commit | None], result: Commit | Exception | None) -> None:
+    """It is done already if its caller has gone."""
+    if answer.done():
+        return
+    if isinstance(result, Exception):
+        answer.set_exception(result)
+    else:
+        answer.set_result(result)
