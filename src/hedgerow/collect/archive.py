@@ -20,7 +20,6 @@ LEAST_BYTES = 1 << 20
 """Fewer keys and bytes than these wait for a later round, so that a quiet store makes few segments."""
 _SEGMENT_BYTES = 16 << 20
 _MAX_STEPS = 64
-_LANES = 4
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):
@@ -87,7 +86,7 @@ class Archiver:
         swept, _ = await keys.load(self._engine.refs, keys.SWEPT, Swept())
         upto = max((step.revision for step in self._steps if step.epoch - 1 <= swept.epoch), default=0)
         leaving = ((key, None) for key, at in self._resident if at <= upto)
-        await keys.write_in_lanes(self._engine.refs, leaving, lanes=_LANES)
+        await keys.write_in_lanes(self._engine.refs, leaving)
 
     async def _store(self) -> None:
         engine = self._engine

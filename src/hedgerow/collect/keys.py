@@ -9,7 +9,7 @@ from hedgerow.engine.operations.directory import Listing
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode
 from hedgerow.storage.refs import BULK_KEYS, Entry, Refs, prefix_end
-from hedgerow.util.tasks import map_limited
+from hedgerow.util.tasks import abandon, map_limited, spawn
 
 T = TypeVar("T")
 Page: TypeAlias = list[tuple[str, Entry]]
@@ -28,10 +28,10 @@ PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 
 LANES = 8
-"""Calls that a full collection has under way at once. With one, each waits behind every writer, and it falls behind."""
+"""Calls that a collection has under way at once. With one, each waits behind every writer, and it falls behind."""
 _FIRST_PAGE_KEYS = 32
-_PAGE_KEYS = 10_000
-_PAGE_BYTES = 2 << 20
+_PAGE_KEYS = 20_000
+_PAGE_BYTES = 4 << 20
 _REST_SECONDS = 0.005
 
 
@@ -63,6 +63,24 @@ async def pages(refs: Refs | Listing, prefix: str, start: str = "") -> AsyncIter
         start, limit = page[-1][0] + "\0", min(_PAGE_KEYS, 4 * limit, int(_PAGE_BYTES / mean_bytes) + 1)
 
 
+async def pages_ahead(refs: Refs, prefix: str) -> AsyncIterator[Page]:
+    """As `pages`, in pieces. The next page is on its way while the caller works on these."""
+    source = pages(refs, prefix)
+
+    async def read() -> Page:
+        return await anext(source, [])
+
+    reading = spawn(read())
+    try:
+        while page := await reading:
+            reading = spawn(read())
+            for start in range(0, len(page), BULK_KEYS):
+                yield page[start : start + BULK_KEYS]
+                await asyncio.sleep(0)
+    finally:
+        abandon([reading])
+
+
 async def suffixes(refs: Refs, prefix: str) -> dict[str, Entry]:
     """The keys under a prefix that has few, without the prefix."""
     return {key.removeprefix(prefix): entry async for page in pages(refs, prefix) for key, entry in page}
@@ -80,14 +98,11 @@ async def write_paced(
 
 
 async def write_in_lanes(
-    refs: Refs,
-    changes: Iterable[tuple[str, bytes | None]],
-    guards: Mapping[str, int] = {},
-    lanes: int = LANES,
+    refs: Refs, changes: Iterable[tuple[str, bytes | None]], guards: Mapping[str, int] = {}
 ) -> None:
     """Apply changes in any order."""
     shared = iter(changes)
-    await map_limited(lambda _: write_paced(refs, shared, guards), range(lanes))
+    await map_limited(lambda _: write_paced(refs, shared, guards), range(LANES))
 
 
 async def delete_paced(refs: Refs, keys: Iterable[str], guards: Mapping[str, int] = {}) -> None:

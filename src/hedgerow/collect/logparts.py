@@ -18,17 +18,27 @@ from hedgerow.storage.refs import BULK_KEYS
 from hedgerow.util.tasks import map_limited
 
 _PARTS_AT_ONCE = 256
-_BLOCKS_AT_ONCE = 8
+_BLOCKS_AT_ONCE = 32
+_READ_ENTRIES = 4 * BLOCK
+_READS_AT_ONCE = 4
 _EDIT_BYTES = 2 << 20
 
 
 async def entries(engine: Engine, first: int) -> AsyncIterator[tuple[int, Segment | None]]:
     """The log from number `first`, at least as far as it reached at the start."""
     end, _ = await keys.load(engine.refs, records.LOG_END, 0)
+
+    async def read(start: int) -> list[Segment | None]:
+        found: list[Segment | None] = []
+        while len(found) < _READ_ENTRIES and start + len(found) <= end:
+            found += await engine.log.read(start + len(found), _READ_ENTRIES - len(found))
+        return found[:_READ_ENTRIES]
+
     while first <= end:
-        for entry in await engine.log.read(first, 4 * BLOCK):
-            yield first, entry
-            first += 1
+        for found in await map_limited(read, range(first, end + 1, _READ_ENTRIES)[:_READS_AT_ONCE]):
+            for entry in found:
+                yield first, entry
+                first += 1
 
 
 async def objects(engine: Engine) -> list[str]:

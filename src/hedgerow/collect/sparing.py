@@ -17,8 +17,10 @@ from hedgerow.errors import HedgerowError
 from hedgerow.format import pack, segment
 from hedgerow.format.records import encode
 from hedgerow.storage.objects import Absent, Damaged
+from hedgerow.util.tasks import map_limited
 
 SPARED_SECONDS = 7 * 86400
+_READS_AT_ONCE = 32
 
 
 async def spared(engine: Engine) -> set[str]:
@@ -57,8 +59,9 @@ class Look:
         Without such a sign, none of these is spared.
         """
         until = {name: end for name, end in self._last.until.items() if end > self._now}
-        for name in unpublished:
-            if await self._is_earlier(name):
+        names = list(unpublished)
+        for start in range(0, len(names), _READS_AT_ONCE):
+            if any(await map_limited(self._is_earlier, names[start : start + _READS_AT_ONCE])):
                 until = dict.fromkeys(unpublished, self._now + SPARED_SECONDS) | until
                 break
         record = encode(Spared(self._last.accepted, self._now, until))

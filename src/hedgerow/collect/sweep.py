@@ -97,7 +97,7 @@ async def _mark_commits(
 ) -> tuple[Names, set[int]]:
     names: set[str] = set()
     written: set[int] = set()
-    async for page in keys.pages(refs, records.OP):
+    async for page in keys.pages_ahead(refs, records.OP):
         for _, entry in page:
             name, segments = read_op(entry.value)
             written.update(segments)

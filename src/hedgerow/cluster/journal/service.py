@@ -24,6 +24,8 @@ from hedgerow.util.tasks import spawn
 
 _LOST = "the leader of the refs has lost its majority"
 
+_PAGES_A_TURN = 8
+"""About a millisecond's work."""
 _ARRAY_32 = b"\xdd"
 """How an array starts in MessagePack, before its length."""
 
@@ -110,13 +112,14 @@ class Service:
 
 
 async def _answer_in_pages(reply: Reply, view: object) -> None:
-    """Other calls are served between two pages, and the pages are never joined."""
+    """Other calls are served meanwhile, and the pages are never joined."""
     if not isinstance(view, View):
         return answer(reply, view)
     pages: list[Bytes] = []
     for page in view:
         pages.append(_encode(page))
-        await asyncio.sleep(0)
+        if not len(pages) % _PAGES_A_TURN:
+            await asyncio.sleep(0)
     reply([_ARRAY_32 + len(pages).to_bytes(4), *pages])
 
 
