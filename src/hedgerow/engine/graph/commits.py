@@ -57,10 +57,12 @@ class Commits:
         self._keep(name, data)
         return NewPack(name, data)
 
-    def offer(self, commit_id: Pointer, data: Bytes) -> None:
-        """Take the commit's pack, which came with its ref."""
+    def offer(self, commit_id: Pointer, data: Bytes | None) -> None:
+        """Take what a leader gave with the commit's ref: its pack, or None if that does not ride."""
         name, _ = pack.split(commit_id)
-        if not self._packs.get(name) and is_intact(name, data):
+        if data is None:
+            self.packs.note_object(name)
+        elif not self._packs.get(name) and is_intact(name, data):
             self._keep(name, data)
 
     async def store(self, new: NewPack) -> None:

@@ -12,7 +12,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.storage.objects import Bytes, Damaged, Objects, epoch_of, epoch_prefix, is_intact
 from hedgerow.storage.refs import REIGN, Refs
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.util.tasks import Cache, map_limited, spawn
 
 RIDING_BYTES = 8 << 10
 """A larger pack is an object first. Each fork of a trunk reads its head's pack, which would swamp a leader."""
@@ -20,6 +20,7 @@ MOVE_SECONDS = 2.0
 """In a cluster, by when most readers of a pack have come, and enough packs have gathered to share their syncs."""
 _PACKS_AT_ONCE = 256
 _PUTS_AT_ONCE = 64
+_KNOWN_OBJECTS = 1024
 
 
 class Packs:
@@ -32,6 +33,7 @@ class Packs:
         self._objects = objects
         self._landed: list[str] = []
         self._newest_epoch = 0
+        self._known_objects: Cache[bool] = Cache(_KNOWN_OBJECTS)
 
     async def store(self, name: str, data: bytes) -> None:
         await self._objects.put(name, data)
@@ -50,10 +52,14 @@ class Packs:
                 spawn(self._move_later(self.move_seconds))
             self._landed.append(name)
 
+    def note_object(self, name: str) -> None:
+        """A busy trunk's packs are too large to ride, and each fork would ask the leader for one in vain."""
+        self._known_objects.put(name, True, 1)
+
     async def read(self, name: str) -> Bytes:
         """Look first where a pack of its age is likely to be."""
         self._newest_epoch = max(self._newest_epoch, epoch_of(name))
-        if self.may_ride and epoch_of(name) + 1 >= self._newest_epoch:
+        if self.may_ride and epoch_of(name) + 1 >= self._newest_epoch and not self._known_objects.get(name):
             with suppress(Unavailable):
                 if data := await self._riding(name, REIGN):  # A stale answer does if it has the pack.
                     return data

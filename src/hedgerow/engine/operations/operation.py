@@ -187,8 +187,8 @@ async def _attempts(
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
             for name, brought in zip(names, quick[1:], strict=False):
-                if brought and (ref := ref_in(found[name])):
-                    engine.commits.offer(ref.head, brought.value)
+                if quick[0] and (ref := ref_in(found[name])):
+                    engine.commits.offer(ref.head, brought and brought.value)
             reign = quick[0].revision if quick and quick[0] else 0
             try:
                 _require_permit(intent, found)
