@@ -124,10 +124,13 @@ class Matches(NamedTuple):
         if np.array_equal(holders, twins) and np.array_equal(holders, distinct(families[0])):
             return self._replace(twins=NO_TWINS)
         order, numbers = np.argsort(holders, kind="stable"), self.numbers()
-        starts, stops = (holders[order].searchsorted(numbers, side) for side in _SIDES)
         alone = np.flatnonzero(~np.isin(numbers, families[0]))
-        which = np.repeat(np.arange(len(numbers)), stops - starts)
-        places = np.arange(len(which)) + (stops - np.cumsum(stops - starts))[which]
+        kept = np.flatnonzero(np.isin(numbers, holders))
+        starts, stops = (holders[order].searchsorted(numbers[kept], side) for side in _SIDES)
+        which, shifts = (
+            np.repeat(each, stops - starts) for each in (kept, stops - np.cumsum(stops - starts))
+        )
+        places = np.arange(len(which)) + shifts
         moved = twins[order][places] << POSITION_BITS | self.addresses[which] & POSITION_MASK
         which = np.append(alone, which)
         found = Matches(self.queries[which], self.details[which], np.append(self.addresses[alone], moved))
