@@ -5,7 +5,7 @@ import numpy as np
 from hedgerow.format.claims import I64, Claims, Matches
 from hedgerow.index.chain import Search, Sources
 
-CROWD = 32
+CROWD = 16
 """A probe is crowded if it has more matches than this for each cell."""
 
 
