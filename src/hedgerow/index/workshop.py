@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 _INLINE_CLAIMS = 1 << 15
 """Larger work goes to a thread. For smaller, that costs more than it frees, unless the loop is busy."""
-_INLINE_SHARE = 0.1
+_INLINE_SHARE = 0.3
 _BURST_SECONDS = 0.02
 """The loop of a lasting shard gives native work that share of any time this long."""
 _SLOW_SECONDS = 0.02
