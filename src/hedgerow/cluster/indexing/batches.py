@@ -22,8 +22,10 @@ from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import spawn
 
 _BEAT_SECONDS = 1.2e-6
-"""For each announcement that the cluster's shards hear in a second: 45 ms at 2,500 writes and 15 shards."""
+"""For each announcement that the cluster's shards hear in a second: 30 ms at 2,500 writes and ten shards."""
 _SHORTEST_BEAT_SECONDS, _LONGEST_BEAT_SECONDS = 0.003, 0.05
+_HELD_BEATS, _LONGEST_HOLD_SECONDS = 10, 0.12
+"""Announcements wait longer than questions, since nobody needs one until its segment has been stored and logged."""
 _SAMPLE_SECONDS = 0.25
 _STALE_SECONDS = 1
 
@@ -52,7 +54,6 @@ class _Batch(Waits):
 
     def __init__(self) -> None:
         self.claims = 0
-        self.announced: dict[Slots, dict[str, bytes]] = {}
         self.questions: dict[Slots, Questions] = {}
         self.written: dict[int, Claims] = {}
         self.askers: list[tuple[asyncio.Future[Mapping[Slots, Answers]], Waits | None]] = []
@@ -81,20 +82,32 @@ class Batches:
         self._batch = _Batch()
         self._sent_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
+        self._held: dict[Slots, dict[str, bytes]] = {}
+        self._held_claims = 0
+        self._hold: asyncio.TimerHandle | None = None
 
     def announce(self, segment: Segment, packed: Bytes) -> None:
-        producer, announced = protocol.words_producer(segment), self._batch.announced
+        if self._held_claims + segment.claim_count > protocol.PROBE_CLAIMS:
+            self._release()
+        producer = protocol.words_producer(segment)
         for slots in self._parts_of(segment):
-            announced.setdefault(slots, {})[segment.object] = squeeze(producer, packed, slots)
-        self._send_in_time(segment.claim_count)
+            self._held.setdefault(slots, {})[segment.object] = squeeze(producer, packed, slots)
+        self._held_claims += segment.claim_count
+        if not (seconds := min(self._beat.seconds(self._loop.time()) * _HELD_BEATS, _LONGEST_HOLD_SECONDS)):
+            self._release()
+        elif not self._hold:
+            self._hold = self._loop.call_later(seconds, self._release)
 
     async def rivals(self, asked: Rivals, claims: Claims) -> list[list[int] | None]:
         """The answer of each part in which the segment has claims."""
         self._beat.note(asked.number, self._loop.time())
         self._batch.written[asked.number] = claims
         places = [(slots, _append(self._of(slots).rivals, asked)) for slots in self._parts_of(asked.segment)]
-        answers = await self._answers(0)
-        return [answers[slots].rivals[at] for slots, at in places]
+        answers = self._answers(0)
+        if any(asked.segment.object in each for each in self._held.values()):
+            self._release()  # Later writes wait for it now.
+        found = await answers
+        return [found[slots].rivals[at] for slots, at in places]
 
     async def probes(self, asked: Sequence[tuple[Part, Probe]]) -> list[Found | None]:
         places = [(part.slots, _append(self._of(part.slots).probes, probe)) for part, probe in asked]
@@ -114,10 +127,6 @@ class Batches:
     def _answers(self, claims: int) -> asyncio.Future[Mapping[Slots, Answers]]:
         answers: asyncio.Future[Mapping[Slots, Answers]] = self._loop.create_future()
         self._batch.askers.append((answers, waits.get()))
-        self._send_in_time(claims)
-        return answers
-
-    def _send_in_time(self, claims: int) -> None:
         self._batch.claims += claims
         now = self._loop.time()
         left = self._sent_at + self._beat.seconds(now) - now
@@ -125,15 +134,19 @@ class Batches:
             self._send()
         elif not self._timer:
             self._timer = self._loop.call_later(left, self._send)
+        return answers
 
     def _send(self) -> None:
-        """Announcements and questions leave in one turn of the loop, so that they share packets."""
         if self._timer:
             self._timer.cancel()
         batch, self._batch, self._timer, self._sent_at = self._batch, _Batch(), None, self._loop.time()
-        if batch.askers:
-            Context().run(spawn, self._ask(batch))
-        for slots, claims in batch.announced.items():
+        Context().run(spawn, self._ask(batch))
+
+    def _release(self) -> None:
+        if self._hold:
+            self._hold.cancel()
+        held, self._held, self._held_claims, self._hold = self._held, {}, 0, None
+        for slots, claims in held.items():
             protocol.ANNOUNCE.tell(self._peers, self._parts[slots].holders, Announcement(slots, claims))
 
     async def _ask(self, batch: _Batch) -> None:
