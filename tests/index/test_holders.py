@@ -200,6 +200,21 @@ def test_in_a_busy_cluster_writes_share_their_messages(simulate, monkeypatch):
     simulate(story)
 
 
+def test_held_claims_leave_before_their_question_or_in_time_without_one(simulate, monkeypatch):
+    async def story(network):
+        keep_a_beat(monkeypatch)
+        await network.work([front := network.front()])
+        network.sent.clear()
+        await network.write(front, list(range(100)))
+        assert network.sent["rivals"] == 2  # No shard had to ask for them.
+        await network.write(front, list(range(50, 150)), dies=True)
+        assert network.sent["announce"] == 4
+        await network.write(network.front(), list(range(100, 200)))
+        assert network.fetches == 0
+
+    simulate(story)
+
+
 def test_a_batch_outlives_an_asker_and_fails_for_all(simulate, monkeypatch):
     async def story(network):
         keep_a_beat(monkeypatch)
