@@ -33,7 +33,8 @@ from hedgerow.util.tasks import abandon, spawn
 
 _SEARCH_SECONDS = 2.5
 _RETRY_SECONDS = 0.05
-_WATCH_SECONDS = 0.2
+_WATCH_SECONDS = 0.05
+"""A process that was idle during an election learns of it only through a call that waits."""
 _HEDGE_SECONDS = 0.1
 _ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
@@ -193,8 +194,7 @@ class JournalRefs:
             self._leader = done.pop().result()
             if known:
                 self._peers.give_up(known, "journal", "no longer leads")
-                if self._peers.is_behind(known, "home"):
-                    self._peers.give_up(known, "home", "is no longer beside the leader")
+                self._peers.give_up(known, "home", "is no longer beside the leader")
 
     async def _await_lead(self, node: Node) -> Node:
         while True:
