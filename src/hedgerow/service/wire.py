@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 import pyarrow as pa
 
+from hedgerow import values
 from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.errors import InvalidInput
@@ -80,7 +81,7 @@ class _Parts(list[bytes | memoryview]):
 
 def allocate(size: int) -> memoryview:
     """Room for a body, aligned for Arrow and not cleared."""
-    return memoryview(pa.allocate_buffer(size)).cast("B") if size else memoryview(bytearray())
+    return memoryview(values.allocate(size)).cast("B") if size else memoryview(bytearray())
 
 
 def decode(body: bytes | bytearray | memoryview, type: Any) -> tuple[Any, pa.Table | None]:

@@ -3,7 +3,7 @@
 Nothing here does I/O. Arrays must be valid: check those from outside with `validate(full=True)` first.
 """
 
-from hedgerow.values.assembly import Page, as_page, assemble
+from hedgerow.values.assembly import Page, allocate, as_page, assemble
 from hedgerow.values.compare import differ, equal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
 from hedgerow.values.hashing import (
@@ -27,6 +27,7 @@ __all__ = [
     "Hasher",
     "Page",
     "Paged",
+    "allocate",
     "as_page",
     "as_text",
     "assemble",

@@ -18,6 +18,13 @@ from hedgerow.values.logical import storage_type
 Page: TypeAlias = tuple[int, int, Any]
 """The address of its first value, that after its last, and a light page, a batch of one column, or None for nulls."""
 _I64: TypeAlias = NDArray[np.int64]
+_HEAP_BYTES = 1 << 20
+_HEAP = pa.system_memory_pool()
+
+
+def allocate(size: int) -> pa.Buffer:
+    """For a request's own buffers. Arrow's pool soon gives its pages back, so each request would fault them in."""
+    return pa.allocate_buffer(size, _HEAP if size <= _HEAP_BYTES else None)
 
 
 class Layout(IntEnum):

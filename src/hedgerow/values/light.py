@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.values import _light
-from hedgerow.values.assembly import Layout, assemble, shape
+from hedgerow.values.assembly import Layout, allocate, assemble, shape
 
 _START = np.zeros(1, np.int64)
 
@@ -42,10 +42,10 @@ def length_range(array: pa.Array) -> tuple[int, int]:
 def read_light_page(type: pa.DataType, page: memoryview, count: int, most_bytes: int) -> pa.Array:
     """Raises `ValueError` if the page is malformed, or its values would take more than `most_bytes`."""
 
-    def allocate(size: int) -> pa.Buffer:
+    def within_room(size: int) -> pa.Buffer:
         nonlocal most_bytes
         if (most_bytes := most_bytes - size) < 0:
             raise ValueError("a light page stands for too many bytes")
-        return pa.allocate_buffer(size)
+        return allocate(size)
 
-    return assemble(type, [(0, count, page)], (_START, _START, np.array([count])), count, allocate)
+    return assemble(type, [(0, count, page)], (_START, _START, np.array([count])), count, within_room)
