@@ -53,10 +53,9 @@ _TUNING = {
     # glibc would otherwise map, fault in and unmap each buffer of a megabyte.
     "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
-    # One heap for Python, NumPy and TLS, in huge pages. See `journal/what-a-message-costs.md`.
+    # The heap of NumPy and TLS is in huge pages, as Python's is. See `journal/what-a-message-costs.md`.
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     "MALLOC_TOP_PAD_": str(4 << 20),
-    "PYTHONMALLOC": "malloc",
 }
 
 

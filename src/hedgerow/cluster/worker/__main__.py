@@ -3,6 +3,8 @@
 import sys
 from importlib.abc import MetaPathFinder
 
+from hedgerow.cluster.worker import _arenas
+
 
 class _NoPandas(MetaPathFinder):
     """Arrow imports pandas wherever it is installed. No role uses it, and it would be a third of an idle process."""
@@ -13,6 +15,7 @@ class _NoPandas(MetaPathFinder):
 
 
 if __name__ == "__main__":
+    _arenas.use_huge_pages()
     sys.meta_path.insert(0, _NoPandas())
     from hedgerow.cluster.worker.roles import run
 
