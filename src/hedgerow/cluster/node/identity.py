@@ -6,12 +6,16 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import NoReturn, TypeVar
+
+from msgspec import msgpack
 
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.node.looks import Looks
 from hedgerow.cluster.replicas import open_objects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.engine import identity
@@ -29,6 +33,7 @@ _NODES_A_SECOND = 10
 """A stamp reaches every node, so a large cluster makes fewer."""
 _WARNING_SECONDS = 600
 _SALVAGE_SECONDS = 60
+_decode = msgpack.Decoder(identity.Identity | None).decode
 
 logger = logging.getLogger(__name__)
 
@@ -97,15 +102,25 @@ class IdentityWatch:
 
     async def watch(self) -> None:
         """Returns once the refs have gone back in time or been replaced. What the process remembers is then wrong."""
+        looks = Looks()
         while True:
             with suppress(Unavailable):
-                found = await identity.read(self._refs, may_be_stale=True)
+                found = await self._glance(looks)
                 if not self._continues(found) and not self._continues(
                     found := await identity.read(self._refs)
                 ):
                     return
                 self._seen = found
             await asyncio.sleep(WATCH_SECONDS if self._seen else _RETRY_SECONDS)
+
+    async def _glance(self, looks: Looks) -> identity.Identity | None:
+        """It may be stale. A process's first is its own, so that it never starts from what has ended."""
+        if self._seen and (shared := looks.fresh()):
+            found: identity.Identity | None = _decode(shared)
+            return found
+        began, found = monotonic(), await identity.read(self._refs, may_be_stale=True)
+        looks.share(began, msgpack.encode(found))
+        return found
 
 
 async def stamp_forever(cluster: Cluster, engine: Engine, rank: int) -> NoReturn:

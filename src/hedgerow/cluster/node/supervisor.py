@@ -24,6 +24,7 @@ from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.loads import front_environments
+from hedgerow.cluster.node.looks import look_environment
 from hedgerow.cluster.node.protocol import EtcdState, Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
@@ -70,6 +71,7 @@ class _Supervisor:
         self._worker = worker
         self._peers = Peers(cluster, me)
         self._folder = Folder(cluster, me)
+        self._shared = look_environment()
         self._restarts: Counter[str] = Counter()
         self._founding = Founding(cluster, me, self._folder, supervisors) if me.refs else None
         self._etcd = EtcdMember(cluster, me, supervisors) if me in cluster.etcd_members() else None
@@ -94,7 +96,7 @@ class _Supervisor:
                     task.cancel()
 
     async def _keep_running(self, role: str, variables: Mapping[str, str] = {}) -> None:
-        await keep_running(role, [*self._worker, role], self._restarts, variables)
+        await keep_running(role, [*self._worker, role], self._restarts, {**self._shared, **variables})
 
     async def _run_member(self) -> None:
         if self._founding:
