@@ -11,7 +11,9 @@ class Damaged(Exception):
     """Its text is the position of the damaged run among the sources."""
 
 def new_table(capacity_bits: int, /) -> object: ...
-def clear(table: object, slots: int, /) -> None: ...
+def clear(table: object, slots: int, faults_in: bool = False, /) -> None:
+    """`faults_in` touches even a new table's heads, which its first segments would otherwise wait for."""
+
 def add(
     table: object, segments_before: int, segments: list[tuple[_Buffer, bool]], /
 ) -> list[tuple[int, bool]]:

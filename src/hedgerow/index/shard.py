@@ -37,6 +37,8 @@ _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
+_SPARE_SECONDS = 15
+"""A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
 _REST = 1
 """A node rests this many times as long as a merge took, since objects and the journal need the same disk."""
 
@@ -82,6 +84,8 @@ class Shard(Index):
         self._workshop = Workshop(is_lasting)
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
+        self._prepared_after = 0
+        """The first segment of the last table whose successor has been prepared."""
         self._runs: dict[Path, Run] = {}
         self._cover = Cover(slots, [])
         self._families = Families()
@@ -254,6 +258,10 @@ class Shard(Index):
             return 0  # It is being rebuilt.
         if twins := [(each.holder, number) for number, each in enumerate(arrivals, first) if each.holder]:
             families.note(np.array(twins).T)
+        if self._is_lasting and self._prepared_after != filling.first and filling.is_nearly_full:
+            self._prepared_after = filling.first
+            room = table.room_in(before.size() + filling.room_left().claims)
+            spawn(asyncio.to_thread(table.prepare, room))
         is_closed = filling.is_full or filling.last == before.limit
         if is_closed or self._cover is not before or filling is not before.open_table:
             self._arrange(filling)
@@ -319,6 +327,8 @@ class Shard(Index):
                     await asyncio.to_thread(chain.write, [oldest], oldest.slots, scratch, durable=durable)
                 )
                 self._start(self._merge)
+                if self._is_lasting:
+                    asyncio.get_running_loop().call_later(_SPARE_SECONDS, table.free_spare)
 
     async def _merge(self) -> None:
         with self._scratch("merge") as scratch:

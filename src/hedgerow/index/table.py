@@ -3,6 +3,7 @@
 import weakref
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from hedgerow.index import _native
@@ -19,11 +20,17 @@ _SHARE = 4
 
 _spare: deque[tuple[int, object]] = deque(maxlen=1)
 """The memory of a table that is gone. Faulting in fresh memory would cost more than filling it."""
+_ready: deque[tuple[int, object]] = deque(maxlen=1)
+"""Memory that has been cleared for the next table."""
 
 
 class Room(NamedTuple):
     claims: int
     segments: int
+
+    @property
+    def bits(self) -> int:
+        return (self.claims - 1).bit_length()
 
 
 class Arrival(NamedTuple):
@@ -43,6 +50,25 @@ def room_in(claims: int) -> Room:
     return Room(FULL_CLAIMS * scale, FULL_SEGMENTS * min(scale, _MOST_SEGMENTS_SCALE))
 
 
+def prepare(room: Room) -> None:
+    """Get the next table's memory ready. It takes long, so call it in a thread."""
+    _native.clear(native := _memory_for(room), ALL, True)
+    _ready.append((room.bits, native))
+
+
+def free_spare() -> None:
+    _spare.clear()
+
+
+def _memory_for(room: Room) -> object:
+    for kept in _ready, _spare:
+        with suppress(IndexError):
+            bits, native = kept.pop()
+            if bits == room.bits:
+                return native
+    return _native.new_table(room.bits)
+
+
 class Memtable:
     """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
 
@@ -56,19 +82,18 @@ class Memtable:
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
         self._roster: Roster | None = None
-        bits = (self._room.claims - 1).bit_length()
-        try:
-            spare_bits, spare = _spare.pop()
-        except IndexError:
-            spare_bits, spare = 0, None
-        self.native = spare if spare_bits == bits else _native.new_table(bits)
+        self.native = _memory_for(self._room)
         _native.clear(self.native, slots)
-        weakref.finalize(self, _spare.append, (bits, self.native)).atexit = False
+        weakref.finalize(self, _spare.append, (self._room.bits, self.native)).atexit = False
 
     @property
     def is_full(self) -> bool:
         claims, segments = self._room
         return self.size >= claims or self.last + 1 - self.first >= segments or self.is_sealed
+
+    @property
+    def is_nearly_full(self) -> bool:
+        return any(left < whole // 4 for left, whole in zip(self.room_left(), self._room, strict=True))
 
     @property
     def roster(self) -> Roster:

@@ -120,7 +120,7 @@ typedef struct {
 void *map_zeros(size_t bytes);
 Table *table_new(u32 capacity_bits);
 void table_free(Table *table);
-void table_clear(Table *table, u32 slots);
+void table_clear(Table *table, u32 slots, int faults_in);
 const Contents *table_contents(const Table *table);
 u32 table_part_bits(const Table *table);
 Py_ssize_t table_add(Table *table, u32 segment, int kind, const u8 *stored, size_t bytes, int *are_new);

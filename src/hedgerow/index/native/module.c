@@ -50,9 +50,10 @@ static PyObject *new_table(PyObject *self, PyObject *args) {
 static PyObject *clear(PyObject *self, PyObject *args) {
     Table *table;
     u32 slots;
-    if (!PyArg_ParseTuple(args, "O&I", as_table, &table, &slots)) return NULL;
+    int faults_in = 0;
+    if (!PyArg_ParseTuple(args, "O&I|p", as_table, &table, &slots, &faults_in)) return NULL;
     Py_BEGIN_ALLOW_THREADS
-    table_clear(table, slots);
+    table_clear(table, slots, faults_in);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }

@@ -69,8 +69,8 @@ void table_free(Table *table) {
     free(table);
 }
 
-void table_clear(Table *table, u32 slots) {
-    if (table->count) {
+void table_clear(Table *table, u32 slots, int faults_in) {
+    if (table->count || faults_in) {
         memset(table->heads[0], 0, KINDS * sizeof(u64) << table->head_bits);
         memset(table->next, 0, sizeof table->next);
     }
