@@ -1,9 +1,9 @@
-"""What one shard of 15 costs, at a rate that this machine could not give a whole cluster.
+"""What one shard of 15 machines' ten costs, at a rate that this machine could not give a whole cluster.
 
 python benchmarks/index_shard.py FOLDER CYCLES_A_SECOND [ROWS_A_CYCLE [FRONTS]]
 
 One process stands for all the fronts and the log, and reaches the shard over TLS. It hears a fifth of every write,
-and is asked about a third of them. Half of those first probe for ids, as an attach does.
+and is asked about half of them. Half of those first probe for ids, as an attach does.
 """
 
 import asyncio
@@ -75,7 +75,7 @@ async def fronts(cluster, process, rate, rows=10_000, count=60):
         packed, bounds = pack_claims(claims)
         ends = np.repeat(np.array(bounds[1:], np.uint32), 2).tobytes()
         segment = Segment(os.urandom(20).hex(), size, None, ("id",), 0, ends, 0, 0, 0, os.urandom(16))
-        is_asked, waited = random.random() < 1 / 3, 0.0
+        is_asked, waited = random.random() < 0.5, 0.0
         if is_asked and known and random.random() < 0.5:
             waited -= time.monotonic()
             assert len((await index.probe(*random.choice(known))).queries) == size
@@ -112,7 +112,7 @@ async def fronts(cluster, process, rate, rows=10_000, count=60):
     done = await offer(SECONDS)
     whole, loop, seconds = spent() - before
     print(
-        f"{done / seconds:.0f} cycles/s: {15 * whole / done * 1e3:.2f} ms a cycle for 15 shards;"
+        f"{done / seconds:.0f} cycles/s: {len(shares) * whole / done * 1e3:.2f} ms a cycle for all shards;"
         f" {whole / seconds:.2f} cores, {loop / seconds:.2f} on the loop;"
         f" a write waits {np.median(waits) * 1e3:.0f} ms, p99 {np.percentile(waits, 99) * 1e3:.0f};"
         f" {process.memory_info().rss - process.memory_info().shared >> 20} MiB"
