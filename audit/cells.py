@@ -159,6 +159,8 @@ def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
 
 def join(ours: Cell, theirs: Cell, moment: Moment) -> Cell:
     both = ours.union(theirs)
+    if standing(ours) and standing(theirs) and not standing(both):  # This merge is what removes ours.
+        both = both._replace(removed=both.removed | standing(ours))
     if (_live(both), both.cuts) == (_live(ours), ours.cuts):
         return both
     return both.union(Cell(frozenset(Writing(name, moment, "merge") for name in _live(both))))

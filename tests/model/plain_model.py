@@ -37,9 +37,11 @@ class Cell:
     """Its revisions and removals."""
     written: frozenset = frozenset()
     """The (revision, turn) of each import or attach that added something."""
+    lost: frozenset = frozenset()
+    """The target's value at each merge of two values that left neither."""
 
     def __or__(self, other):
-        return Cell(self.said | other.said, self.written | other.written)
+        return Cell(self.said | other.said, self.written | other.written, self.lost | other.lost)
 
     def about(self, value):
         return frozenset(each for each in self.said if each.value == value)
@@ -173,7 +175,8 @@ class Content:
 
     def corrected(self, id, columns):
         """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
-        removed = [dict(removal.value) for removal in self.cell(Place(id)).removals]
+        cell = self.cell(Place(id))
+        removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals}]
         return {
             row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
         }
@@ -207,7 +210,8 @@ class Content:
             ours = self.cell(place)
             winner, loser = (ours, theirs) if prefer == "into" else (theirs, ours)
             if not ours.conflicts_with(theirs):
-                changed[place] = ours | theirs
+                is_lost = (ours | theirs).value is GONE and GONE not in (ours.value, theirs.value)
+                changed[place] = ours | theirs | Cell(lost=frozenset([ours.value] * is_lost))
             elif not prefer or (not place.producer and takes_a_payload(winner, loser)):
                 clashes.add(place)
             else:
