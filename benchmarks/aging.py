@@ -24,7 +24,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.node.identity import IdentityWatch
 from hedgerow.cluster.settings import config
-from hedgerow.cluster.worker import open_engine
+from hedgerow.cluster.worker.roles import open_engine
 from hedgerow.collect import epochs
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine

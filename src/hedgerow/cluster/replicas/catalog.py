@@ -4,11 +4,15 @@ A scan looks at the epochs that writers have noted as changed, and patrols some 
 those whose folders or logs have changed. Calls block, and must come from one thread at a time.
 """
 
+import asyncio
 import os
 import sqlite3
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import filterfalse
+from typing import TypeVar, TypeVarTuple
 
 import msgspec
 import numpy as np
@@ -17,7 +21,7 @@ from numpy.typing import NDArray
 from hedgerow.cluster.replicas.catalog_file import CatalogFile, Epoch, Summary
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import Cursor
-from hedgerow.cluster.replicas.names import Names, distinct, epochs_of, pack, slots_of, unpack, without
+from hedgerow.cluster.replicas.names import RECORD, Names, by_epoch, distinct, pack, slots_of, unpack, without
 from hedgerow.storage import own_files
 from hedgerow.storage.object_logs.listing import LOG
 from hedgerow.storage.objects import EPOCH, NAME, epoch_of
@@ -35,6 +39,9 @@ SETTLED_SECONDS = 2
 """A file's times are coarse: until they are this old, a second change could leave them as they were."""
 NO_EPOCH = 1 << 32
 _NO_FOLDER = b""
+
+T = TypeVar("T")
+Ts = TypeVarTuple("Ts")
 
 
 class CopiesLost(Exception):
@@ -87,8 +94,9 @@ class Catalog:
             self._remember(epoch, names)
         return names
 
-    def epoch_before(self, epoch: int) -> int | None:
-        return next((it.number for it in self._file.epochs(f"number < {epoch}", 1)), None)
+    def epoch_before(self, epoch: int) -> int:
+        """0 if there is none."""
+        return next((it.number for it in self._file.epochs(f"number < {epoch}", 1)), 0)
 
     def misplacing(self) -> list[int]:
         return sorted(epoch.number for epoch in self._file.epochs("misplaced"))
@@ -109,18 +117,13 @@ class Catalog:
         self._add(epoch_of(name), pack([name]))
 
     def lacking(self, offered: Names) -> list[str]:
-        """The offered names that are neither here nor deleted. Those that are here enter the catalog."""
+        """The offered names that are neither here nor deleted, in order."""
         lacking: list[str] = []
-        if not len(offered):
-            return lacking
-        offered = distinct(offered)
-        for group in np.split(offered, np.flatnonzero(np.diff(epochs_of(offered))) + 1):
-            epoch = int(epochs_of(group)[0])
-            if names := unpack(without(group, self.names(epoch))):
-                here = self._disk.objects.holding(names)
-                self._add(epoch, np.sort(pack(here)))
-                if len(here) < len(names):
-                    lacking += set(names) - here - self._disk.deleted(epoch)
+        for epoch, group in by_epoch(offered):
+            if len(unknown := without(group, self.names(epoch))):
+                self._list(epoch)
+                if names := unpack(without(unknown, self.names(epoch))):
+                    lacking += filterfalse(self._disk.deleted(epoch).__contains__, names)
         return lacking
 
     def _resume(self, layout: str) -> CatalogFile | None:
@@ -176,7 +179,7 @@ class Catalog:
         return has_changed
 
     def _list(self, epoch: int) -> None:
-        listed = np.sort(pack(self._disk.objects.list_names(epoch)))
+        listed = distinct(np.frombuffer(self._disk.objects.list_binary(epoch), RECORD))
         known = self.names(epoch)
         new = without(listed, known)
         if len(known) + len(new) > len(listed):
@@ -233,3 +236,29 @@ class Catalog:
             return None
         parts = [(each.st_ino, each.st_ctime_ns, each.st_size) for each in found]
         return msgspec.msgpack.encode(parts) if found else _NO_FOLDER
+
+
+class CatalogThread:
+    """A catalog, with the one thread that may use it."""
+
+    def __init__(self) -> None:
+        self._thread = ThreadPoolExecutor(1, "catalog")
+        self._catalog: Catalog | None = None
+
+    async def open(self, disk: Disk, layout: str, owned_slots: NDArray[np.bool_]) -> Mapping[str, Cursor]:
+        """Returns how far the other nodes' feeds had been followed."""
+
+        def work() -> Mapping[str, Cursor]:
+            self._catalog = Catalog(disk, layout, owned_slots)
+            return self._catalog.summary.followed
+
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work)
+
+    async def call(self, work: Callable[[Catalog, *Ts], T], *arguments: *Ts) -> T:
+        assert self._catalog
+        return await asyncio.get_running_loop().run_in_executor(self._thread, work, self._catalog, *arguments)
+
+    def close(self) -> None:
+        self._thread.shutdown(cancel_futures=True)
+        if self._catalog:
+            self._catalog.close()

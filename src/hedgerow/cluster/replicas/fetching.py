@@ -1,13 +1,12 @@
 """Brings copies from other nodes in batches, each copy once, however many of them offer it."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from typing import TypeAlias
 
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import INSPECT
-from hedgerow.cluster.replicas.names import Names, pack
+from hedgerow.cluster.replicas.names import pack
 from hedgerow.cluster.replicas.reading import READS_A_CALL, Reader
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
@@ -17,15 +16,13 @@ BATCHES_AT_ONCE = 8
 BATCHES_A_SOURCE = 2
 LEAST_BATCH = 16
 
-FindLacking: TypeAlias = Callable[[Names], Awaitable[list[str]]]
-
 
 class Fetcher:
-    def __init__(self, reader: Reader, disk: Disk, peers: Peers, find_lacking: FindLacking) -> None:
+    def __init__(self, reader: Reader, disk: Disk, peers: Peers, catalog: CatalogThread) -> None:
         self._reader = reader
         self._disk = disk
         self._peers = peers
-        self._find_lacking = find_lacking
+        self._catalog = catalog
         self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
         self._taken: dict[str, asyncio.Event] = {}
         """The names that some batch is fetching, and its end."""
@@ -38,7 +35,7 @@ class Fetcher:
                 ours, ended = [name for name in names if name not in self._taken], asyncio.Event()
                 self._taken.update(dict.fromkeys(ours, ended))
                 try:
-                    await self._copy(node, sorted(await self._find_lacking(pack(ours))))
+                    await self._copy(node, await self._catalog.call(Catalog.lacking, pack(ours)))
                     lacking.difference_update(ours)
                 finally:
                     for name in ours:
@@ -59,9 +56,7 @@ class Fetcher:
                 raise Unavailable("the disk is full")
             answers = await self._reader.read_some_from(node, [(name, None) for name in names])
             pairs, names = list(zip(names, answers, strict=False)), names[len(answers) :]
-            await asyncio.gather(
-                *(self._disk.objects.start_put(name, it, is_new=True) for name, it in pairs if it is not None)
-            )
+            await self._disk.objects.put_new({name: it for name, it in pairs if it is not None})
             if failed := [name for name, data in pairs if data is None]:
                 await self._explain(node, failed)
 

@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.replicas.catalog import Catalog, CatalogThread
 from hedgerow.cluster.replicas.disk import Disk
-from hedgerow.cluster.replicas.fetching import Fetcher, FindLacking
+from hedgerow.cluster.replicas.fetching import Fetcher
 from hedgerow.cluster.replicas.messages import FEED, Cursor, FeedPage, FeedRequest
 from hedgerow.cluster.replicas.names import RECORD, Names, distinct, pack, slots_of
 from hedgerow.cluster.replicas.placement import Placement
@@ -61,7 +62,7 @@ class Follower:
         me: Node,
         disk: Disk,
         peers: Peers,
-        find_lacking: FindLacking,
+        catalog: CatalogThread,
         followed: Mapping[str, Cursor],
     ) -> None:
         cursors = {node: followed.get(node.name, Cursor()) for node in placement.nodes}
@@ -71,8 +72,8 @@ class Follower:
         self._me = me
         self._disk = disk
         self._peers = peers
-        self._find_lacking = find_lacking
-        self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers, find_lacking)
+        self._catalog = catalog
+        self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers, catalog)
         self._slots, self._spare_slots = placement.slots(me), placement.spare_slots(me)
         self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / POLLS_A_SECOND / 5)
         self._is_whole = False
@@ -80,6 +81,9 @@ class Follower:
 
     def is_anyone_catching_up(self) -> bool:
         return any(source.layout is not None and not source.is_whole for source in self.sources)
+
+    def followed(self) -> dict[str, Cursor]:
+        return {source.node.name: source.kept for source in self.sources}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -135,11 +139,11 @@ class Follower:
                     return False  # It is back, and has most of them.
                 try:
                     batch = names[start : start + SPARES_AT_ONCE]
-                    await self._fetcher.fetch(node, set(await self._find_lacking(batch)))
+                    await self._fetcher.fetch(node, set(await self._catalog.call(Catalog.lacking, batch)))
                 except Unavailable:
                     unfetched.append(names[start:])
                     break
-        return not (unfetched and await self._find_lacking(np.concatenate(unfetched)))
+        return not unfetched or not await self._catalog.call(Catalog.lacking, np.concatenate(unfetched))
 
     async def _follow(self, source: Source) -> None:
         while True:
@@ -195,14 +199,13 @@ class Follower:
         )
 
     async def _fetch_offered(self, source: Source, offered: Names, grace_seconds: float = 0) -> None:
-        source.lacking = set(await self._find_lacking(offered) if len(offered) else ())
+        source.lacking = set(await self._catalog.call(Catalog.lacking, offered) if len(offered) else ())
         if source.lacking and grace_seconds:
             late, source.lacking = pack(source.lacking), set()
             await asyncio.sleep(grace_seconds)
-            source.lacking = set(await self._find_lacking(late))
+            source.lacking = set(await self._catalog.call(Catalog.lacking, late))
         if source.lacking:
             await self._fetcher.fetch(source.node, source.lacking)
-            await self._find_lacking(offered)  # Enters the new copies in the catalog.
 
 
 def _scarce(offers: list[tuple[Node, list[Names]]], enough_zones: int) -> list[tuple[Node, Names]]:

@@ -3,16 +3,14 @@
 import asyncio
 import logging
 import random
-from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
-from functools import partial
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import closing, suppress
 from time import monotonic, thread_time
-from typing import NoReturn, TypeVar
+from typing import NoReturn
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.replicas.catalog import NO_EPOCH, Catalog
+from hedgerow.cluster.replicas.catalog import NO_EPOCH, Catalog, CatalogThread
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.following import Follower
 from hedgerow.cluster.replicas.messages import (
@@ -41,8 +39,6 @@ HAND_OVER_BATCH = 128
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
 
 async def keep(cluster: Cluster, me: Node, peers: Peers) -> None:
     """Run until cancelled. After any surprise, lost files included, start again with a new catalog."""
@@ -51,21 +47,14 @@ async def keep(cluster: Cluster, me: Node, peers: Peers) -> None:
     placement, disk = Placement(cluster), Disk(me)
     while True:
         try:
-            await _keep_once(placement, me, disk, peers)
+            with closing(CatalogThread()) as catalog:
+                followed = await catalog.open(disk, placement.layout, placement.slots(me))
+                await Keeper(placement, me, disk, peers, catalog, followed).run()
         except* Exception as errors:
             logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
             with suppress(OSError):
                 disk.catalog.unlink()
         await asyncio.sleep(1)
-
-
-async def _keep_once(placement: Placement, me: Node, disk: Disk, peers: Peers) -> None:
-    def open_catalog() -> Catalog:
-        return stack.enter_context(closing(Catalog(disk, placement.layout, placement.slots(me))))
-
-    with ExitStack() as stack, ThreadPoolExecutor(1, "catalog") as thread:
-        catalog = await asyncio.get_running_loop().run_in_executor(thread, open_catalog)
-        await Keeper(placement, me, disk, peers, catalog, thread).run()
 
 
 class Keeper:
@@ -75,21 +64,19 @@ class Keeper:
         me: Node,
         disk: Disk,
         peers: Peers,
-        catalog: Catalog,
-        thread: ThreadPoolExecutor,
+        catalog: CatalogThread,
+        followed: Mapping[str, Cursor],
     ) -> None:
         self._placement = placement
         self._me = me
         self._disk = disk
         self._peers = peers
         self._catalog = catalog
-        self._thread = thread
         self._reader = Reader(placement, me, disk, peers)
-        find_lacking = partial(self._in_thread, catalog.lacking)
-        self._follower = Follower(placement, me, disk, peers, find_lacking, catalog.summary.followed)
+        self._follower = Follower(placement, me, disk, peers, catalog, followed)
 
     async def run(self) -> None:
-        await self._in_thread(self._catalog.scan, self._catalog.summary.followed)
+        await self._catalog.call(Catalog.scan, self._follower.followed())
         async with asyncio.TaskGroup() as group:
             group.create_task(self._follower.run())
             group.create_task(self._scan_forever())
@@ -97,21 +84,21 @@ class Keeper:
             group.create_task(_repeat(self._hand_over, rest_seconds=1, rest_ratio=0.5))
             group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
 
-    async def _in_thread(self, work: Callable[..., T], *arguments: object) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, work, *arguments)
-
     async def _scan_forever(self) -> NoReturn:
-        def scan(lacking: set[str], waiting_for: list[str], followed: dict[str, Cursor]) -> float:
+        def scan(
+            catalog: Catalog, lacking: set[str], waiting_for: list[str], followed: dict[str, Cursor]
+        ) -> float:
             began = thread_time()
-            self._catalog.scan(followed)
-            held, missing = self._catalog.summary, len(lacking.union(self._disk.wanted()))
+            catalog.scan(followed)
+            held, missing = catalog.summary, len(lacking.union(self._disk.wanted()))
             self._disk.report(Progress(held.objects, missing, held.misplaced, waiting_for, held.stored_bytes))
             return thread_time() - began
 
         while True:
             lacking = set().union(*(source.lacking for source in self._follower.sources))
-            followed = {source.node.name: source.kept for source in self._follower.sources}
-            cpu_seconds = await self._in_thread(scan, lacking, self._follower.waiting_for, followed)
+            cpu_seconds = await self._catalog.call(
+                scan, lacking, self._follower.waiting_for, self._follower.followed()
+            )
             await asyncio.sleep(SCAN_SECONDS + cpu_seconds)
             # A node that is catching up waits for our scans.
             rest_until = monotonic() + min(cpu_seconds / SCAN_CPU_SHARE, LONGEST_SCAN_REST_SECONDS)
@@ -126,7 +113,7 @@ class Keeper:
                 if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
                     with suppress(Absent):
                         await self._disk.objects.put(name, await self._reader.get(name, None))
-                        await self._in_thread(self._catalog.offer_again, name)
+                        await self._catalog.call(Catalog.offer_again, name)
                         logger.warning("restored the copy of %s on %s", name, self._me.name)
                 self._disk.stop_wanting(name)
 
@@ -134,14 +121,13 @@ class Keeper:
         """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""
         await asyncio.to_thread(self._disk.objects.tidy)
         await asyncio.to_thread(self._disk.forget_old_deletions)
-        before = partial(self._in_thread, self._catalog.epoch_before)
-        middle = 1 + int(random.random() * (1 + (await before(NO_EPOCH) or 0)))
-        for epoch, least in (middle, 0), (NO_EPOCH, middle):
-            while (epoch := await before(epoch) or -1) >= least:
+        middle = 1 + int(random.random() * await self._catalog.call(Catalog.epoch_before, NO_EPOCH))
+        for epoch, least in (middle, 1), (NO_EPOCH, middle):
+            while (epoch := await self._catalog.call(Catalog.epoch_before, epoch)) >= least:
                 await self._scrub_epoch(epoch)
 
     async def _scrub_epoch(self, epoch: int) -> None:
-        for name in unpack(await self._in_thread(self._catalog.names, epoch)):
+        for name in unpack(await self._catalog.call(Catalog.names, epoch)):
             cost = SCRUB_LEAST_COST_BYTES
             try:
                 cost = max(cost, len(await self._disk.objects.get(name)))
@@ -153,14 +139,14 @@ class Keeper:
 
     async def _hand_over(self) -> None:
         """Drop the copies that other machines own, once they have fetched them."""
-        for epoch in await self._in_thread(self._catalog.misplacing):
-            names = await self._in_thread(self._catalog.misplaced, epoch)
+        for epoch in await self._catalog.call(Catalog.misplacing):
+            names = await self._catalog.call(Catalog.misplaced, epoch)
             for start in range(0, len(names), HAND_OVER_BATCH):
                 # A node that runs with an older cluster file still looks for the copies here.
                 if any(s.layout not in (None, self._placement.layout) for s in self._follower.sources):
                     return
                 taken = await self._taken(names[start : start + HAND_OVER_BATCH])
-                await self._in_thread(self._catalog.drop, epoch, taken)
+                await self._catalog.call(Catalog.drop, epoch, taken)
 
     async def _taken(self, names: list[str]) -> list[str]:
         """Those that are safe with their owner in this zone, or with every owner if it has none."""

@@ -33,8 +33,11 @@ def without(names: Names, sorted_others: Names) -> Names:
     return names[absent]
 
 
-def epochs_of(names: Names) -> NDArray[np.uint32]:
-    return names.view(">u4")[:: RECORD.itemsize // 4]
+def by_epoch(names: Names) -> list[tuple[int, Names]]:
+    """Sorted, and each once."""
+    names = distinct(names)
+    epochs, starts = np.unique(names.view(">u4")[:: RECORD.itemsize // 4], return_index=True)
+    return list(zip(epochs.tolist(), np.split(names, starts)[1:], strict=True))
 
 
 def slots_of(names: Names) -> NDArray[np.uint16]:

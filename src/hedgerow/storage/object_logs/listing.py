@@ -34,6 +34,7 @@ _FIELDS = struct.Struct("<Q8sQQ8s")
 _HEADER_BYTES = _FIELDS.size + 8
 _ENTRY = struct.Struct("<20sQI")
 _ENTRIES = np.dtype([("digest", f"V{DIGEST_BYTES}"), ("offset", "<u8"), ("length", "<u4")])
+_NAMES = np.dtype([("epoch", ">u4"), ("digest", f"V{DIGEST_BYTES}")])
 
 
 class View(NamedTuple):
@@ -79,8 +80,12 @@ class Listing:
         if len(digests) * _ENTRIES_A_FIND < self.view.indexed + len(self.view.tail) // _ENTRY.size:
             return {digest: records for digest in digests if (records := self.find(digest))}
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
-        starts = np.frombuffer(b"".join(digest[:8] for digest in digests), "<u8")
-        likely = entries[np.isin(entries.view("<u8")[:: _ENTRY.size // 8], starts)]
+        wanted = np.frombuffer(b"".join(digest[:8] for digest in digests), ">u8").astype(np.uint64)
+        starts = entries.view(">u8")[:: _ENTRY.size // 8].astype(np.uint64)
+        near = np.flatnonzero(
+            (wanted.min() <= starts) & (starts <= wanted.max())
+        )  # Most callers go in order.
+        likely = entries[near[np.isin(starts[near], wanted)]]
         found: dict[bytes, list[Record]] = {}
         for record in map(Record._make, likely.tolist()):
             if record.digest in digests and record.end <= self.log.size:
@@ -91,9 +96,12 @@ class Listing:
         """`find`, for certain, at the cost of reading the whole index."""
         return list(self._in(self._entries() + self._unsettled, digest))
 
-    def digests(self) -> list[str]:
+    def names(self) -> bytes:
+        """In binary, one for each record."""
         entries = np.frombuffer(self._entries() + self._unsettled, _ENTRIES)
-        return list(dict.fromkeys(entries["digest"].tobytes().hex(" ", DIGEST_BYTES).split()))
+        names = np.empty(len(entries), _NAMES)
+        names["epoch"], names["digest"] = self.log.epoch, entries["digest"]
+        return names.tobytes()
 
     def save_if_due(self) -> None:
         is_quiet = abs(time.time() - self.log.status.st_mtime) > QUIET_SECONDS

@@ -1,9 +1,10 @@
 """A folder of objects in which small ones share a file, and those that arrive together one write."""
 
 import asyncio
+import errno
 import fcntl
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import groupby
@@ -18,13 +19,13 @@ from hedgerow.storage.object_logs.changes import Changes
 from hedgerow.storage.object_logs.listing import LOG, Listing, View, changing
 from hedgerow.storage.object_logs.places import Places
 from hedgerow.storage.objects import (
+    NAME_LENGTH,
     Absent,
     Bytes,
     Damaged,
     Place,
     Span,
     epoch_of,
-    epoch_prefix,
     hash_of,
     matches,
 )
@@ -40,6 +41,7 @@ MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
 
 _LOOKS_A_LISTING = 64
+_TORN = "the disk took only a part"
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
 T = TypeVar("T")
@@ -69,10 +71,10 @@ class LoggedObjects(FolderObjects):
     async def put(self, name: str, data: Bytes) -> None:
         await self.start_put(name, data)
 
-    def start_put(self, name: str, data: Bytes, *, is_new: bool = False) -> asyncio.Future[None]:
-        """`put`, for a caller who would otherwise need a task, and may have found that there is no copy yet."""
+    def start_put(self, name: str, data: Bytes) -> asyncio.Future[None]:
+        """`put`, for a caller who would otherwise need a task."""
         data = memoryview(data).cast("B")
-        if len(data) > records.LARGEST_BYTES or (not is_new and super().holds(name)):
+        if len(data) > records.LARGEST_BYTES or super().holds(name):
             return spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data))
         loop = asyncio.get_running_loop()
         stored = loop.create_future()
@@ -81,6 +83,14 @@ class LoggedObjects(FolderObjects):
             self._is_appending = True
             loop.call_soon(self._append_next)
         return stored
+
+    async def put_new(self, objects: Mapping[str, bytes]) -> None:
+        """`put` for many that have no copy here yet, with one write for the small ones of each epoch."""
+        small = {name: data for name, data in objects.items() if len(data) <= records.LARGEST_BYTES}
+        await asyncio.gather(
+            self._in_thread("write", partial(self._append_now, small)),
+            *(self.put(name, objects[name]) for name in objects.keys() - small.keys()),
+        )
 
     def place(self, name: str) -> Place | None:
         if record := self._places.known(name):
@@ -132,9 +142,12 @@ class LoggedObjects(FolderObjects):
         return [epoch for epoch in super().list_epochs() if epoch != MARK_EPOCH]
 
     def list_names(self, epoch: int) -> list[str]:
-        prefix, files = epoch_prefix(epoch), super().list_names(epoch)
-        logged = [prefix + digest for digest in self._with_log(epoch, Listing.digests) or ()]
-        return list({*files, *logged}) if files else logged
+        return list(dict.fromkeys(self.list_binary(epoch).hex(" ", NAME_LENGTH // 2).split()))
+
+    def list_binary(self, epoch: int) -> bytes:
+        """The same, joined. An object that was stored twice is there twice."""
+        files = bytes.fromhex("".join(super().list_names(epoch)))
+        return (self._with_log(epoch, Listing.names) or b"") + files
 
     async def _put_cold(self, name: str, data: Bytes) -> None:
         async with self._cold_turns:
@@ -149,10 +162,7 @@ class LoggedObjects(FolderObjects):
         epoch, uses_reserve = kind = waiting[0].kind
         for put in waiting:
             (batch if len(batch) < RECORDS_A_WRITE and put.kind == kind else self._waiting).append(put)
-        pairs = zip(batch, records.nonces(len(batch)), strict=True)
-        parts = [
-            part for put, nonce in pairs for part in records.frame(epoch, hash_of(put.name), put.data, nonce)
-        ]
+        parts = records.frames(epoch, [(hash_of(put.name), put.data) for put in batch])
         size = sum(map(len, parts))
         done = partial(self._on_written, batch, size)
 
@@ -169,9 +179,17 @@ class LoggedObjects(FolderObjects):
             else:
                 writes.write_and_close(descriptor, parts, done)
 
+    def _append_now(self, objects: Mapping[str, bytes]) -> None:
+        for epoch, names in groupby(sorted(objects), epoch_of):
+            data = b"".join(records.frames(epoch, [(hash_of(name), objects[name]) for name in names]))
+            with open(self._open_begun(epoch, len(data)) or self._begin(epoch, len(data)), "wb", 0) as file:
+                if file.write(data) != len(data):
+                    raise OSError(errno.ENOSPC, _TORN)
+            self.changes.note(epoch)
+
     def _on_written(self, batch: list[_Put], size: int, written: int) -> None:
         if written != size:
-            cause = os.strerror(-written) if written < 0 else "the disk took only a part"
+            cause = os.strerror(-written) if written < 0 else _TORN
             self._settle(batch, Unavailable(f"cannot write objects in {self.path}: {cause}"))
         elif self.changes.is_noted(epoch := batch[0].kind[0]):
             self._settle(batch, None)

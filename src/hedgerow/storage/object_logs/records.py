@@ -9,7 +9,7 @@ import errno
 import fcntl
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -69,10 +69,12 @@ def frame(epoch: int, digest: bytes, data: Bytes, nonce: bytes = b"") -> tuple[b
     return fields + seal, data, seal
 
 
-def nonces(count: int) -> list[bytes]:
-    """For `frame`, with one system call."""
-    drawn = os.urandom(count * _NONCE_BYTES)
-    return [drawn[at : at + _NONCE_BYTES] for at in range(0, len(drawn), _NONCE_BYTES)]
+def frames(epoch: int, objects: Sequence[tuple[bytes, Bytes]]) -> list[Bytes]:
+    """`frame` for each hash and object, with one system call."""
+    drawn, parts = os.urandom(len(objects) * _NONCE_BYTES), list[Bytes]()
+    for at, (digest, data) in enumerate(objects):
+        parts += frame(epoch, digest, data, drawn[at * _NONCE_BYTES : (at + 1) * _NONCE_BYTES])
+    return parts
 
 
 def glance(header: Bytes, offset: int) -> Record | None:
