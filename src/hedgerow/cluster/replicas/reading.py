@@ -63,7 +63,12 @@ class Reader:
         for position, (name, span) in enumerate(wanted):
             owners = self._placement.owners(name)
             # Threads that make many short system calls spend most of their time handing the GIL round.
-            if self._me in owners and (data := self._disk.objects.get_cached(name, span)) is not None:
+            # Whole objects are read once, and many to a log, so finding them together saves more.
+            if (
+                span
+                and self._me in owners
+                and (data := self._disk.objects.get_cached(name, span)) is not None
+            ):
                 found[position] = data
                 if len(found) % CACHED_READS_A_TURN == 0:
                     await asyncio.sleep(0)
