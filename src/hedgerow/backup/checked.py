@@ -7,7 +7,6 @@ That covers the files of a run that crashed, too. So a long run writes small one
 """
 
 import asyncio
-import errno
 import os
 from collections.abc import Sequence
 from contextlib import suppress
@@ -65,7 +64,7 @@ class CheckedObjects(FolderObjects):
         await refs.commit({}, {CHECKED: encode({epoch: it for epoch, it in self._sums.items() if it})})
 
     async def lacking(self, names: Sequence[str]) -> list[str]:
-        held = await asyncio.to_thread(lambda: set(filter(self.holds, names)) - self._unsound)
+        held = await asyncio.to_thread(lambda: self.holding(names) - self._unsound)
         for epoch in set(map(epoch_of, held)):  # A run that was killed may not have synced them.
             await self.sync(epoch)
         return [name for name in dict.fromkeys(names) if name not in held]
@@ -99,11 +98,15 @@ class CheckedObjects(FolderObjects):
         for epoch in set(map(epoch_of, objects)):
             os.makedirs(self.epoch_folder(epoch), exist_ok=True)
         self._check_room(sum(map(len, objects.values())))
+        prints = {}
         for name, data in objects.items():
-            with open(self.file(name), "xb", buffering=0) as file:
-                if file.write(data) != len(data):
-                    raise OSError(errno.ENOSPC, "the disk is full")
-        return self._prints(list(objects))
+            descriptor = os.open(self.file(name), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+            try:
+                self._fill(descriptor, memoryview(data))
+                prints[name] = _print(name, os.fstat(descriptor))
+            finally:
+                os.close(descriptor)
+        return prints
 
     async def delete(self, names: Sequence[str]) -> None:
         for name, its in (await asyncio.to_thread(self._prints, list({*names} - self._unsound))).items():
@@ -117,8 +120,9 @@ class CheckedObjects(FolderObjects):
         prints = {}
         for name in names:
             with suppress(FileNotFoundError):
-                it = os.stat(self.file(name))
-                prints[name] = xxh3_64_intdigest(
-                    f"{name} {it.st_size} {it.st_mtime_ns} {it.st_ctime_ns}".encode()
-                )
+                prints[name] = _print(name, os.stat(self.file(name)))
         return prints
+
+
+def _print(name: str, it: os.stat_result) -> int:
+    return xxh3_64_intdigest(f"{name} {it.st_size} {it.st_mtime_ns} {it.st_ctime_ns}".encode())

@@ -17,8 +17,8 @@ from hedgerow.backup.protocol import Exchange
 from hedgerow.engine.coordination.lease import SLOW_SECONDS
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
 from hedgerow.storage.gathering import get_many
-from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, is_intact, passes
-from hedgerow.util.tasks import map_limited
+from hedgerow.storage.objects import Absent, Bytes, Damaged, Objects, is_intact
+from hedgerow.util.tasks import map_limited, offload
 
 CALLS_AT_ONCE = 8
 HOLD_SECONDS = 120
@@ -49,6 +49,12 @@ async def read_some(objects: Objects, names: Sequence[str]) -> list[Bytes | None
         sizes = [len(data) if data else 1 for data in found]
         count = max(0, min(4 * len(found), (_ANSWER_BYTES - sum(sizes)) // max(sizes)))
     return found
+
+
+def _require_intact(found: list[tuple[str, Bytes]]) -> None:
+    for name, data in found:
+        if not is_intact(name, data):
+            raise Unavailable(f"the object {name} was damaged on its way; run it again")
 
 
 def singly(put: Callable[[str, Bytes], Awaitable[None]]) -> Put:
@@ -106,9 +112,7 @@ class Copier:
             given = list(zip(names, answer, strict=False))
             lost.update(name for name, data in given if data is None)
             found = [(name, data) for name, data in given if data is not None]
-            for name, data in found:
-                if not await passes(name, None, data):
-                    raise Unavailable(f"the object {name} was damaged on its way; run it again")
+            await offload(sum(len(data) for _, data in found), _require_intact, found)
             await keep(found)
             return names[len(given) :]
 

@@ -106,5 +106,7 @@ def all_from_data(data: pa.Table) -> list[Bytes | None]:
     with suppress(pa.ArrowException):
         data.validate(full=True)
         if data.schema.types == [pa.large_binary()] and 0 < len(data) <= OBJECTS_A_READ:
-            return [memoryview(each.as_buffer()).cast("B") if each.is_valid else None for each in data[0]]
+            if len(data) == 1 and data[0][0].is_valid:
+                return [memoryview(data[0][0].as_buffer()).cast("B")]
+            return list(data[0].to_pylist())
     raise InvalidInput("the data is not one object, or a few")

@@ -11,10 +11,11 @@ import os
 import re
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from contextvars import copy_context
 from functools import cache
+from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
 
@@ -49,6 +50,7 @@ ABANDONED_SECONDS = 300
 """The age at which an unfinished file is removed. If its writer was only paused, its put fails."""
 
 _UNFINISHED = re.compile(r"[0-9a-f]{24}")
+_LOOKS_A_LISTING = 64
 _POOLED_BYTES = 128 << 10
 _NO_WAIT: int | None = getattr(os, "RWF_NOWAIT", None)
 
@@ -145,6 +147,16 @@ class FolderObjects(Local):
     def holds(self, name: str) -> bool:
         """Whether there is a copy, intact or not."""
         return os.access(self.file(name), os.F_OK)
+
+    def holding(self, names: Iterable[str]) -> set[str]:
+        """Those of these for which `holds` is true."""
+        held: set[str] = set()
+        for prefix, group in groupby(sorted(names), prefix_of):
+            if len(wanted := set(group)) > _LOOKS_A_LISTING:
+                held |= wanted.intersection(_list(f"{self._root}/{prefix}"))
+            else:
+                held.update(name for name in wanted if os.access(self.file(name), os.F_OK))
+        return held
 
     def epoch_folder(self, epoch: int) -> str:
         return f"{self._root}/{epoch_prefix(epoch)}"

@@ -40,7 +40,6 @@ BYTES_A_READ = 2 << 20
 MARK_EPOCH = 0
 """A file stands where this epoch's folder would. It stops a release that knows no logs from becoming whole."""
 
-_LOOKS_A_LISTING = 64
 _TORN = "the disk took only a part"
 _APPEND = os.O_WRONLY | os.O_APPEND | os.O_DSYNC
 
@@ -122,18 +121,12 @@ class LoggedObjects(FolderObjects):
         return super().holds(name) or bool(self._with_log(epoch_of(name), lambda it: it.find(hash_of(name))))
 
     def holding(self, names: Iterable[str]) -> set[str]:
-        """Those of these for which `holds` is true."""
-        held: set[str] = set()
-        for epoch, group in groupby(sorted(names), epoch_of):
+        names, held = sorted(names), set[str]()
+        for epoch, group in groupby(names, epoch_of):
             hashes = {hash_of(name): name for name in group}
             logged = self._with_log(epoch, partial(Listing.find_many, digests=hashes)) or {}
-            rest = {name for digest, name in hashes.items() if digest not in logged}
             held.update(hashes[digest] for digest in logged)
-            if len(rest) > _LOOKS_A_LISTING:
-                held |= rest.intersection(super().list_names(epoch))
-            else:
-                held.update(filter(super().holds, rest))
-        return held
+        return held | super().holding(set(names) - held)
 
     def log_file(self, epoch: int) -> str:
         return f"{self.epoch_folder(epoch)}/{LOG}"
