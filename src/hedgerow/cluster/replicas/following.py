@@ -24,8 +24,9 @@ LATE_SECONDS = 3 * BACKLOG_SECONDS
 SPARES_AT_ONCE = 4096
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
-POLLS_A_SECOND = 8
-"""In a large cluster each source is asked less often, so that a node's polls stay within this."""
+CATCH_UP_POLLS_A_SECOND = 40
+POLLS_A_SECOND = 2
+"""In a large cluster each source is asked less often, so that a node's polls stay within these."""
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +76,7 @@ class Follower:
         self._catalog = catalog
         self._fetcher = Fetcher(Reader(placement, me, disk, peers), disk, peers, catalog)
         self._slots, self._spare_slots = placement.slots(me), placement.spare_slots(me)
-        self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / POLLS_A_SECOND / 5)
+        self._poll_seconds = max(CATCH_UP_POLL_SECONDS, len(self.sources) / CATCH_UP_POLLS_A_SECOND)
         self._is_whole = False
         self._pass = 0
 

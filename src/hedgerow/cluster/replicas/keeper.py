@@ -33,6 +33,8 @@ LONGEST_SCAN_REST_SECONDS = 5
 
 SCRUB_BYTES_PER_SECOND = 16 << 20
 SCRUB_LEAST_COST_BYTES = 64 << 10
+SCRUB_STEP_BYTES = 4 << 20
+"""It rests after this much, since to wake costs more than to verify a small copy."""
 SCRUB_REST_SECONDS = 20
 
 HAND_OVER_BATCH = 128
@@ -127,6 +129,7 @@ class Keeper:
                 await self._scrub_epoch(epoch)
 
     async def _scrub_epoch(self, epoch: int) -> None:
+        owed_bytes = 0
         for name in unpack(await self._catalog.call(Catalog.names, epoch)):
             cost = SCRUB_LEAST_COST_BYTES
             try:
@@ -135,7 +138,10 @@ class Keeper:
                 self._disk.want(name)
             except Unavailable:
                 pass
-            await asyncio.sleep(cost / SCRUB_BYTES_PER_SECOND)
+            if (owed_bytes := owed_bytes + cost) >= SCRUB_STEP_BYTES:
+                await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
+                owed_bytes = 0
+        await asyncio.sleep(owed_bytes / SCRUB_BYTES_PER_SECOND)
 
     async def _hand_over(self) -> None:
         """Drop the copies that other machines own, once they have fetched them."""
