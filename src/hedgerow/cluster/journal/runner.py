@@ -231,17 +231,22 @@ class Runner:
         return [node for node in others if not self._peers.is_suspect(node, "journal")]
 
     async def _watch_starvation(self) -> NoReturn:
-        starvation = self._holds.starvation
         while True:
             await self.serving.wait()
             await asyncio.sleep(2 * TICK_SECONDS)
-            if starvation.share > LEAST_SHARE and self._loop.time() - self._elected > _CALM_SECONDS:
-                others = (await STATUS.each(self._peers, self._others(), None)).values()
-                if self.member.is_serving and should_resign(starvation.share, others, majority(self._nodes)):
-                    logger.warning(
-                        "this machine loses %.0f%% of its time, so it resigns", 100 * starvation.share
-                    )
-                    self._resign()
+            share = self._holds.starvation.share
+            if share > LEAST_SHARE and self._loop.time() - self._elected > _CALM_SECONDS:
+                with suppress(Unavailable):
+                    await self._resign_for_a_better(share)
+
+    async def _resign_for_a_better(self, share: float) -> None:
+        others = await STATUS.each(self._peers, self._others(), None)
+        if should_resign(share, others.values(), majority(self._nodes)):
+            # This outranks nothing, but shows that a successor can be named.
+            await self._arbiter.nominate(0, self._zone)
+            if self.member.is_serving:
+                logger.warning("this machine loses %.0f%% of its time, so it resigns", 100 * share)
+                self._resign()
 
     def _resign(self) -> None:
         self._resigned = self._loop.time()
