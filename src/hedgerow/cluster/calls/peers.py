@@ -37,7 +37,6 @@ class Peers:
 
     def __init__(self, cluster: Cluster, me: Node) -> None:
         secrets = Secrets(Path(cluster.secrets))
-        self._me = me
         self._secret = secrets.peer_secret
         self._tls = secrets.client_context() if cluster.tls else None
         self._links: dict[tuple[str, int, bool], Link] = {}
