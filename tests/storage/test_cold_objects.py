@@ -39,10 +39,16 @@ def test_only_its_end_goes_through_the_cache_and_all_of_any_other(tmp_path, monk
     except OSError:
         pytest.skip("this file system has no direct writes")
     objects, cached, write = LoggedObjects(tmp_path / "objects"), [], os.write
-    monkeypatch.setattr(
-        os, "write", lambda to, data: cached.append(0 if is_direct(to) else len(data)) or write(to, data)
-    )
+    steps, pwritev = [], os.pwritev
+
+    def step(to, parts, offset, flags):
+        steps.append((is_direct(to), flags, len(parts[0]) <= cold.STEP_BYTES))
+        return pwritev(to, parts, offset, flags)
+
+    monkeypatch.setattr(os, "pwritev", step)
+    monkeypatch.setattr(os, "write", lambda to, data: cached.append(len(data)) or write(to, data))
     asyncio.run(put_cold(objects, DATA))
+    assert set(steps) == {(True, os.RWF_DSYNC, True)}
     assert cold.CACHED_BYTES <= sum(cached) < 2 * cold.CACHED_BYTES
     asyncio.run(objects.put(object_name(2, DATA), DATA))
     assert cached[-1] == len(DATA)
@@ -50,23 +56,20 @@ def test_only_its_end_goes_through_the_cache_and_all_of_any_other(tmp_path, monk
 
 @pytest.mark.parametrize("taken", [0, 4096, MIB])
 def test_a_file_system_may_refuse_direct_writes_at_any_point(tmp_path, monkeypatch, taken):
-    write = os.write
-
-    def refusing(to, data):
-        if not is_direct(to):
-            return write(to, data)
+    def refusing(to, parts, *_):
         if room := taken - os.fstat(to).st_size:
-            return write(to, data[:room])
+            return os.write(to, parts[0][:room])
         raise OSError(errno.EINVAL, "refused")
 
-    monkeypatch.setattr(os, "write", refusing)
+    monkeypatch.setattr(os, "pwritev", refusing)
     assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA)) == DATA
 
 
 def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch):
-    def failing(to, data):
+    def failing(*_):
         raise OSError(errno.EIO, "it failed")
 
+    monkeypatch.setattr(os, "pwritev", failing)
     monkeypatch.setattr(os, "write", failing)
     with pytest.raises(Unavailable, match="it failed"):
         asyncio.run(put_cold(LoggedObjects(tmp_path), DATA))

@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 
-WRITES_AT_ONCE = 2
-STEP_BYTES = 1 << 20
-"""A small write waits for all that the disk was given before it. So a process gives it only so many steps."""
+WRITES_AT_ONCE = 1
+STEP_BYTES = 512 << 10
+"""A small write's sync waits for all that the disk has yet to flush. So each step is synced before the next."""
 CACHED_BYTES = 32 << 10
 """About this much of an object's end goes through the cache. A part lists its chunks there, which is read at once."""
 
@@ -50,6 +50,6 @@ def write_start(descriptor: int, data: memoryview) -> int:
         while written < end:
             step = _own.aligned[: end - written]
             step[:] = data[written : written + len(step)]
-            written += os.write(descriptor, step)
+            written += os.pwritev(descriptor, [step], -1, os.RWF_DSYNC)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
     return written
