@@ -21,11 +21,8 @@ from hedgerow.format.segment import Segment
 from hedgerow.storage.cold import putting_cold
 from hedgerow.storage.objects import Bytes
 from hedgerow.storage.refs import BULK_KEYS
-from hedgerow.util.tasks import offload
 
 _COLUMNS = {"key": pa.binary(), "offset": pa.uint32(), "checksum": pa.uint64()}
-_THREAD_FACTOR = 4
-"""A part is copied and hashed several times over, so it goes to a thread sooner than other data."""
 
 
 class Held(NamedTuple):
@@ -81,20 +78,16 @@ async def _write(
     engine: Engine, fence: Fence, token: str, chunks: Mapping[bytes, Bytes], origin: int = 0
 ) -> tuple[int, Segment, dict[bytes, Held]]:
     claims, bounds = _claims(engine, chunks), np.cumsum([segment.START_BYTES, *map(len, chunks.values())])
-
-    def encode() -> tuple[segment.Encoded, list[list[Any]]]:
-        lists: list[list[Any]] = [
-            list(chunks),
-            bounds[:-1].tolist(),
-            list(map(xxh3_64_intdigest, chunks.values())),
-        ]
-        columns = {name: pa.array(each, t) for (name, t), each in zip(_COLUMNS.items(), lists, strict=True)}
-        described = fence.epoch, token, PART_PRODUCER, tuple(columns), columns, claims
-        return segment.encode(
-            *described, objects=engine.objects, chunks=chunks.values(), origin=origin
-        ), lists
-
-    (entry, data, packed), lists = await offload(int(bounds[-1]) * _THREAD_FACTOR, encode)
+    lists: list[list[Any]] = [
+        list(chunks),
+        bounds[:-1].tolist(),
+        list(map(xxh3_64_intdigest, chunks.values())),
+    ]
+    columns = {name: pa.array(each, t) for (name, t), each in zip(_COLUMNS.items(), lists, strict=True)}
+    described = fence.epoch, token, PART_PRODUCER, tuple(columns), columns, claims
+    entry, data, packed = segment.encode(
+        *described, objects=engine.objects, chunks=chunks.values(), origin=origin
+    )
     engine.index.announce(entry, packed)
     with putting_cold():
         await engine.objects.put(entry.object, data)
