@@ -18,6 +18,9 @@ RIDING_BYTES = 8 << 10
 """A larger pack is an object first. Each fork of a trunk reads its head's pack, which would swamp a leader."""
 MOVE_SECONDS = 2.0
 """In a cluster, by when most readers of a pack have come, and enough packs have gathered to share their syncs."""
+_ENOUGH_PACKS = 32
+_MOST_WAITS = 5
+"""With fewer packs it waits again, since each would wake three machines and their disks."""
 _PACKS_AT_ONCE = 256
 _PUTS_AT_ONCE = 64
 _KNOWN_OBJECTS = 1024
@@ -28,7 +31,7 @@ class Packs:
         self.may_ride = True
         """Not in a folder: each opening is a cold start, and only a pack tells a lost write from a refused one."""
         self.move_seconds: float | None = None
-        """If set, the packs that this process lands become objects this much later. The collector moves any others."""
+        """If set, the packs that this process lands become objects after such waits. The collector moves any others."""
         self._refs = refs
         self._objects = objects
         self._landed: list[str] = []
@@ -90,7 +93,10 @@ class Packs:
                 await self._refs.commit({}, {records.PACK + name: None for name in packs})
 
     async def _move_later(self, seconds: float) -> None:
-        await asyncio.sleep(seconds)
+        for _ in range(_MOST_WAITS):
+            await asyncio.sleep(seconds)
+            if len(self._landed) >= _ENOUGH_PACKS:
+                break
         names, self._landed = self._landed, []
         with suppress(Unavailable):
             await self.move(names)
