@@ -260,7 +260,9 @@ class Store:
     ) -> Copied:
         """Copy one instant of the store, with its history, to a folder. Run again, it sends what is new.
 
-        `verify` also reads all that the folder holds, and replaces what is damaged. `progress` gets the bytes sent.
+        `verify` also reads all that the folder holds, and replaces what is damaged. It is off since it reads the whole
+        backup (journal/backups.md); use it now and then, to find a disk's silent damage.
+        `progress` gets the bytes sent.
         """
         from hedgerow.client.admin import backups
 

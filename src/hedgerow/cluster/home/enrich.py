@@ -61,12 +61,8 @@ class ClusterCoordinator:
             waiting.answer.set_result(reply)
 
     async def runs(self) -> list[RunInfo]:
-        async def ask(node: Node) -> list[RunInfo]:
-            with suppress(Unavailable):
-                return await _RUNS.call(self._peers, node, None)
-            return []
-
-        return [run for runs in await asyncio.gather(*map(ask, self._cluster.nodes)) for run in runs]
+        answers = await _RUNS.each(self._peers, self._cluster.nodes, None)
+        return [run for node in self._cluster.nodes for run in answers.get(node.name, ())]
 
 
 @dataclass

@@ -67,6 +67,18 @@ class _Read(NamedTuple):
     equals: I64
 
 
+class _Placed(NamedTuple):
+    """Where a segment's values lie, and where they go."""
+
+    claims: Claims
+    theirs: I64
+    """Their anchors in the source."""
+    anchors: I64
+    sight: keys.Sight
+    is_plain: Mask
+    """Whether one could be held unread, if the target had nothing for its cell."""
+
+
 class Merge:
     """One merge, through all its attempts."""
 
@@ -270,6 +282,12 @@ class _Planner:
         is_plain &= await self._may_go_unread(segment)
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
+        await self._compare_values(draft, number, segment, _Placed(claims, theirs, anchors, sight, is_plain))
+
+    async def _compare_values(self, draft: Draft, number: int, segment: Segment, placed: _Placed) -> None:
+        engine, source, after = self._engine, self._source, self._after
+        claims, theirs, anchors, sight, is_plain = placed
+        assert segment.producer
         matches, stored = await self._probe(claims), addresses_of(number, segment)
         is_wanted = (anchors != 0) & ~await draft.target.held(number, segment.size)
         standing = await self._revisions(source, segment, theirs, matches)
