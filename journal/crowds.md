@@ -30,3 +30,28 @@ and the ratios flatter both sides. The new side has other changes since 0.4.0 to
 
 **What is left.** The storm is gentler than fresh work because its one thread throttles it; the reruns' own rate was not measured. Their cost still grows with the
 number of abandoned copies, until those are collected and merged away. Undoing, subsets and `provenance` still ask for all of a crowd's matches.
+
+## Later: 16 matches a cell, and a native lane
+
+At eight, the [bad day](crowds-of-merges.md) went through the lane, so the limit became 32. That took the storm's p99 back to 3.9 times the quiet one.
+A profile of the storm showed the shards spending more than the fronts. Each question stored 32 matches a cell before it gave up, and the lane
+sorted its matches with NumPy, which held the interpreter while clean questions waited.
+
+Now a search of 1,024 claims or more first tries a sample of 32. Matches are sifted natively, 64 KB at a time, so a pass through a crowd is one call
+that keeps only what is wanted. The front names the segments to leave out, in place of those to list, so twins need no second pass.
+
+`benchmarks/overlap.py storm=32 --seconds 7`, on three nodes of a quiet machine of 32 cores. The last row is from a later source and another such machine.
+
+| | limit | a clean cycle's p99, times the quiet one | reruns in the storm |
+| --- | --- | --- | --- |
+| before | 32 | 4.1, 3.2, 2.6 | 258 to 264 |
+| sifted natively | 32 | 4.0, 3.5, 2.2 | 317 to 331 |
+| the same | 12 | 1.5, 1.6, 1.4 | 292 to 295 |
+| **the same** | **16** | 1.8, 2.5 | not counted |
+
+**Wrong guess:** that the native lane would bring the p99 down. It did not, and the limit did. The slow cycles are probably those of a storm's first moments,
+when the lane does not yet throttle it and answers of megabytes pass through the fronts. We chose 16 over 12 to leave room above the bad day's nine.
+A clean merge's p99 was 2.9 and 3.1 times the quiet one, which is 14 to 18 ms.
+
+The reruns gained only a fifth, and most of a shard's time in a storm is now the walk through every copy of every id. A rerun's rivals could be
+bounded by those of the newest copy that it meets, which would end that walk early. It was not built: the pass that lists the live matches would still walk them all.

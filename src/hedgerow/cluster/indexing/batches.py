@@ -1,6 +1,7 @@
 """In a busy cluster, what a front has for the shards leaves together, on a beat.
 
-Every shard hears of every write, and a message costs both ends more than its claims do.
+Every shard hears of every write, and a message costs both ends more than its claims do. See
+`journal/what-a-shard-costs.md`.
 """
 
 import asyncio
