@@ -5,15 +5,19 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from types import SimpleNamespace
 
+import pyarrow as pa
 import pytest
 
+from hedgerow.api.outcomes import RefOutcome
 from hedgerow.client.http import nodes as module
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.http.nodes import Nodes
 from hedgerow.client.http.remote import Remote
+from hedgerow.service import messages, wire
 
 
 @pytest.fixture
@@ -169,3 +173,17 @@ def test_a_node_that_is_down_gets_no_call_until_it_is_healthy(clock):
 def test_tokens_share_what_their_process_knows():
     first, second = (Remote("127.0.0.1:1,127.0.0.1:2", token, None) for token in "ab")
     assert first._nodes is second._nodes
+
+
+def test_a_branch_s_first_write_goes_the_way_that_made_it_and_later_ones_take_turns():
+    def post(port, *_):
+        ports.append(port)
+        return 200, wire.encode(RefOutcome("branch", "b", "head"), None)
+
+    remote, ports = Remote("127.0.0.1:21,127.0.0.1:22,127.0.0.1:23", "token", None), []
+    for node in remote._nodes.all.values():
+        idle(remote._nodes, node).post = partial(post, node.address[1])
+    remote.send(messages.CreateRef("branch", "b", None, op_id="make"), None, 0)
+    for op_id in "abc":
+        remote.send(messages.ImportRows("b", op_id=op_id), pa.table({"id": [op_id]}), 0)
+    assert ports == [21, 21, 22, 23]

@@ -20,7 +20,9 @@ from hedgerow.client.http.heads import ForeignReply
 from hedgerow.client.http.nodes import Node, Nodes
 from hedgerow.errors import InvalidInput, Unauthorized, Unavailable, Unreached
 from hedgerow.service import wire
+from hedgerow.service.messages import CreateRef
 
+_MOST_MAKERS = 1024
 _CA_HINT = "pass ca_file=, or set HEDGEROW_CA"
 
 
@@ -43,6 +45,8 @@ class Remote:
         except OSError as error:
             raise InvalidInput(f"the CA file {ca_file} cannot be read: {error}") from None
         self._thread = _Thread()
+        self._makers: dict[str | None, Connection] = {}
+        """The connections that made the refs which have had no write yet."""
 
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
@@ -53,11 +57,9 @@ class Remote:
             raise InvalidInput(f"the data cannot be sent: {error}") from None
         if len(body) > limits.MAX_WRITE_BYTES:
             raise InvalidInput(f"a request may have {limits.MAX_WRITE_BYTES:,} bytes, not {len(body):,}")
-        # Reads go back to the process whose caches they warmed, and a merge to that of its thread's write.
-        # Uploads take turns, which spreads them.
         is_read = request.access == "read"
         nodes, thread = self._nodes, self._thread
-        wanted = None if is_read or data is not None else thread.last
+        wanted = None if is_read else self._knowing(request, data)
         connection, node = nodes.choose(wanted, is_read, thread.failed)
         (host, port), path = node.address, wire.PATH + type(request).__name__
         thread.failed, began = node, time.monotonic()
@@ -87,6 +89,10 @@ class Remote:
         nodes.keep(connection)
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             thread.last, thread.failed = connection, None
+        if status == HTTPStatus.OK and isinstance(request, CreateRef):
+            if len(self._makers) >= _MOST_MAKERS:
+                self._makers.clear()
+            self._makers[request.name] = connection
         if status == HTTPStatus.OK and not is_read:
             nodes.note_time(node, type(request), time.monotonic() - began)
         if status != HTTPStatus.OK:
@@ -96,6 +102,13 @@ class Remote:
                 )
             raise decoded[0].exception()
         return decoded
+
+    def _knowing(self, request: Request[Any], data: pa.Table | None) -> Connection | None:
+        """The way to a front that need not read the branch: the one that made it, or took this thread's write.
+
+        Other writes take turns, which spreads them.
+        """
+        return self._thread.last if data is None else self._makers.pop(request.target, None)
 
 
 @cache
