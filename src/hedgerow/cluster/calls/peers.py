@@ -129,15 +129,20 @@ class Hedging:
     def __init__(self) -> None:
         self._credit = _SLOW_BURST
 
+    @property
+    def is_allowed(self) -> bool:
+        return self._credit >= 1
+
+    def note(self, was_slow: bool) -> None:
+        self._credit = min(max(self._credit + _SLOW_SHARE - was_slow, 0), _SLOW_BURST)
+
     async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float) -> T:
-        self._credit = min(self._credit + _SLOW_SHARE, _SLOW_BURST)
         clock = asyncio.get_running_loop().time
         began = clock()
         try:
-            return await first_answer(attempts, hedge_after if self._credit >= 1 else None)
+            return await first_answer(attempts, hedge_after if self.is_allowed else None)
         finally:
-            if clock() - began > hedge_after:
-                self._credit = max(self._credit - 1, 0)
+            self.note(clock() - began > hedge_after)
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float | None) -> T:

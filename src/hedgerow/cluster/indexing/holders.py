@@ -9,7 +9,7 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from hedgerow.cluster.calls.delays import Delay
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
 from hedgerow.cluster.indexing.protocol import Frequent, Part
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
@@ -29,7 +29,7 @@ class Ask(NamedTuple, Generic[Request]):
     part: Part
     request: Request
     in_full: Callable[[], Request] | None = None
-    """The request for a shard that may have heard no announcement."""
+    """The request for a shard that has heard no announcement."""
 
 
 class Holders:
@@ -38,6 +38,7 @@ class Holders:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._now = asyncio.get_running_loop().time
+        self._hedging = Hedging()
         self._delays = defaultdict[str, Delay](Delay)
 
     def in_order(self, part: Part) -> Sequence[Node]:
@@ -67,6 +68,7 @@ class Holders:
             finally:
                 abandon(races)
         finally:
+            self._hedging.note(self._now() - began >= _HEDGE_SECONDS)
             abandon(calls)
 
     def _start(
@@ -89,20 +91,19 @@ class Holders:
         call: asyncio.Future[bytes],
         seconds_left: float,
     ) -> Answer:
-        async def in_full(node: Node) -> Answer:
+        async def answer_of(node: Node, started: asyncio.Future[bytes] | None = None) -> Answer:
+            """Claims cost a shard more than the question, so only one that lacks them is sent them."""
+            with suppress(Absent):
+                return method.answer(await (started or self._start(method, node, ask.request)))
             return await method.call(self._peers, node, ask.in_full() if ask.in_full else ask.request)
 
-        async def first() -> Answer:
-            with suppress(Absent):
-                return method.answer(await call)
-            return await in_full(nodes[0])
-
         async def others() -> Answer:
-            return await first_answer([partial(in_full, node) for node in nodes[1:]], _HEDGE_SECONDS)
+            return await first_answer([partial(answer_of, node) for node in nodes[1:]], _HEDGE_SECONDS)
 
+        first = partial(answer_of, nodes[0], call)
         if len(nodes) == 1 or (call.done() and not call.exception()):
             return await first()
-        return await first_answer([first, others], seconds_left)
+        return await first_answer([first, others], seconds_left if self._hedging.is_allowed else None)
 
     def _expected(self, node: Node, now: float) -> float:
         seconds = self._delays[node.name].expected(now)
