@@ -82,7 +82,7 @@ Imports of 1,000 clips of 128 KB by 42 workers, on 15 machines of eight cores, f
 Both goals are missed. Three copies on those disks allow about 1,150 MB/s, so this is 77% and not 85%, and the CPU is three times the 12 s that was wanted.
 Larger parts gain almost nothing, so the cost is by the byte, and the smaller were kept. The guess that hashing would matter was wrong: it is under 5%. Fronts and `blobs` take about 18 s a GB each.
 The largest item is `write` into the system's cache, 39% of `blobs` and 14% of a front. Then come sockets and TLS, and two copies into fresh memory: joining a part (11% of a front) and finishing a frame (8% of `blobs`).
-Direct I/O, and sending a part unjoined, are the next things to try. Three local nodes without TLS take 16 s a GB for writes of 2,000 clips, against 19 in 0.4.0, and 15 for one of 10,000, when a front peaks at 114 MB.
+[Writing audio](writing-audio.md) goes on from here. Three local nodes without TLS take 16 s a GB for writes of 2,000 clips, against 19 in 0.4.0, and 15 for one of 10,000, when a front peaks at 114 MB.
 
 Reads of clips of 160 KB on a quiet machine of 32 cores, in ms: the median of three runs, 0.4.0 and then by hash.
 

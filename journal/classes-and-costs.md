@@ -56,7 +56,7 @@ Counting batches needed more than a gate: with the classes alone, 30 sources sti
 It goes a source at a time, and ends when its callers have gone. Small sources are also permuted through a table, since each number went round the network about forty times.
 
 **Pacing the parts of uploads gained nothing,** and was dropped: it was one more class in the test before `pace.give_way` in the front. The p99 was 154 to 224 ms with 8 uploads, and 535 to 669 with 64.
-So the wait is probably not on the front's loop. The three nodes shared one disk, where a small write's sync follows the parts, but we did not measure that.
+So the wait is probably not on the front's loop. The three nodes shared one disk, where a small write's sync follows the parts. [It was that, and heaps that grew](writing-audio.md#where-a-small-write-waited).
 
 Operations are not stopped when their client goes. A merge that outlasts its client's timeout would be stopped under each resubmission, and never land.
 
