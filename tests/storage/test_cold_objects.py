@@ -33,7 +33,7 @@ def test_it_reads_back(tmp_path, size):
     assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA[:size])) == DATA[:size]
 
 
-def test_only_its_end_goes_through_the_cache_and_all_of_any_other(tmp_path, monkeypatch):
+def test_all_but_its_end_is_written_directly_and_in_short_steps_beside_small_writes(tmp_path, monkeypatch):
     try:
         os.close(os.open(tmp_path / "probe", os.O_CREAT | os.O_WRONLY | os.O_DIRECT))
     except OSError:
@@ -42,16 +42,21 @@ def test_only_its_end_goes_through_the_cache_and_all_of_any_other(tmp_path, monk
     steps, pwritev = [], os.pwritev
 
     def step(to, parts, offset, flags):
-        steps.append((is_direct(to), flags, len(parts[0]) <= cold.STEP_BYTES))
+        steps.append((is_direct(to), flags, len(parts[0])))
         return pwritev(to, parts, offset, flags)
 
     monkeypatch.setattr(os, "pwritev", step)
     monkeypatch.setattr(os, "write", lambda to, data: cached.append(len(data)) or write(to, data))
     asyncio.run(put_cold(objects, DATA))
-    assert set(steps) == {(True, os.RWF_DSYNC, True)}
+    assert steps == [(True, os.RWF_DSYNC, len(DATA) - sum(cached))]
     assert cold.CACHED_BYTES <= sum(cached) < 2 * cold.CACHED_BYTES
     asyncio.run(objects.put(object_name(2, DATA), DATA))
     assert cached[-1] == len(DATA)
+
+    monkeypatch.setattr(cold, "SHARED_SECONDS", 3600)
+    asyncio.run(objects.put(object_name(1, b"small"), b"small"))
+    assert asyncio.run(put_cold(objects, DATA[::-1])) == DATA[::-1]
+    assert max(size for *_, size in steps[1:]) == cold.SHARED_STEP_BYTES
 
 
 @pytest.mark.parametrize("taken", [0, 4096, MIB])
@@ -76,19 +81,24 @@ def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch):
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
 
 
-def test_others_do_not_wait_behind_those_that_wait_for_the_disk(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("shared_seconds", "at_once"), [(0, cold.WRITES_AT_ONCE), (3600, 1)])
+def test_others_do_not_wait_behind_those_that_wait_for_the_disk(
+    tmp_path, monkeypatch, shared_seconds, at_once
+):
+    monkeypatch.setattr(cold, "SHARED_SECONDS", shared_seconds)
     objects, begun, may_write = LoggedObjects(tmp_path), [], threading.Event()
     monkeypatch.setattr(cold, "write_start", lambda *_: begun.append(1) or may_write.wait() * 0)
     parts = [DATA[start:] for start in range(20)]
 
     async def run():
+        await objects.put(object_name(1, b"first"), b"first")
         puts = asyncio.gather(*(put_cold(objects, part) for part in parts))
         try:
-            while len(begun) < cold.WRITES_AT_ONCE:
+            while len(begun) < at_once:
                 await asyncio.sleep(0.005)
             for other in b"small", DATA[::-1]:
                 await asyncio.wait_for(objects.put(object_name(1, other), other), 60)
-            assert len(begun) == cold.WRITES_AT_ONCE
+            assert len(begun) == at_once
         finally:
             may_write.set()
         assert await puts == parts

@@ -12,9 +12,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 
-WRITES_AT_ONCE = 1
-STEP_BYTES = 512 << 10
-"""A small write's sync waits for all that the disk has yet to flush. So each step is synced before the next."""
+WRITES_AT_ONCE = 3
+STEP_BYTES = 4 << 20
+SHARED_STEP_BYTES = 512 << 10
+SHARED_SECONDS = 0.5
+"""A small write's sync waits for all that the disk has yet to flush. So for this long after each, its process writes
+one cold object at a time, and in short steps. Each step is synced."""
 CACHED_BYTES = 32 << 10
 """About this much of an object's end goes through the cache. A part lists its chunks there, which is read at once."""
 
@@ -36,7 +39,7 @@ def putting_cold(is_on: bool = True) -> Iterator[None]:
         _is_cold.reset(token)
 
 
-def write_start(descriptor: int, data: memoryview) -> int:
+def write_start(descriptor: int, data: memoryview, is_shared: bool) -> int:
     """Write the start of a new file directly, as far as the file system lets it. Returns the count of bytes.
 
     The caller writes the rest as usual, and so meets any error that is not just a refusal of direct writes.
@@ -48,7 +51,7 @@ def write_start(descriptor: int, data: memoryview) -> int:
     with suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
         while written < end:
-            step = _own.aligned[: end - written]
+            step = _own.aligned[: min(end - written, SHARED_STEP_BYTES if is_shared else STEP_BYTES)]
             step[:] = data[written : written + len(step)]
             written += os.pwritev(descriptor, [step], -1, os.RWF_DSYNC)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)

@@ -5,10 +5,11 @@ import errno
 import fcntl
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from itertools import groupby
 from pathlib import Path
+from time import monotonic
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from hedgerow.errors import Unavailable
@@ -63,7 +64,8 @@ class LoggedObjects(FolderObjects):
         self.changes = Changes(self.path)
         self._waiting: list[_Put] = []
         self._is_appending = False
-        self._cold_turns = asyncio.Semaphore(cold.WRITES_AT_ONCE)
+        self._cold_turns, self._shared_turn = asyncio.Semaphore(cold.WRITES_AT_ONCE), asyncio.Lock()
+        self._shared_until = 0.0
         self._views: dict[int, View] = {}
         self._places = Places(self.log_file)
 
@@ -76,7 +78,7 @@ class LoggedObjects(FolderObjects):
         if len(data) > records.LARGEST_BYTES or super().holds(name):
             return spawn(self._put_cold(name, data) if cold.is_cold() else super().put(name, data))
         loop = asyncio.get_running_loop()
-        stored = loop.create_future()
+        stored, self._shared_until = loop.create_future(), monotonic() + cold.SHARED_SECONDS
         self._waiting.append(_Put(name, data, stored, (epoch_of(name), reserve_is_open())))
         if not self._is_appending:
             self._is_appending = True
@@ -142,8 +144,11 @@ class LoggedObjects(FolderObjects):
         files = bytes.fromhex("".join(super().list_names(epoch)))
         return (self._with_log(epoch, Listing.names) or b"") + files
 
+    def _is_shared(self) -> bool:
+        return monotonic() < self._shared_until
+
     async def _put_cold(self, name: str, data: Bytes) -> None:
-        async with self._cold_turns:
+        async with self._cold_turns, self._shared_turn if self._is_shared() else nullcontext():
             await super().put(name, data)
 
     def _append_next(self) -> None:
@@ -240,7 +245,9 @@ class LoggedObjects(FolderObjects):
                     return os.dup(file.fileno())
 
     def _fill(self, descriptor: int, rest: memoryview) -> None:
-        super()._fill(descriptor, rest[cold.write_start(descriptor, rest) :] if cold.is_cold() else rest)
+        if cold.is_cold():
+            rest = rest[cold.write_start(descriptor, rest, self._is_shared()) :]
+        super()._fill(descriptor, rest)
 
     def _read_now(self, name: str, offset: int, length: int | None) -> Bytes | None:
         def read(listing: Listing) -> Bytes | None:
