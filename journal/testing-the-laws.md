@@ -29,6 +29,7 @@ The machine had 32 cores and a load of 25 to 60, so the times are rough.
 | --- | --- | --- | --- |
 | 0.4.0, from one row | 4, 31, 296 | 80 s, 4 processes | 4 states at two steps, 60 at three |
 | Format 3 (320c4e2), from one row | 4, 31, 316, 3,916 | 785 s, 8 processes | none |
+| With one rule for `suppressed` (544f53c), from one row | 4, 31, 316, 3,916 | 782 s, 8 processes | none |
 | Format 3 (2508c2a), from a row with a value | 5, 45, 469 | 385 s, 2 processes | none |
 | Format 3 (2508c2a), from nothing | 2, 13, 106 | 37 s, 2 processes | none |
 
@@ -41,13 +42,36 @@ On 0.4.0, 181 of 200 broke a law, and so did all four with a protected branch. N
 
 None lost or mixed a value, and the search of short histories found none of them.
 
-| finding | law | state when this was written |
+| finding | law | state |
 | --- | --- | --- |
 | `Conflict.total` counted the keys of two payloads as rivals. | 1 | Fixed. |
 | A correction gave a row a null column that it never had, which then held the type. The plain model found this. | | Fixed. |
-| After the revert of a merge that changed nothing, its source was refused, but let in after a retry. | 4 | Open if the source was already an ancestor (seeds 26 and 86). |
-| An `unchanged` attach of a typed null over an untyped one gives the column its type. A clash is then refused in one direction only. | 4, 7 | Open (seed 163). |
-| A restore counts as later than the removal that it restored, if the other side made the same restore by `revert` or `prefer` and then removed the row again. | 8 | Open (seed 274). |
+| After the revert of a merge that changed nothing, its source was refused, but let in after a retry. | 4 | [Fixed](reverted-merges.md#merges-that-brought-nothing). |
+| An `unchanged` attach of a typed null over an untyped one gives the column its type. A clash is then refused in one direction only. | 4, 7 | Fixed. |
+| A restore counts as later than the removal that it restored, if the other side made the same restore by `revert` or `prefer` and then removed the row again. | 8 | Fixed. |
+
+## What counts as suppressed
+
+Rows and values each had a list of signs that a revision was old news, and each fault run found a case that the lists missed. They are now one rule, in `writing/suppressed.py`:
+what a merge leaves out counts if a put that stands in the source is unknown to the target, or was written in a segment that the target has not seen. A put's time is that segment's number,
+so nothing new is stored. It takes 0.26 of the 2.4 s of a merge that leaves out 200,000 rows, and nothing in one that leaves out none.
+
+The fault tests' model then met denser histories than their loads make: one or two samples, forks of any commit, and reverts from elsewhere, in turn and from five racing threads.
+
+| finding | whose fault |
+| --- | --- |
+| A row that a revert took from elsewhere was counted by every merge, even of an ancestor. So was what a subset had brought. | The store's. The rule had kept a short cut: that an unseen segment is news. |
+| Two racing merges both counted one twin. This was found by reading. | The store's. That the twin is unseen is now a premise. |
+| After the revert of an empty merge, other work was refused under a reused name. | The store's. |
+| A `prefer` was taken to settle what a revert had put back, as late work. The counts fitted, and a later commit was blamed. | The model's. Only an import or attach is late work. |
+| A revert from elsewhere had to put back a key of a payload that the branch never had. | The model's. It asked only about the id. |
+| A count was demanded for a twin of a superseded put. | The model's. Only the put that stands is brought. |
+| A merge was held for reverted on a branch that had only reverted another's revert of it, twice. | The model's. |
+| A replace could not start from a row that a merge had taken away without a removal of it. | Both models'. |
+
+After the fixes that each had led to, there was no disagreement in 3,800 such histories in turn, 500 racing ones, 250 of the audit's knots, four runs of both loads on a folder, 120 histories without a model,
+or 50 simulations of undoing. The dense histories also held the store to counting nothing that its target had had, which the fault tests leave open. Those generators were not kept.
+The search of the rules alone was not run again, since `merge_rules.py` did not change. The 13 scripts that had shown 0.4.0's faults of merging, enriching and restoring all pass.
 
 ## Where a literal reading cannot hold
 
