@@ -1,4 +1,4 @@
-# Writing audio: past the page cache, in small synced steps
+# Writing audio: past the page cache, and out of the way of small writes
 
 **Problem.** Imports of 128 KB clips cost the servers 40 s of CPU a GB on 15 machines, where the aim was 12. Beside 64 uploads, a clean cycle's p99 was 15 times its quiet one.
 
@@ -27,14 +27,21 @@ One run each. *Local* is `benchmarks/neighbours.py --tls uploads=4,3000,0` on fo
 | --- | --- | --- | --- |
 | before | 29.8 and 26.5 (2,000 clips) | 40.7, 17.6, 18.1 | |
 | Parts are written with `O_DIRECT`, from one reused buffer | 12.2 | | Kept |
-| Two at once in a process, so fewer threads and heaps | 11.6 | | Then one |
+| Two at once in a process, so fewer threads and heaps | 11.6 | | Changed below |
 | A long frame is copied into place as it comes | No change that showed. Fresh pages fell from 8% of `blobs` to 0.5. | 31.3, 14.2, 11.8 | Kept: it is less code |
 | Synced steps, a smaller gate, and hashing on the loop | | 29.9, 13.0, 12.2 | Kept, for the next section |
 | Parts of 8 MiB, in steps of 1 MiB | | 29.7, 13.2, 12.2 | Left |
 | `malloc` keeps buffers of up to 5 MiB, not 4 | 13.7 and 13.9, and a front of 280 to 300 MB, not 200 | | Left |
 | `malloc` trims at 128 MiB, not 32 | None | | Left |
 | Frames are read into a shared buffer, as `BufferedProtocol` | None | | Left |
-LOWWATER
+
+Every one of those runs on separate machines reported 6.8 or 6.9 imports a second. That was the method: the workers ran in step, and two waves of them ended in 12 s.
+So the next two had 80 workers and 250 clips at a time, for 16 s. The code of before was not run so, but its disks took 182 MB/s each, against 197 in the first of these.
+
+| | MB/s | s a GB: all, fronts, `blobs` | |
+| --- | --- | --- | --- |
+| as built | 1,013 | 28.9, 13.4, 11.1 | |
+| `SO_RCVLOWAT`, so that a reader wakes once a megabyte (`experiments/low_water_for_parts.patch`) | 1,094 | 27.0, 12.8, 10.0 | Left: one run, within the machines' drift of 15%. It is the first thing to try again. |
 
 Reading straight into a frame's own `bytes` failed: uvloop still holds the view when it reports the last byte. Dropping a file's pages after its sync (`POSIX_FADV_DONTNEED`) cost 0.6 s a GB in a test alone, against 0.14 for direct writes.
 
@@ -72,6 +79,10 @@ Beside 64 uploads of 150 or 200 clips at 100 Mbit/s, on three local nodes with o
 | and a gate of 48 MiB, not 128, with hashing on the loop | 188 | 40 | 143 | 177 |
 
 The last two changes were not timed apart there. Hashing on the loop, alone, changed nothing on four saturated cores. The gate is 56 MiB, so that one part still fits beside the largest write.
+
+Short steps at all times were a mistake: they held one process to 250 to 330 MB/s, on a disk that took 570 to 980 through the cache. So a process holds its parts back only for half a second after a small write of its own.
+Otherwise it writes three at once, each in one step, at 590 to 820 MB/s. A process that sees few small writes therefore does not protect those of its neighbours on the disk.
+[The neighbours, measured](neighbours-measured.md) has the results.
 
 Two designs were ruled out on paper. One lock for all of a node's processes would bound the queue exactly, but a paused front would hold it. Resting in proportion to a step's delay, as LEDBAT does, would turn a throttled disk's pauses into long sleeps.
 
