@@ -1,7 +1,7 @@
 """Twins: segments that make the same claims. The index keeps the claims of one, the holder, and the others' numbers."""
 
 import sys
-from bisect import bisect
+from bisect import bisect, bisect_left
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 
@@ -14,6 +14,7 @@ from hedgerow.format.segment import Segment
 LEAST_SIZE = 16
 """A smaller segment's claims cost no more than to remember it as a possible holder."""
 _MARKS = 1 << 22
+_MANY_TWINS = 1024
 
 
 def signature(segment: Segment) -> bytes:
@@ -104,27 +105,34 @@ class Families:
 
     def __init__(self) -> None:
         self._twins: dict[int, list[int]] = {}
+        self._many = NO_TWINS
+        """Those that came many at once, as at a start, by holder. They take a tenth of the time and room there."""
         self._holder_of = np.zeros(0, np.int64)
         """By number: the holder last noted, so that rosters which repeat each other cost little."""
         self._has_twins = np.zeros(0, bool)
         """By number. The last is never set, and stands for all later ones."""
 
     def __bool__(self) -> bool:
-        return bool(self._twins)
+        return bool(self._twins or self._many.size)
 
     def note(self, twins: I64) -> None:
         if (lacking := int(twins.max(initial=0)) + 2 - len(self._holder_of)) > 0:
             more = 0, lacking + len(self._holder_of) // 2
             self._holder_of, self._has_twins = np.pad(self._holder_of, more), np.pad(self._has_twins, more)
         self._has_twins[twins[0]] = True
+        if np.count_nonzero(are_new := self._holder_of[twins[1]] == 0) >= _MANY_TWINS:
+            self._holder_of[twins[1, are_new]] = twins[0, are_new]
+            many = np.hstack([self._many, twins[:, are_new]])
+            self._many = many.take(many[0].argsort(kind="stable"), axis=1)
         for holder, twin in twins[:, self._holder_of[twins[1]] != twins[0]].T.tolist():
-            family = self._twins.setdefault(holder, [])
-            if not self._holder_of[twin] or twin not in family:
-                family.append(twin)
+            if not self._holder_of[twin] or twin not in self._family(holder):
+                self._twins.setdefault(holder, []).append(twin)
             self._holder_of[twin] = holder
 
     def forget(self, collected: I64) -> None:
         collected = collected[collected < len(self._holder_of)]
+        if self._holder_of[collected].any():
+            self._many = self._many.compress(~np.isin(self._many[1], collected), axis=1)
         gone = set(collected.tolist())
         for holder in self._twins.keys() & self._holder_of[collected].tolist():
             self._twins[holder] = [twin for twin in self._twins[holder] if twin not in gone]
@@ -135,7 +143,7 @@ class Families:
         return found._replace(twins=self.of(np.append(found.numbers(), found.unlisted))) if self else found
 
     def with_twins(self, numbers: set[int]) -> list[int]:
-        return sorted(numbers.union(*(self._twins.get(number, ()) for number in numbers)))
+        return sorted(numbers.union(*map(self._family, numbers)))
 
     def wholly_among(self, numbers: I64) -> I64:
         """Those of these segments whose twins are all among them too."""
@@ -147,10 +155,19 @@ class Families:
     def of(self, numbers: I64) -> I64:
         """The twins of these segments, as `Matches` has them."""
         marked = distinct(numbers[self._has_twins.take(numbers, mode="clip")])
-        if not (holders := [holder for holder in marked.tolist() if holder in self._twins]):
+        if not (found := {holder: family for holder in marked.tolist() if (family := self._family(holder))}):
             return NO_TWINS
-        families = [self._twins[holder] for holder in holders]
-        return np.stack([np.repeat(holders, list(map(len, families))), np.concatenate(families)])
+        families = list(found.values())
+        return np.stack([np.repeat(list(found), list(map(len, families))), np.concatenate(families)])
+
+    def _family(self, holder: int) -> list[int]:
+        later = self._twins.get(holder, [])
+        if not self._many.size:
+            return later
+        holders = self._many[0].data
+        if (start := bisect_left(holders, holder)) == len(holders) or holders[start] != holder:
+            return later
+        return [*self._many[1, start : bisect(holders, holder, start)].tolist(), *later]
 
 
 def _ordered(holders: I64) -> I64:
