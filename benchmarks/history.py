@@ -24,8 +24,9 @@ from aging import connect
 
 from hedgerow.cluster import local
 
-NODE = 2
-"""The one that is restarted, emptied and read through."""
+NODE = int(os.environ.get("NODE", 3)) - 1
+"""The one that is restarted, emptied and read through. The first two hold the index."""
+OTHER = (NODE + 1) % 3
 
 
 def nodes(folder: Path) -> list[dict]:
@@ -56,7 +57,7 @@ def timed(folder: Path, what: str) -> Iterator[None]:
 
 
 def rows(folder: Path) -> None:
-    for node in 0, NODE:
+    for node in OTHER, NODE:
         version, rng, spent = connect(folder, node).snapshot("main"), np.random.default_rng(), []
         for _ in range(30):
             before = cpu_seconds(folder)
@@ -81,7 +82,7 @@ def catch_up(folder: Path) -> None:
 
 
 def restart(folder: Path, is_emptied: bool = False) -> None:
-    node, store = nodes(folder)[NODE], connect(folder, 0)
+    node, store = nodes(folder)[NODE], connect(folder, OTHER)
     os.killpg(node["pid"], signal.SIGKILL)
     time.sleep(2)
     if is_emptied:

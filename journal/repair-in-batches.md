@@ -1,5 +1,7 @@
 # Repair in batches, restarts, and full disks
 
+*Since then, [the catalog outlasts a start](a-catalog-that-lasts.md). [History, measured](history-measured.md) has later figures.*
+
 **Problem.** Refilling an emptied node took 94 s at 100,000 merges. Once, the node then held 123,029 records twice and read
 50 times slower. A restart slowed with the store's age, and `gc` could not free a full disk.
 
