@@ -26,7 +26,7 @@ The figures for 15 machines are from the runs of [few busy fronts](few-busy-fron
 
 | change | gain alone | |
 | --- | --- | --- |
-| One heap for Python, Arrow and TLS, in huge pages, which grows 4 MB at a time | 44.5 to 40.8 ms a cycle, and a third of `blobs`. On one machine a front's page faults fell from about 20 a cycle to none. The largest node held 2.5 GB for 2.1. Its four settings were not timed apart. | Kept, but for Arrow |
+| One heap for Python, Arrow and TLS, in huge pages, which grows 4 MB at a time | 44.5 to 40.8 ms a cycle, and a third of `blobs`. On one machine a front's page faults fell from about 20 a cycle to none. The largest node held 2.5 GB for 2.1. Its four settings were not timed apart. | Kept, but for Arrow. Python later got [arenas of its own](what-a-cycle-executes.md). |
 | Arrow in that heap too | Part of the figure above. But scans of clips then took 5.1 and 5.7 s of CPU against 3.9 and 3.3, probably since glibc maps each large buffer afresh. With its own pool they cost what they did. | Undone |
 | `numpy.ma` is imported at the start | pyarrow imported it at each front's first attach, which was 6% of a front in a short run. | Kept |
 | A link's watchdog is a timer that the last answer cancels | It was a task, which woke a quiet process once more after nearly every call. Not timed apart. | Kept |

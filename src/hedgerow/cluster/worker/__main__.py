@@ -1,4 +1,4 @@
-"""Sets up the interpreter, which must come before the imports that fill it. See `journal/work-in-a-front.md`."""
+"""Sets up the interpreter, which must come before the imports that fill it. See `journal/what-a-cycle-executes.md`."""
 
 import sys
 from importlib.abc import MetaPathFinder
