@@ -32,18 +32,18 @@ async def create(
     intent, line, now = attempt.intent, f"{name}\t{os.urandom(8).hex()}", await attempt.engine.now()
     if source is None:
         root = StoredCommit(
-            (),
-            intent.op_id,
-            intent.author,
-            intent.message,
-            now,
-            0,
-            0,
-            line,
-            0,
-            {},
-            [],
-            Manifest(is_counted=True),
+            parents=(),
+            op_id=intent.op_id,
+            author=intent.author,
+            message=intent.message,
+            time=now,
+            added=0,
+            unchanged=0,
+            line=line,
+            depth=0,
+            forks={},
+            segments=[],
+            manifest=Manifest(is_counted=True),
             token=intent.permit.token,
         )
         (head,) = await attempt.engine.commits.write(attempt.fence.epoch, [root], [])
