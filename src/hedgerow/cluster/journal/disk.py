@@ -20,7 +20,8 @@ from hedgerow.metadata.replica import TICK_SECONDS
 from hedgerow.util.tasks import spawn
 
 LEAST_BATCH_BYTES = 16 << 20
-"""A checkpoint is written once the batches since the last one take this much, and as much as it did."""
+"""A checkpoint is written once the batches since the last one take this much, and `_CHECKPOINTS` times what it did."""
+_CHECKPOINTS = 3
 _REFRESH_SECONDS = 60
 _REFRESH_BYTES_A_SECOND = 64 << 10
 """It is also written this often, at most at this rate. Only a restart would otherwise find that files have rotted."""
@@ -80,7 +81,9 @@ class Disk:
             self._written_at = None
         if self._is_checkpointing:
             return
-        is_long = self._files.batch_bytes > max(LEAST_BATCH_BYTES, self._files.checkpoint_bytes)
+        is_long = self._files.batch_bytes > max(
+            LEAST_BATCH_BYTES, _CHECKPOINTS * self._files.checkpoint_bytes
+        )
         age_seconds = (self._ticks - self._checkpointed_at) * TICK_SECONDS
         if is_long or age_seconds > max(
             _REFRESH_SECONDS, self._files.checkpoint_bytes / _REFRESH_BYTES_A_SECOND
