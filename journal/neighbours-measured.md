@@ -46,15 +46,15 @@ Both were at the commit "Hash and join a part on the loop". The one later change
 
 ## What explains the misses
 
-- **64 uploads.** They offer 800 MB/s, or 2.4 GB/s in three copies, to one disk that takes under 2. So it is always full, and each of a cycle's syncs waits for a step of up to nine processes. The median cycle went from 27 to 48 ms.
-- **The rate of imports.** Half of each machine's cores were idle. A third of the machines lost 0.7 to 2.5 cores to their hosts, and those wrote the least: 134 to 189 MB/s, against 200 to 253 for most others. We did not measure what the tunnels allow.
+- **64 uploads.** They offer 800 MB/s, or 2.4 GB/s in three copies, to one disk, which took a third of that in short steps. So parts always wait for it, and each of a cycle's syncs waits for a step of up to nine processes. The disk alone was not timed there. The median cycle went from 27 to 48 ms.
+- **The rate of imports.** Half of each machine's cores were idle. Six of the 15 lost 0.7 to 2.5 cores to their hosts, and wrote 134 to 189 MB/s, against 200 to 253 for most others. We did not measure what the tunnels allow.
 - **Their CPU.** The floor is about 6 s a GB on the quiet machine, where imports take 9.5 to 11 without TLS. On the separate machines a plain Python loop is up to three times as slow, and sockets through tunnels are the largest item.
   [Writing audio](writing-audio.md#cpu) has the parts.
 
 ## Also seen
 
 - The first scan of new audio ran at 1,570 to 1,770 MB/s on the quiet machine, and later ones at over 4,000, since parts are written past the page cache.
-- The scan beside slow readers did not get faster by any change. The earlier 54 to 75% was measured with another script's ranks running too.
+- No change was aimed at the scan beside slow readers. The earlier 54 to 75% was measured with another script's ranks running too, so the two do not compare.
 - Readers, unlike writers, take a front far past 256 MB: 645 beside 40 slow scans, and 735 beside 400 stalled ones. The gate of scans alone allows 384 MiB.
 - A plain filter beside slow patterns is served, but nine times as slowly at the median.
 - One clip by id was not compared with 0.4.0 again. It was up to a quarter slower.
