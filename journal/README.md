@@ -38,9 +38,10 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: tags have replaced its layout for ids. |
 | [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | In part: a node now guides probes through its runs, and seldom merges them. |
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
-| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands |
+| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands. Three zones now have two copies. |
+| [what-a-shard-costs](what-a-shard-costs.md) | Two copies, held announcements, and prefetches in bursts. | Stands |
 | [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
-| [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 32 matches a cell, not eight. |
+| [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 16 matches a cell, not eight. |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |
 
 ## The metadata store
@@ -51,7 +52,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | In part: first reads are still unconfirmed, but the funnels are gone and the queues have left the leader. |
 | [a-leader-that-only-orders](a-leader-that-only-orders.md) | Guesses replace reads, and the queues run beside the leader. | Stands |
 | [riding-packs](riding-packs.md) | Small packs ride in the journal, but not in a folder. | Stands |
-| [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands |
+| [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands. Its leader is now kept off the node of the journal's. |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
 | [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
@@ -63,11 +64,13 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [replicas-or-s3](replicas-or-s3.md) | Built-in replicas by default, and S3 as an option. | Stands |
 | [files-or-packs](files-or-packs.md) | Small objects share a file. | Stands |
 | [audio-by-hash](audio-by-hash.md) | Large payloads lie apart, in parts that claim their hashes. | Stands |
+| [writing-audio](writing-audio.md) | Parts go past the page cache, and give way to small writes. | Stands |
 | [chosen-copies](chosen-copies.md) | Writers choose machines by trying several names. | Stands |
 | [three-copies](three-copies.md) | Five zones keep three copies, with spares. | Stands |
 | [light-pages](light-pages.md) | Pages have light encodings, and claims are worked out from them. | Stands |
-| [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | Stands. Repair now works in batches, and covers spares. |
-| [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | Stands |
+| [repair-and-wholeness](repair-and-wholeness.md) | Only a whole node may say that an object is absent. | In part: the catalog now outlasts a start. Repair works in batches, and covers spares. |
+| [repair-in-batches](repair-in-batches.md) | Repair works in batches, and `gc` works on a full disk. | In part: the catalog now outlasts a start. |
+| [a-catalog-that-lasts](a-catalog-that-lasts.md) | A node's catalog, and its place in the others' feeds, outlast a start. | Stands |
 | [marks-and-anchors](marks-and-anchors.md) | Refs, objects and index are tied together. | Stands |
 | [a-folder-on-two-hosts](a-folder-on-two-hosts.md) | Hosts take turns to write a folder. | Stands |
 | [marking-from-op-records](marking-from-op-records.md) | The routine collector marks from op records. | Stands |
@@ -81,7 +84,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 
 | entry | decision | status |
 | --- | --- | --- |
-| [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands |
+| [peer-calls](peer-calls.md) | One connection for each pair of processes, with a watchdog. | Stands. Clients now leave a silent node sooner. |
 | [overload](overload.md) | Requests wait their turn unread. | In part: classes have replaced its gates, and masks and premises changed its reservations. |
 | [classes-and-costs](classes-and-costs.md) | Every request has a class and a cost, and a slow client holds nothing. | Stands |
 | [scaling-out](scaling-out.md) | The bottlenecks from 9 machines to 49. | In part: the relay went with etcd. |
@@ -91,6 +94,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [processes-on-a-node](processes-on-a-node.md) | A process for each role, and a front for each core. | Stands. Writers now gather on a few of the fronts. |
 | [few-busy-fronts](few-busy-fronts.md) | Writers gather on as few fronts as their load needs, which send at once. | Stands |
 | [what-a-message-costs](what-a-message-costs.md) | Wake-ups and page faults are dear, so heaps lie in huge pages. | Stands |
+| [what-a-cycle-executes](what-a-cycle-executes.md) | A front waits for memory, not instructions. It makes fewer calls, and an idle node does less. | Stands |
 | [one-place-for-access](one-place-for-access.md) | One module rules on access. | Stands |
 | [tokens-in-pickles](tokens-in-pickles.md) | A pickle holds no token. | Stands |
 | [names-in-pickles](names-in-pickles.md) | A pickle names only the top of the package. | Stands |
@@ -124,6 +128,8 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
 | [separate-machines-of-0.5.0](separate-machines-of-0.5.0.md) | 0.5.0 against 0.4.0 on 3, 5 and 15 machines, with every run and the limits. | Record |
 | [a-real-day](a-real-day.md) | A mix with teams, audio, readers and reruns, and counts of what a cycle sends. | Stands |
+| [neighbours-measured](neighbours-measured.md) | Each aim for audio and busy neighbours, at two sizes. | Record |
+| [history-measured](history-measured.md) | What months of history cost. | Record |
 | [feature-timings](feature-timings.md) | Timings of the other features, before 0.3.0. | Record |
 | [figures-up-to-0.3.0](figures-up-to-0.3.0.md) | The benchmarks and fault runs of 0.2.0 and 0.3.0. | Record |
 | [figures-by-feature](figures-by-feature.md) | Figures taken as each feature was built. | Record |

@@ -76,6 +76,27 @@ Other work, on three local nodes:
 
 Together, on five separate machines, they took a clean cycle's p99 on [the lab's real day](a-real-day.md#results) from 110 times its quiet one to 1.3. None was measured alone on that mix.
 
+### The last round
+
+It aimed to halve a cycle's CPU, and missed: on 15 machines, with 10 million rows, [46.2 ms became 37.2](what-a-cycle-executes.md#on-the-machines). The rate, 1,275 and then 1,329 a second, stayed within the machines' drift.
+
+| step | what it gained | alone? |
+| --- | --- | --- |
+| [Two copies of the index](what-a-shard-costs.md#messages-and-copies), not three | The index 13.1 to 8.8 ms a cycle. No rate. | Not alone |
+| Held announcements, a short beat, and more native work on a shard's loop, in that entry | 8.8 to 8.2 ms, and five messages of 36. A long beat gained nothing. | The three together |
+| Prefetches in bursts, in that entry | A cycle's probes 1.57 to 1.29 ms | Yes, outside a cluster |
+| [Six small savings in a front](what-a-cycle-executes.md#tried) | A front 11.6 to 10.7 ms, on one machine | The six together |
+| Buffers from the heap, and arenas in huge pages, in that entry | Fronts 19.3 to 18.2 ms. The arenas gave 2% on one machine. | Only the arenas |
+| A first write goes to the front that made the branch, in that entry | Reads of the refs 1.44 to 1.00 a cycle | Yes, as a count |
+| Shared looks at the refs, and packs that wait longer, in that entry | 88 to 84 ms a cycle at 13 a second, on six local nodes | The two together |
+| [Parts past the page cache](writing-audio.md#cpu) | Imports 40.7 to 31.3 s of CPU a GB. The first scan of new audio is slower. | Nearly |
+| Parts in short steps, and a smaller gate, in that entry | A cycle's p99 beside 64 uploads, from about 520 ms to 360, and then 143, on three local nodes | The steps, yes |
+| [A crowd at 16 matches](crowds.md#later-16-matches-a-cell-and-a-native-lane) | A cycle's p99 in a storm, from 2.2–4.0 times the quiet one to 1.8–2.5. The native lane alone gave a fifth more reruns, and no better p99. | Not run in turn |
+| [A catalog that lasts](a-catalog-that-lasts.md#results) | A restart with 30,000 epochs, from 7–10 s to 2 | Yes, storage processes only |
+| [One write for a batch of repairs, and names as arrays](history-measured.md#refilling-and-backups-what-each-change-gained) | A refill from about 15 s to 12.6, and then 10.5 | Yes |
+| Fewer calls for each object of a backup, in that entry | 31.1 to 27.5 s, and half of the fronts' CPU | Yes, within the noise |
+| [Upstream's XXH3](native-page-reads.md) | A cached page 4.4 to 3.7 µs, and 60 lines of our C | Yes |
+
 ## The lessons that cost the most
 
 1. **One machine does not predict a cluster.** Packets on loopback are nearly free, so 0.4.0 halved the CPU there and [kept little of it](bound-by-packets.md) on separate machines. HTTP did well on 9 machines, and [collapsed on 53](peer-calls.md). Count messages, and go to separate machines early.
