@@ -50,3 +50,6 @@ A start of all three nodes is level too. The first start after an upgrade, a cha
 The storms of `test_replicas.py` run again with no patrol, and with puts into any epoch.
 
 **A fault on the way.** The tables were at first committed before the summary. A reader that came between took the file for damaged, and removed it.
+
+Two short fault runs, on three and five nodes, had no violation under old and empty disks and damaged files. Real power cuts were not tried.
+In one, a file of the catalog was cut short under the keeper, which died of SIGBUS, as SQLite maps its `-shm` file. The supervisor started another.
