@@ -21,7 +21,10 @@ _BURST_SECONDS = 0.02
 
 @contextlib.contextmanager
 def slow_link(store: Store, bytes_per_second: float, until: float) -> Iterator[Store]:
-    """The same store, slow until that monotonic time. TLS runs from the relay, which knows the nodes' names."""
+    """The same store, slow until that monotonic time. TLS runs from the relay, which knows the nodes' names.
+
+    The relay lasts as long as the process, whose exit waits for what an abandoned scan had asked for ahead.
+    """
     session = store.session
     if not session.is_remote:
         yield store
@@ -33,7 +36,6 @@ def slow_link(store: Store, bytes_per_second: float, until: float) -> Iterator[S
     up, down = (_Direction(bytes_per_second, until) for _ in range(2))
     listeners = [socket.create_server(("127.0.0.1", 0)) for _ in nodes]
     target = SCHEME + ",".join(f"127.0.0.1:{each.getsockname()[1]}" for each in listeners)
-    closed = threading.Event()
 
     async def relay(
         node: tuple[str, int], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -43,16 +45,15 @@ def slow_link(store: Store, bytes_per_second: float, until: float) -> Iterator[S
             await asyncio.gather(up.pipe(reader, node_writer), down.pipe(node_reader, writer))
 
     async def serve() -> None:
-        async with contextlib.AsyncExitStack() as stack:
-            for node, listener in zip(nodes, listeners, strict=True):
-                stack.callback((await asyncio.start_server(partial(relay, node), sock=listener)).close)
-            await asyncio.to_thread(closed.wait)
+        pairs = zip(nodes, listeners, strict=True)
+        servers = [await asyncio.start_server(partial(relay, node), sock=each) for node, each in pairs]
+        await asyncio.gather(*(server.serve_forever() for server in servers))
 
     threading.Thread(target=asyncio.run, args=[serve()], daemon=True).start()
     try:
         yield Store(dataclasses.replace(session, target=target, ca_file=None))
     finally:
-        closed.set()
+        up.until = down.until = 0
 
 
 @dataclasses.dataclass
