@@ -62,7 +62,7 @@ On a quiet machine, three runs each, with TLS:
 | before, with no collector and no packs | 2,688 to 2,927 | 345 to 376 | 71 to 87 | |
 | now, with the collector, the index's reads of the log, and packs | 3,042 to 3,531 | 222 to 263 | 105 to 128 | 125 to 141 |
 
-**That misses 200 µs and 5,000 a second.** Half of it is what a follower does too: seven keys a cycle enter a sorted list and leave it again. Sorting lazily would spare the short-lived ones, and was not tried.
+**That misses 200 µs and 5,000 a second.** Half of it is what a follower does too: seven keys a cycle enter a sorted list and leave it again. [Pages and relays](relays.md) came later.
 
 The map stayed at 75,000 to 150,000 keys for 70 s at 2,400 a second, with rounds of 3.5 s in every 5, and it peaked at 250,000 and fell again in the 30 s runs above. **Ten minutes were not run.**
 If the collector's node dies, the next takes over after 90 s, and the map grows by four keys a cycle meanwhile.
