@@ -39,16 +39,16 @@ def test_all_but_its_end_is_written_directly_and_in_short_steps_beside_small_wri
     except OSError:
         pytest.skip("this file system has no direct writes")
     objects, cached, write = LoggedObjects(tmp_path / "objects"), [], os.write
-    steps, pwritev = [], os.pwritev
+    steps, synced, sync = [], [], os.fdatasync
 
-    def step(to, parts, offset, flags):
-        steps.append((is_direct(to), flags, len(parts[0])))
-        return pwritev(to, parts, offset, flags)
+    def step(to, data):
+        (steps if is_direct(to) else cached).append(len(data))
+        return write(to, data)
 
-    monkeypatch.setattr(os, "pwritev", step)
-    monkeypatch.setattr(os, "write", lambda to, data: cached.append(len(data)) or write(to, data))
+    monkeypatch.setattr(os, "write", step)
+    monkeypatch.setattr(os, "fdatasync", lambda to: synced.append(len(steps)) or sync(to))
     asyncio.run(put_cold(objects, DATA))
-    assert steps == [(True, os.RWF_DSYNC, len(DATA) - sum(cached))]
+    assert steps == [len(DATA) - sum(cached)]
     assert cold.CACHED_BYTES <= sum(cached) < 2 * cold.CACHED_BYTES
     asyncio.run(objects.put(object_name(2, DATA), DATA))
     assert cached[-1] == len(DATA)
@@ -56,26 +56,38 @@ def test_all_but_its_end_is_written_directly_and_in_short_steps_beside_small_wri
     monkeypatch.setattr(cold, "SHARED_SECONDS", 3600)
     asyncio.run(objects.put(object_name(1, b"small"), b"small"))
     assert asyncio.run(put_cold(objects, DATA[::-1])) == DATA[::-1]
-    assert max(size for *_, size in steps[1:]) == cold.SHARED_STEP_BYTES
+    assert max(steps[1:]) == cold.SHARED_STEP_BYTES
+    assert synced == list(range(1, len(steps) + 1))
+
+
+def test_it_needs_no_flag_that_condas_python_lacks(tmp_path, monkeypatch):
+    for flag in [name for name in dir(os) if name.startswith("RWF_")]:
+        monkeypatch.delattr(os, flag)
+    assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA)) == DATA
 
 
 @pytest.mark.parametrize("taken", [0, 4096, MIB])
 def test_a_file_system_may_refuse_direct_writes_at_any_point(tmp_path, monkeypatch, taken):
-    def refusing(to, parts, *_):
+    def refusing(to, data, write=os.write):
+        if not is_direct(to):
+            return write(to, data)
         if room := taken - os.fstat(to).st_size:
-            return os.write(to, parts[0][:room])
+            return write(to, data[:room])
         raise OSError(errno.EINVAL, "refused")
 
-    monkeypatch.setattr(os, "pwritev", refusing)
+    monkeypatch.setattr(os, "write", refusing)
     assert asyncio.run(put_cold(LoggedObjects(tmp_path), DATA)) == DATA
 
 
-def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch):
+@pytest.mark.parametrize("call", ["write", "fdatasync"])
+def test_a_disk_that_fails_leaves_nothing(tmp_path, monkeypatch, call):
+    """The kernel reports a failed sync only once."""
+
     def failing(*_):
         raise OSError(errno.EIO, "it failed")
 
-    monkeypatch.setattr(os, "pwritev", failing)
-    monkeypatch.setattr(os, "write", failing)
+    monkeypatch.setattr(os, "O_DIRECT", 0)  # Not every file system has it.
+    monkeypatch.setattr(os, call, failing)
     with pytest.raises(Unavailable, match="it failed"):
         asyncio.run(put_cold(LoggedObjects(tmp_path), DATA))
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]

@@ -9,7 +9,7 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from contextvars import ContextVar
 
 WRITES_AT_ONCE = 3
@@ -48,11 +48,14 @@ def write_start(descriptor: int, data: memoryview, is_shared: bool) -> int:
         _own.aligned = memoryview(mmap.mmap(-1, STEP_BYTES, mmap.MAP_PRIVATE))
     flags, written = fcntl.fcntl(descriptor, fcntl.F_GETFL), 0
     end = (len(data) // CACHED_BYTES - 1) * CACHED_BYTES
-    with suppress(OSError):
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
-        while written < end:
-            step = _own.aligned[: min(end - written, SHARED_STEP_BYTES if is_shared else STEP_BYTES)]
-            step[:] = data[written : written + len(step)]
-            written += os.pwritev(descriptor, [step], -1, os.RWF_DSYNC)
+    while written < end:
+        step = _own.aligned[: min(end - written, SHARED_STEP_BYTES if is_shared else STEP_BYTES)]
+        step[:] = data[written : written + len(step)]
+        try:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+            written += os.write(descriptor, step)
+        except OSError:
+            break
+        os.fdatasync(descriptor)  # Conda's `os` has no flag for a write that syncs.
     fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
     return written
