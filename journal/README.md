@@ -38,8 +38,8 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [index-layout](index-layout.md) | A table in memory, and packed runs. | In part: tags have replaced its layout for ids. |
 | [one-table-or-runs](one-table-or-runs.md) | Runs keep short tags of ids apart from their entries. | In part: a node now guides probes through its runs, and seldom merges them. |
 | [twins](twins.md) | Segments that make the same claims are indexed once. | Stands |
-| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands. Three zones now have two copies. |
-| [what-a-shard-costs](what-a-shard-costs.md) | Two copies, held announcements, and prefetches in bursts. | Stands |
+| [which-index-answers](which-index-answers.md) | Every copy of the index is told, and the quickest is asked. | Stands |
+| [what-a-shard-costs](what-a-shard-costs.md) | Held announcements, and prefetches in bursts. | Stands. Two copies at any size were undone. |
 | [guides-to-runs](guides-to-runs.md) | Probes are guided through unmerged runs, so a claim is written once. | Stands |
 | [crowds](crowds.md) | Reruns with other cuts get a lane of their own. | Stands. A crowd now starts at 16 matches a cell, not eight. |
 | [stalls-on-one-disk](stalls-on-one-disk.md) | The index paces its writes. | Stands |

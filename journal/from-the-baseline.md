@@ -82,7 +82,7 @@ It aimed to halve a cycle's CPU, and missed: on 15 machines, with 10 million row
 
 | step | what it gained | alone? |
 | --- | --- | --- |
-| [Two copies of the index](what-a-shard-costs.md#messages-and-copies), not three | The index 13.1 to 8.8 ms a cycle. No rate. | Not alone |
+| [Two copies of the index](what-a-shard-costs.md#messages-and-copies), not three | The index 13.1 to 8.8 ms a cycle, and no rate. Undone: at 800 million rows it cost a tenth of the rate. | Not alone |
 | Held announcements, a short beat, and more native work on a shard's loop, in that entry | 8.8 to 8.2 ms, and five messages of 36. A long beat gained nothing. | The three together |
 | Prefetches in bursts, in that entry | A cycle's probes 1.57 to 1.29 ms | Yes, outside a cluster |
 | [Six small savings in a front](what-a-cycle-executes.md#tried) | A front 11.6 to 10.7 ms, on one machine | The six together |

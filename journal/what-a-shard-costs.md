@@ -54,6 +54,9 @@ They are held for ten beats, up to 0.12 s, and leave at once if their own writer
 **Two copies at any size.** [Three](which-index-answers.md) had once given a fifth more cycles, for no known reason. That did not repeat ("Keep two copies of the index in three zones, at any size"). A third copy costs a third of the intake,
 the announcements and the memory, and 0.1 MB of disk a cycle. Three machines a copy took the least CPU, but 1.2 to 1.7 cores each, and writes took 80 ms longer; five stay.
 
+**That was the wrong size to judge by, and it is undone.** At 800 million rows, on the same 15 machines ten minutes apart, two copies peaked at 1,104 cycles a second and three at 1,245 (one run each).
+With two, the index took up to 1.9 cores of a machine, since each shard answers half again as many questions and each question costs more. The third copy costs 2 ms a cycle there, and also leaves room while one catches up.
+
 | not built | why |
 | --- | --- |
 | One gatherer on each node, between its fronts and the shards | By count it saves seven messages a cycle, adds four on loopback, and passes all claims through TLS once more. |

@@ -22,6 +22,8 @@ MAX_INDEX_NODES = 32
 """In each zone: one for each slot of the index."""
 _INDEX_NODES = 5
 """In a zone that marks none. Each write calls that many, and fewer would have to take more than a link's share."""
+_THREE_INDEXES_NODES = 9
+"""A smaller cluster is bound by its disks. From this size, a wider choice of quick machines is worth a third copy."""
 DEFAULT_DATA = "/var/lib/hedgerow"
 
 
@@ -275,7 +277,7 @@ def _index_holders(file: _File, zones: list[str], members: set[int]) -> set[int]
     """
     staying = {position: entry for position, entry in enumerate(file.nodes) if not entry.retire}
     marked_zones = {zones[position] for position, entry in staying.items() if entry.index}
-    copies = len(set(zones)) // 2 + 1
+    copies = 3 if len(staying) >= _THREE_INDEXES_NODES else len(set(zones)) // 2 + 1
     lacking = max(copies - len(marked_zones), 0)
     holders: set[int] = set()
     for zone in [*marked_zones, *sorted(set(zones) - marked_zones)[:lacking]]:
