@@ -32,6 +32,10 @@ process holds up nobody. The thread makes one system call, since after each it w
 The price is that a killed writer leaves a torn record in the middle. So a record ends with its header's checksum, and a
 reader searches past gaps, hashing what it finds there, because a payload may itself hold records.
 
+**That lost an acknowledged copy after one tear in 256, if the tear took just a record's last byte.** When the seal ended in 255, the next record's first byte
+completed it, and the reader, now one byte into that record, searched past it. A test that cuts a log at every length failed that rarely, and looked flaky.
+A writer now draws again until its seal has no such byte. Teaching the reader to search back would have left two records that share a byte, where erasing one spoils the other.
+
 Weighed, but not built:
 - **One writer for a node** would make larger batches, but a front's own copy would cross a socket and be hashed again.
 - **A log for each process** tears only at its end, but a look-up would try a dozen files.

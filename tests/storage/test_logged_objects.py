@@ -124,6 +124,19 @@ def test_a_log_that_is_cut_anywhere_keeps_what_came_before_and_takes_more(tmp_pa
             assert served(reader, before | after) == set(reader.list_names(1)) == kept
 
 
+def test_the_next_record_never_completes_a_seal_that_lacks_its_last_byte(tmp_path, log):
+    """One checksum in 256 ends with the byte that begins a record."""
+    later = {object_name(1, data): data for data in noise(3000, 8)}
+    torn = bytes.fromhex(object_name(1, b"torn")[8:])
+    log.parent.mkdir()
+    with log.open("wb") as file:
+        for name, data in later.items():
+            file.write(b"".join(records.frame(1, torn, b"torn", nonce=data))[:-1])
+            file.writelines(records.frame(1, bytes.fromhex(name[8:]), data, nonce=data))
+    objects = LoggedObjects(tmp_path)
+    assert set(objects.list_names(1)) == served(objects, later) == set(later)
+
+
 def test_a_damaged_index_loses_nothing(tmp_path, monkeypatch):
     monkeypatch.setattr(listing, "LONGEST_TAIL", 0)
     stored = store(LoggedObjects(tmp_path), *noise(3, 10))

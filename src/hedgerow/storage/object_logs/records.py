@@ -64,9 +64,10 @@ class Position(NamedTuple):
 
 
 def frame(epoch: int, digest: bytes, data: Bytes, nonce: bytes = b"") -> tuple[bytes, Bytes, bytes]:
+    """No seal has the magic's first byte, or the next record could complete one that was cut short, and be lost."""
     fields = _FIELDS.pack(_MAGIC, digest, len(data), nonce or os.urandom(_NONCE_BYTES))
     seal = xxh3_64_digest(fields, epoch)
-    return fields + seal, data, seal
+    return frame(epoch, digest, data, seal) if _MAGIC[0] in seal else (fields + seal, data, seal)
 
 
 def frames(epoch: int, objects: Sequence[tuple[bytes, Bytes]]) -> list[Bytes]:
