@@ -3,7 +3,7 @@
 **Problem.** The leader took 0.4 to 0.6 ms of a cycle on separate machines, over half of it in sockets and TLS, for five or six calls from some 60 fronts.
 The aim was a third of that, and a queue and a collector that keep up with 5,000 cycles a second.
 **The third is missed:** the leader takes 0.25 to 0.36 ms there, and 15 machines did 2,592 cycles a second at best. On one quiet machine the journal alone does 5,000 to 6,200, where it did 3,400 to 4,200,
-but [the collector](#the-collector) stops there after 20 s.
+but [the collector](#the-collector) stopped there after 20 s, and its mend has only been simulated.
 
 **Method.** Fifteen virtual machines of eight cores, writes of 100 rows, 1,400 workers back to back, 13 or 14 s, one run each. Each run elects its own leader, the
 machines differ by a fifth or more, and in some runs one lost half of its cores to its host. So differences of a tenth prove nothing.
@@ -94,9 +94,10 @@ took 6.0, 6.9, 6.1, 4.4, 4.2, 3.8 and 3.4 s, and the keys that each archived fel
 It then took about 0.2 ms of CPU a cycle, with the keeper's other work. So it **would be at its limit at 5,000 a second,** and probably fall behind. It decodes every op record twice,
 once to archive it and once to sweep. Remembering the first pass is the next step. **Ten minutes were not run.**
 
-**In `benchmarks/journal.py` it does not keep up.** In three runs of 70 s at 4,979 to 5,776 a second, the map stayed under 200,000 keys for 15 to 20 s, and then grew by four a cycle, to between 1.2 and 1.4 million.
-The rate held. The log of a fourth run, at 3,581, shows why it stops: the index was 7,000 segments behind, so a round's look in the archive failed, and a collector whose round fails
-leaves the turn for 90 s. Not mended: a round that has opened its epoch should keep the turn, and why that index lags was not examined.
+**In `benchmarks/journal.py` it stopped.** In three runs of 70 s at 4,979 to 5,776 a second, the map stayed under 200,000 keys for 15 to 20 s, and then grew by four a cycle, to between 1.2 and 1.4 million.
+The rate held. The log of a fourth run, at 3,581, shows why: the index was 7,000 segments behind, so a round's look in the archive failed, and a collector whose round failed
+left the turn for 90 s. Now it tries again at its next round. Keeping the turn was not enough: the failed look also cancelled the round's eviction, so each step now runs to its end.
+A retry does not renew the turn's time, or a collector that is cut off from the objects would hold it for ever. Why that index lags was not examined.
 
 ## Not built
 

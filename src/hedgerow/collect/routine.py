@@ -42,6 +42,7 @@ class Turn(msgspec.Struct, frozen=True, array_like=True):
 
     collector: str = ""
     time: float = 0
+    """A round that follows a failed one leaves this as it is, so another takes over if they keep failing."""
 
 
 class Collector:
@@ -61,6 +62,7 @@ class Collector:
         clock = asyncio.get_running_loop().time
         timeout = self._round_seconds * (TAKEOVER_ROUNDS + rank / 2)
         seen, seen_at, leading = 0, clock(), rank == 0
+        has_failed = False
         while wanted() and not self._engine.role:
             began = clock()
             with _logging_failure():
@@ -68,12 +70,14 @@ class Collector:
                 if revision != seen:
                     seen, seen_at = revision, clock()
                 waited = max(clock() - seen_at, time.time() - turn.time if revision else 0)
+                leading = turn.collector == self._name if revision else rank == 0
                 if not revision and leading:
                     await self._take_turn(revision)
-                elif (leading and turn.collector == self._name) or waited > timeout:
-                    leading = False  # If the round fails, another may do better.
-                    await self.round(revision)
-                    leading = True
+                elif leading or waited > timeout:
+                    since, has_failed = turn.time if leading and has_failed else None, True
+                    with _logging_failure():
+                        await self.round(revision, since)
+                        leading, has_failed = True, False
                 if leading and (self._parking is None or self._parking.done()):
                     self._parking = spawn(self.park())
                 if self._full is None or self._full.done():
@@ -95,11 +99,11 @@ class Collector:
             seconds -= step
         await asyncio.sleep(seconds)
 
-    async def round(self, turn_revision: int | None = None) -> None:
+    async def round(self, turn_revision: int | None = None, since: float | None = None) -> None:
         """Close all but the newest epoch, sweep, archive, and open another."""
         engine, refs, began = self._engine, self._engine.refs, time.monotonic()
         archived, _ = await keys.load(refs, keys.ARCHIVED, Archived())
-        archiver = Archiver(engine, await self._take_turn(turn_revision), archived)
+        archiver = Archiver(engine, await self._take_turn(turn_revision, since), archived)
         newest = await epochs.current(refs)
         await epochs.close_before(refs, newest.epoch)
         async with Lease(refs) as lease:
@@ -117,7 +121,9 @@ class Collector:
         swept, _ = await keys.load(refs, keys.SWEPT, Swept())
         strays = spawn(self._delete_strays(swept.epoch))
         moves = archiver.evict(), logparts.move_out(engine, swept.log), move_packs(engine, newest.epoch)
-        await finish([strays, *map(spawn, moves), spawn(self._forget_merges())])
+        chores = [strays, *map(spawn, moves), spawn(self._forget_merges())]
+        await asyncio.gather(*chores, return_exceptions=True)  # A lagging index must not stop the moves.
+        await finish(chores)
         freed += strays.result()
         seconds = time.monotonic() - began
         level = logging.INFO if freed or seconds > self._interval else logging.DEBUG
@@ -128,9 +134,10 @@ class Collector:
         with _logging_failure():
             await self._parker.round()
 
-    async def _take_turn(self, revision: int | None) -> int:
+    async def _take_turn(self, revision: int | None, since: float | None = None) -> int:
         guards = {} if revision is None else {keys.TURN: revision}
-        return await keys.swap(self._engine.refs, guards, {keys.TURN: encode(Turn(self._name, time.time()))})
+        turn = Turn(self._name, time.time() if since is None else since)
+        return await keys.swap(self._engine.refs, guards, {keys.TURN: encode(turn)})
 
     async def _collect_fully(self, leading: bool) -> None:
         with _logging_failure():
