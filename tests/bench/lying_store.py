@@ -1,6 +1,7 @@
 """A client that passes calls to a real store, and tells one kind of lie about the benchmark's trunks."""
 
 import contextlib
+import threading
 from types import SimpleNamespace
 
 import pyarrow as pa
@@ -26,8 +27,12 @@ class LyingStore(Wrapper):
     def __init__(self, folder, lie):
         super().__init__(hedgerow.connect(folder), lie)
         self._answered = set()
+        self._has_lied = threading.Event()
 
     def merge(self, source, into, op_id):
+        if self._lie == "add nothing in a rerun" and "/job-1-" in source and not source.endswith("/job-1-1"):
+            # In some orders no rerun both adds and repeats. The first does, if the others wait for it.
+            assert self._has_lied.wait(300)
         if self._lie == "lose a merge" and source.endswith("/job-3"):
             self._inner.create_branch("elsewhere", source=into, exist_ok=True)
             into = "elsewhere"
@@ -43,6 +48,7 @@ class LyingStore(Wrapper):
         if self._lie == "add a duplicate" and commit.unchanged:
             return altered(commit, added=commit.unchanged, unchanged=0)
         if self._lie == "add nothing in a rerun" and commit.added and commit.unchanged:
+            self._has_lied.set()
             return altered(commit, added=0, unchanged=commit.added + commit.unchanged)
         if self._lie == "add a rerun of the storm" and "/reruns-" in source:
             return altered(commit, added=1)
@@ -104,7 +110,7 @@ class LyingSnapshot(Wrapper):
             for name in keys:
                 old = pc.subtract(table[name], pc.floor(table[name]))
                 table = table.set_column(table.column_names.index(name), name, old)
-        return table.to_batches()
+        return table.combine_chunks().to_batches()  # A reader that is out of time takes only one.
 
 
 def _with_value(table, name, row, value):

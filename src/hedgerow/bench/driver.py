@@ -222,7 +222,10 @@ def _pin(session: Session) -> None:
 
 
 def _cross(session: Session) -> None:
-    """Merges trunks into each other: each team's up and down in turn, or else in every direction."""
+    """Merges trunks into each other: each team's up and down in turn, or else in every direction.
+
+    At least twice, so that a short run checks a merge each way.
+    """
     settings = session.plan.settings
     pairs = list(itertools.permutations(settings.crossing_trunks, 2))
     turns = itertools.cycle([pair for team in settings.teams for pair in ((team, 0), (0, team))])
@@ -230,7 +233,9 @@ def _cross(session: Session) -> None:
     if settings.teams:
         begin, interval = settings.window[0], min(interval, settings.seconds / (2 * len(settings.teams)))
     session.sleep_until(begin)
-    while pairs and (asked := session.now()) < settings.window[1]:
+    for turn in itertools.count() if pairs else ():
+        if (asked := session.now()) >= settings.window[1] and (turn >= 2 or session.seconds_left() <= 0):
+            return
         op_id = settings.name(f"crossing-{asked:.3f}")
         source, into = next(turns, None) or pairs[int(seed_of(op_id)) % len(pairs)]
         store = session.store_of(source or into)

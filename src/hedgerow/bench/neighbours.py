@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ CLIP_BYTES = 128 << 10
 PINNED_IMPORTS = 2
 """Of clips, for the readers."""
 STORM_BATCHES = 4
+_POLL_SECONDS = 0.25
 _MBIT = 125_000
 
 
@@ -96,13 +98,15 @@ class _Worker:
         jobs = np.flatnonzero((plan.kind == Kind.IMPORT) & (plan.twist == Twist.NONE))
         team = int(np.bincount(plan.trunk[jobs], minlength=1).argmax())
         store, trunk = self.session.store_of(team), self._settings.trunk(team)
-        landed = [
-            plan.table(job)
-            for job in jobs[plan.trunk[jobs] == team][:STORM_BATCHES]
-            if store.result(self._settings.name(f"job-{job}/merge"))
-        ]
+        jobs = jobs[plan.trunk[jobs] == team][:STORM_BATCHES]
+        is_due = (plan.start[jobs] + self._settings.wait < self._settings.window[0]).any()
+        merges = {self._settings.name(f"job-{job}/merge"): job for job in jobs}
+        while not (landed := [plan.table(job) for op_id, job in merges.items() if store.result(op_id)]):
+            if not is_due or self.session.seconds_left() <= 0:
+                return
+            time.sleep(_POLL_SECONDS)
         abandoned = []
-        for turn, name in enumerate(self._turns() if landed else (), self.number):
+        for turn, name in enumerate(self._turns(), self.number):
             rows = pa.concat_tables(landed)
             table = rows.slice(self._draws.integers(len(rows) - size + 1), size).combine_chunks()
             source, added = (self._settings.base_pin, size) if turn & 1 else (trunk, 0)
@@ -137,6 +141,8 @@ class _Worker:
         for _ in self._turns():
             seen, count = np.zeros(rows, bool), 0
             for batch in self.store.snapshot(pin).scan():
+                if count and not self._has_time():
+                    break
                 try:
                     numbers = corpus.numbers(batch["id"])
                     seen[numbers] = True
@@ -145,8 +151,6 @@ class _Worker:
                 _expect_rows(corpus, pa.table(batch), numbers)
                 count += len(batch)
                 yield batch.nbytes
-                if not self._has_time():
-                    break
             else:
                 expect("the rows of a scan", count, rows)
             expect("the distinct rows of a scan", np.count_nonzero(seen), count)
