@@ -89,6 +89,12 @@ It aimed to halve a cycle's CPU, and missed: on 15 machines, with 10 million row
 | Buffers from the heap, and arenas in huge pages, in that entry | Fronts 19.3 to 18.2 ms. The arenas gave 2% on one machine. | Only the arenas |
 | A first write goes to the front that made the branch, in that entry | Reads of the refs 1.44 to 1.00 a cycle | Yes, as a count |
 | Shared looks at the refs, and packs that wait longer, in that entry | 88 to 84 ms a cycle at 13 a second, on six local nodes | The two together |
+| [Relays](relays.md#relays) | A tenth to a third of the leader's CPU, and its timers 2 ms late in place of 6 to 10. A gain in the rate is not proved. | Nearly |
+| The journal's map in pages, in that entry | 31.6 to about 15 µs a cycle | Yes, outside a cluster |
+| Merges enter their queue without a task, in that entry | 71 to 49 µs a merge, in batches of 50 | Yes, outside a cluster |
+| The collector reads ahead, in that entry | Its first scan under load, from 6–8 s to 1.8 | Not alone |
+| [Clients choose nodes by cost, and leave a silent one sooner](no-stall.md#each-change) | The slowest call after the leader is killed, 5.0 to 1.0 s, on five local nodes | The two together |
+| Quicker elections, and a starved leader that resigns, in that entry | The gap after a kill, 0.6 to 0.1 s. Nothing shown after a pause. | Not alone |
 | [Parts past the page cache](writing-audio.md#cpu) | Imports 40.7 to 31.3 s of CPU a GB. The first scan of new audio is slower. | Nearly |
 | Parts in short steps, and a smaller gate, in that entry | A cycle's p99 beside 64 uploads, from about 520 ms to 360, and then 143, on three local nodes | The steps, yes |
 | [A crowd at 16 matches](crowds.md#later-16-matches-a-cell-and-a-native-lane) | A cycle's p99 in a storm, from 2.2–4.0 times the quiet one to 1.8–2.5. The native lane alone gave a fifth more reruns, and no better p99. | Not run in turn |
@@ -100,7 +106,7 @@ It aimed to halve a cycle's CPU, and missed: on 15 machines, with 10 million row
 ## The lessons that cost the most
 
 1. **One machine does not predict a cluster.** Packets on loopback are nearly free, so 0.4.0 halved the CPU there and [kept little of it](bound-by-packets.md) on separate machines. HTTP did well on 9 machines, and [collapsed on 53](peer-calls.md). Count messages, and go to separate machines early.
-2. **Messages and wake-ups cost more than bytes.** We budgeted in bytes [at the start](layout.md#wrong-guesses), and blamed copies [again in 0.5.0](what-a-message-costs.md). Relays, funnels and beats, which gather messages, gained next to nothing on separate machines. Sending fewer, from fewer processes, did.
+2. **Messages and wake-ups cost more than bytes.** We budgeted in bytes [at the start](layout.md#wrong-guesses), and blamed copies [again in 0.5.0](what-a-message-costs.md). Relays, funnels and beats, which gather messages, gained next to no rate on separate machines, though [the last relays](relays.md) did spare the leader. Sending fewer, from fewer processes, did.
 3. **A model that follows the engine checks nothing.** Both of ours had copied its exceptions, and agreed with its wrong answers. [Laws](testing-the-laws.md), and [a model written from them alone](a-second-checker.md), found the faults.
 4. **Recovery belongs where a simulator can reach it.** Six [replaced entries](README.md#replaced) went into sparing etcd and mending its files. [A journal of our own](a-journal-of-batches.md) made them all needless, and halved a lone cycle.
 5. **The slowest machine sets the pace.** A write waits for every part of the index, so [16 shards](scaling-out.md#the-barrier) lost to four, and [one answering copy](which-index-answers.md) to the quickest of several. Machines of one size [differ threefold](chained-swaps.md#the-run-at-1500-failed): time a loop before a long run.
