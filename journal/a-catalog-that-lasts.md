@@ -53,3 +53,6 @@ The storms of `test_replicas.py` run again with no patrol, and with puts into an
 
 Two short fault runs, on three and five nodes, had no violation under old and empty disks and damaged files. Real power cuts were not tried.
 In one, a file of the catalog was cut short under the keeper, which died of SIGBUS, as SQLite maps its `-shm` file. The supervisor started another.
+
+**And one found in review.** Until its patrol came by, a whole node still offered a copy that it had lost, and a node that was being refilled passed over it.
+With five zones and the third owner down, a majority then denied the object. A follower now notes as wanted every offered copy that is neither given nor deleted.

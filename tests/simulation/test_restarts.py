@@ -9,6 +9,7 @@ import pytest
 from replica_world import simulate, stamp_of_contents
 
 from hedgerow.cluster.replicas import catalog, feed, following
+from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs.changes import Changes
 from hedgerow.storage.objects import Absent, object_name
 
@@ -81,6 +82,25 @@ def test_a_copy_of_an_old_epoch_that_goes_while_its_node_is_down_is_never_denied
         await world.until(lambda: a.held() == set(names) and a.is_whole())
 
     simulate(0, "a b c", story, SHORT_PATROL)
+
+
+def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one():
+    async def story(world):
+        await world.start()
+        a, b, c, d, _ = world.machines.values()
+        owners = {a.node, b.node, c.node}
+        name, _ = [await put(a, at, lambda it: set(world.placement.owners(it)) == owners) for at in (1, 2)]
+        await asyncio.sleep(6)
+        await restart(b, lambda: shutil.rmtree(b.disk.objects.epoch_folder(1)))
+        await c.crash()
+        await restart(a, lambda: a.lose_disk(to_old=False))
+        with pytest.raises(Unavailable) as raised:
+            await d.objects.get(name)
+        assert not isinstance(raised.value, Absent)
+        c.start()
+        await world.until(lambda: name in a.held() & b.held())
+
+    simulate(0, "a b c d e", story, NO_PATROL)
 
 
 def test_a_loss_in_a_new_epoch_has_all_of_them_checked_before_the_node_is_whole():

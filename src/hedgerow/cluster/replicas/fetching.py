@@ -61,10 +61,10 @@ class Fetcher:
                 await self._explain(node, failed)
 
     async def _explain(self, node: Node, failed: list[str]) -> None:
-        """Copies that are gone need nothing more, and damaged ones must come from elsewhere."""
+        """Deleted copies need nothing more. Any other must come from elsewhere: the node may have yet to miss it."""
         conditions = (await INSPECT.call(self._peers, node, failed)).conditions
         for name, condition in zip(failed, conditions, strict=True):
-            if condition == "damaged":
+            if condition in ("damaged", "missing"):
                 self._disk.want(name)
         if "good" in conditions:
             raise Unavailable(f"{node.name} did not give copies that it has")
