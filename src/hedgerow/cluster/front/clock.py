@@ -78,8 +78,8 @@ class Clock:
         majority = len(self._voters) // 2 + 1
         asking = [asyncio.create_task(_offset_of(voter)) for voter in self._voters]
         for answer in asyncio.as_completed(asking):
-            with suppress(Unavailable, TimeoutError):
-                offsets.append(await answer)
+            if (offset := await answer) is not None:
+                offsets.append(offset)
                 if sum(abs(each - median_low(offsets)) <= TOLERANCE_SECONDS for each in offsets) >= majority:
                     break
         abandon(asking)
@@ -93,12 +93,14 @@ class Clock:
         self._polled_at = time.monotonic()
 
 
-async def _offset_of(voter: Callable[[], Awaitable[float]]) -> float:
+async def _offset_of(voter: Callable[[], Awaitable[float]]) -> float | None:
+    """It raises no failure, since the poll may have ended without it."""
     asked = time.monotonic()
-    told = await asyncio.wait_for(voter(), TOLERANCE_SECONDS)
-    if (heard := time.monotonic()) - asked > TOLERANCE_SECONDS:
-        raise TimeoutError
-    return told - (asked + heard) / 2
+    with suppress(Unavailable, TimeoutError):
+        told = await asyncio.wait_for(voter(), TOLERANCE_SECONDS)
+        if (heard := time.monotonic()) - asked <= TOLERANCE_SECONDS:
+            return told - (asked + heard) / 2
+    return None
 
 
 def clock_handlers() -> Mapping[str, Handler]:
