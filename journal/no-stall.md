@@ -70,9 +70,37 @@ The second run's last fifth, which ends as the machine wakes, had as high a p99 
 **A machine's return was worse than its death.** Its index stayed thousands of segments behind for 25 s, so its twin answered alone, and over half of the time in logged slow requests went to that one process.
 The first runs with 7 s also brought their victim back, so they may have met this as well as the herd.
 By the code, two things feed it. A question that one holder refused went to the other with all its claims, though it had heard them. And every question that took 0.35 s was asked twice, however many did.
-Now claims go only to a holder that lacks them, and the index hedges within a budget, as reads of objects do. **That was not run again on 15 machines,** so a paused or slowed leader near the top rate has no clean figure.
+Now claims go only to a holder that lacks them, and the index hedges within a budget, as reads of objects do. The next section runs a return again, but **a paused or slowed leader near the top rate has no clean figure.**
 
 Three fault runs, of 150 to 200 s on three and five local nodes, made 89 faults and found no violation. The longest gap with one node at fault was 2.5 s, for a node that took connections and never answered.
+
+## An index that returns
+
+**Wrong guess: that it fetched only 40 segments' claims a second.** That line of the log was written while the same machine was being slowed tenfold. Otherwise it fetches about 1,000 a second, which is still no more than arrive.
+So only copying runs can close a gap, and logging each shard's position once a second showed that copying was slow. It read 4 MB at a time from the twin's index process, whose loop was over nine tenths full, and then wrote them.
+
+The runs are at 950 cycles a second on 15 machines, with two copies of the index, one run each. The victim holds a shard, does not lead, and is away for 6 s. Level is counted from when its index runs again. No answer was wrong.
+
+| code | fault | copied, MB/s | level after | cycles/s | slowest call |
+| --- | --- | --- | --- | --- | --- |
+| Before | killed | 28 | 14 s, which was 4 s after the load had ended | 940 | 1.3 s |
+| The twin's `home` serves eight parts at once, and the three rules below | killed | 58 | 10 s, as the load ended | 945 | 2.7 s, while another machine lost half of its time to its host |
+| **And parts are written while the next are read, with one sync for eight** | killed, 3 s earlier in the run | 86 | **5 s** | 955 | 1.2 s |
+| The same | paused | 70 | **5 s** | 963 | 1.5 s |
+
+So the overload did not repeat even before this change. We cannot say how much of it was the two amplifiers, and how much the pause and the slowing that followed the return.
+A killed node also takes 8 to 10 s to start, with all its cores busy, so the shard came back 15,000 segments behind, and not 6,000.
+
+Three more causes were found by reading. Tests show them, but none was timed alone.
+
+- **A run was copied only if most of it was new.** Otherwise no later run could be copied either, until the shard had fetched its way past that one. Now an eighth is enough. By the figures above a segment is copied only four times as fast as it is fetched, but the runs after it gain too.
+- **A shard that had been paused or cut off waited up to 1 s for each block's announcements,** which had long been lost. It now waits for none that 1,024 segments have overtaken.
+- **It rested after each small round,** even when it knew that it was behind.
+
+| not built | why |
+| --- | --- |
+| Many segments' claims in one call | A run is hashed already, and a value's claims must be worked out again from its object. |
+| The twin saves its table when asked | It saved one every 3 to 6 s anyway, and the killed shard fetched nothing: it had heard all that the runs lacked. A large index's tables hold up to 8,192 segments, which is up to 5 s more by arithmetic. |
 
 ## Three loose ends
 
@@ -83,7 +111,7 @@ Three fault runs, of 150 to 200 s on three and five local nodes, made 89 faults 
 
 ## What is left
 
-- An index that restarts near the top rate catches up too slowly, and two copies leave its twin no headroom meanwhile.
+- A node takes longer to start than its index takes to catch up. With two copies, its twin's loop is about nine tenths full meanwhile. A return was not run with a large index, or after a partition.
 - A paused or cut-off leader costs the election timeout, and each call that was sent to its front 0.4 s.
 - A commit that is in flight at a failover is refused, and its client sends the whole write again. One that writes an op record could safely be sent again by the front.
 - A leader whose link is slow does not resign.

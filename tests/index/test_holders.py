@@ -12,7 +12,7 @@ import pytest
 from msgspec import msgpack
 from world import SimulatedLoop
 
-from hedgerow.cluster.indexing import ClusterIndex, ShardServer, batches
+from hedgerow.cluster.indexing import ClusterIndex, ShardServer, batches, hearing
 from hedgerow.cluster.indexing.protocol import Questions
 from hedgerow.errors import Unavailable
 from hedgerow.format import segment as segments
@@ -262,6 +262,33 @@ def test_another_copy_takes_over_and_gives_way_again(simulate, delay):
         assert all(front._holders.in_order(front._parts[0])[0].name == "a0" for front in fronts)
 
     simulate(story)
+
+
+def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simulate, monkeypatch):
+    monkeypatch.setattr(table, "FULL_CLAIMS", 1 << 16)
+    monkeypatch.setattr(hearing, "BLOCK", 4)
+    monkeypatch.setattr(hearing, "_GRACE_SEGMENTS", 8)
+    monkeypatch.setattr("hedgerow.cluster.indexing.server._MAX_LAG", 20)
+
+    async def story(network):
+        async def follow(first, upto):
+            return await network.read(first, 4)
+
+        network.follow, front = follow, network.front()
+        network.following["a0"].cancel()
+        cut_off = network.servers.pop("a0")
+        await network.work([front], 30)
+        network.servers["a0"] = cut_off
+        await asyncio.sleep(20)  # The front forgets, and asks it first again.
+        await network.write(front)
+        network.following["a0"] = asyncio.create_task(cut_off.follow())
+        await asyncio.sleep(1)
+        assert cut_off._shard.position > 80
+        await asyncio.sleep(3)
+        network.kill("b0")
+        await network.work([front])
+
+    simulate(story, zones=(1, 1))
 
 
 @pytest.mark.parametrize("seed", range(9))

@@ -2,19 +2,22 @@
 
 import asyncio
 import os
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
 from test_shard import ModelLog, injure, settled
 
 from hedgerow.cluster.indexing import copying
-from hedgerow.cluster.indexing.copying import Copier
+from hedgerow.cluster.indexing.copying import Copier, run_handlers
+from hedgerow.cluster.indexing.protocol import READ
 from hedgerow.errors import Unavailable
 from hedgerow.index import chain, cover, run, slots, table
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
 
 SEGMENTS = 120
+HISTORY = "1" * 16
 
 
 class Zone:
@@ -24,10 +27,13 @@ class Zone:
         self.folder, self.log = folder, log
         self.shards, self.copiers, self.down = {}, {}, set()
 
-    async def start(self, machines, history="one"):
-        nodes = [SimpleNamespace(name=f"node{at}", index=True, zone="z") for at in range(machines)]
+    def node(self, name):
+        return SimpleNamespace(name=name, index=True, zone="z", data=self.folder / name)
+
+    async def start(self, machines, history=HISTORY):
+        nodes = [self.node(f"node{at}") for at in range(machines)]
         for node, held in zip(nodes, slots.deal(machines), strict=True):
-            folder = self.folder / node.name / (history if node is nodes[-1] else "one")
+            folder = node.data / "index" / (history if node is nodes[-1] else HISTORY)
             self.shards[node.name] = shard = Shard(folder, self.log, held)
             self.copiers[node.name] = Copier(SimpleNamespace(nodes=nodes), node, self, shard, folder)
             await shard.advance()
@@ -35,7 +41,8 @@ class Zone:
     async def call(self, node, role, method, body):
         if node.name in self.down:
             raise Unavailable("it is down")
-        return await self.copiers[node.name].handlers()[method](body)
+        handlers = run_handlers(node) if role == "home" else self.copiers[node.name].handlers()
+        return await handlers[method](body)
 
     async def check(self):
         """Returns the segments that had to be read from the log."""
@@ -47,7 +54,7 @@ class Zone:
         return {number for number, _ in self.log.fetched}
 
     def files(self, node):
-        return sorted(self.folder.glob(f"{node}/*/*{run.SUFFIX}"))
+        return sorted(self.folder.glob(f"{node}/index/*/*{run.SUFFIX}"))
 
 
 @pytest.fixture
@@ -86,6 +93,29 @@ def test_a_new_machine_copies_its_share_and_nobody_reads_the_log(zone):
         assert any(each.slots.bit_count() == 1 for each in extents)
 
 
+def test_a_machine_that_returns_copies_a_run_of_which_it_has_the_most(zone):
+    nodes, shards = [zone.node("twin"), zone.node("back")], {}
+
+    async def main():
+        for node, ends in zip(nodes, [(0, 90, SEGMENTS), (0, 70)], strict=True):
+            (folder := node.data / "index" / HISTORY).mkdir(parents=True)
+            for before, last in pairwise(ends):
+                zone.log.save(folder, before + 1, last)
+            shards[node.name] = shard = Shard(folder, zone.log, checkpointed=False)
+            zone.copiers[node.name] = Copier(SimpleNamespace(nodes=nodes), node, zone, shard, folder)
+        zone.shards = {"back": shards["back"]}
+        assert await zone.check() == set()
+
+    asyncio.run(main())
+
+
+def test_only_a_historys_folder_is_read_for_others(zone):
+    extent = Extent.of(zone.files("node0")[0].name)
+    assert asyncio.run(READ.call(zone, zone.node("node0"), (HISTORY, extent, 0)))
+    with pytest.raises(Unavailable):
+        asyncio.run(READ.call(zone, zone.node("node0"), (f"../index/{HISTORY}", extent, 0)))
+
+
 def test_a_run_that_only_the_new_machine_needs_is_kept_for_it(tmp_path):
     log, kept = ModelLog(0), slots.deal(2)[0]
     for _ in range(20):
@@ -102,7 +132,7 @@ def test_a_run_that_only_the_new_machine_needs_is_kept_for_it(tmp_path):
 @pytest.mark.parametrize("trouble", ["down", "damage", "another history"])
 def test_what_cannot_be_copied_is_read_from_the_log(zone, trouble):
     async def main():
-        await zone.start(3, "two" if trouble == "another history" else "one")
+        await zone.start(3, "2" * 16 if trouble == "another history" else HISTORY)
         if trouble == "down":
             zone.down.add("node0")
         for path in zone.files("node0") if trouble == "damage" else ():

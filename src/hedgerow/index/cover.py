@@ -23,6 +23,8 @@ MOST_SHARED_CLAIMS = 1 << 25
 """A larger merge is made a slot at a time, so that it needs little spare disk and memory."""
 MOST_RUN_CLAIMS = 200_000_000
 """Places in a run's file have 32 bits."""
+_LEAST_NEWS = 1 / 8
+"""The share of a run that must be new for it to be copied. Until a shard is past a run, it can copy no later one."""
 
 _sound_after: WeakKeyDictionary[Run, set[tuple[ref[Piece], ...]]] = WeakKeyDictionary()
 """The chains that are known to have the holders that a run needs."""
@@ -105,7 +107,7 @@ class Cover:
         return Merge(runs, due[runs] & -due[runs] if is_large else due[runs])
 
     def worth_copying(self, offered: Collection[Extent]) -> list[Extent]:
-        """Of the runs that others have, those that would carry the chains on, and are mostly new to them."""
+        """Of the runs that others have, those that would carry the chains on, and are new enough to them."""
         chosen = set()
         for group, links in self.chains.items():
             for part in slots.divide(group, (each.slots for each in offered)):
@@ -116,7 +118,7 @@ class Cover:
                     if (
                         each.slots & part
                         and each.first <= reach + 1
-                        and each.last - reach > reach + 1 - each.first
+                        and each.last - reach > (each.last + 1 - each.first) * _LEAST_NEWS
                     ):
                         chosen.add(each)
                         reach = each.last

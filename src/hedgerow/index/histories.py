@@ -6,7 +6,7 @@ from pathlib import Path
 from hedgerow.index import checkpoints, run
 from hedgerow.storage import own_files
 
-_HISTORY = re.compile(r"[0-9a-f]{16}")
+NAME = re.compile(r"[0-9a-f]{16}")
 _FILES = re.compile(
     "|".join(
         [run.NAME.pattern, run.OLD_NAME.pattern, checkpoints.NAME.pattern, r"(save|merge|copy)\.(lock|tmp)"]
@@ -16,7 +16,7 @@ _FILES = re.compile(
 
 def remove_all(index: Path, but: str = "") -> None:
     """0.3.0 kept its files in `index` itself."""
-    for folder in own_files.folders(index, _HISTORY):
+    for folder in own_files.folders(index, NAME):
         if folder.name != but:
             own_files.remove(folder, _FILES)
     own_files.remove(index, _FILES)

@@ -5,6 +5,7 @@ import logging
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 from hedgerow.cluster.calls.peers import Peers
@@ -12,8 +13,10 @@ from hedgerow.cluster.calls.serving import Handler
 from hedgerow.cluster.indexing.protocol import OFFER, READ
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
+from hedgerow.index import histories
 from hedgerow.index.run import Extent
 from hedgerow.index.shard import Shard
+from hedgerow.util.tasks import map_limited, spawn
 
 _LEAST_SEGMENTS = 2048
 """A shard that lacks fewer reads them from the log."""
@@ -21,7 +24,9 @@ _OFFER_SECONDS = 2
 _ROUNDS = 3
 """A run may be merged away while it is copied, and the other nodes may be starting too."""
 _PAUSE_SECONDS = 0.5
-_PART_BYTES = 4 << 20
+_PART_BYTES = 2 << 20
+_STEP_PARTS = 8
+"""This many are read at once, while those before are written."""
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +41,7 @@ class Copier:
         self._folder = folder
 
     def handlers(self) -> Mapping[str, Handler]:
-        return OFFER.served_by(self._offer) | READ.served_by(self._read)
+        return OFFER.served_by(self._offer)
 
     async def copy(self) -> None:
         """Whatever fails is left to be read from the log."""
@@ -68,28 +73,41 @@ class Copier:
         return None
 
     async def _fetch(self, node: Node, extent: Extent, scratch: Path) -> None:
-        """A run's own checksums show whether it came whole. Each part is synced, so others' fsyncs never wait long."""
+        """A run's own checksums show whether it came whole. Each step is synced, so others' fsyncs never wait long."""
 
-        def write(part: bytes) -> None:
-            file.write(part)
+        async def read(part: int) -> bytes:
+            return await READ.call(self._peers, node, (self._folder.name, extent, part * _PART_BYTES))
+
+        def write(parts: list[bytes]) -> None:
+            file.writelines(parts)
             file.flush()
             os.fdatasync(file.fileno())
 
+        steps = (map_limited(read, range(first, first + _STEP_PARTS)) for first in count(0, _STEP_PARTS))
         with scratch.open("wb") as file:
-            while part := await READ.call(self._peers, node, (self._folder.name, extent, file.tell())):
-                await asyncio.to_thread(write, part)
+            parts = await next(steps)
+            while any(parts):
+                writing = spawn(asyncio.to_thread(write, parts))
+                try:
+                    parts = await next(steps)
+                finally:
+                    await writing
 
     async def _offer(self, history: str) -> list[Extent] | None:
         return self._shard.offer() if history == self._folder.name else []
 
-    async def _read(self, request: tuple[str, Extent, int]) -> bytes:
+
+def run_handlers(me: Node) -> Mapping[str, Handler]:
+    async def read_part(request: tuple[str, Extent, int]) -> bytes:
         history, extent, offset = request
 
         def read() -> bytes:
-            with (self._folder / extent.name()).open("rb") as file:
+            with Path(me.data, "index", history, extent.name()).open("rb") as file:
                 return os.pread(file.fileno(), _PART_BYTES, offset)
 
         with suppress(OSError):
-            if history == self._folder.name:
+            if histories.NAME.fullmatch(history):
                 return await asyncio.to_thread(read)
         raise Unavailable("it no longer has that file")
+
+    return READ.served_by(read_part)

@@ -26,6 +26,8 @@ _GRACE_SECONDS = 0.25
 """Claims that have not come by then are fetched."""
 _IDLE_GRACE_SECONDS = 1
 """While no question waits. To fetch claims costs many times their bytes, when links are probably full already."""
+_GRACE_SEGMENTS = 2 * BLOCK
+"""Claims that this many segments have overtaken were lost, however lately their entry was read."""
 _PAUSE_SECONDS_A_SEGMENT = 0.002
 _LONGEST_PAUSE_SECONDS = 0.01
 
@@ -39,7 +41,9 @@ class HearingFeed(Feed):
         """By object: the claims still to be taken in, and those that may yet be asked about."""
         self._known: dict[int, tuple[Segment | None, float]] = {}
         """The entries that are still to be taken in, and since when they have been known."""
-        self._first = self._wanted = 0
+        self._first = 0
+        self.wanted = 0
+        """The furthest segment that a question has needed."""
         self._last_round = 0.0
         self.is_live = False
         """Whether it has got to the segments that were logged while it could hear."""
@@ -58,9 +62,9 @@ class HearingFeed(Feed):
 
     def hurry(self, upto: int) -> None:
         """A question waits for these segments."""
-        if self._wanted < self._first <= upto:
+        if self.wanted < self._first <= upto:
             self._news.set()
-        self._wanted = max(self._wanted, upto)
+        self.wanted = max(self.wanted, upto)
 
     def heard(self, segment: Segment, slots: Slots) -> Bytes | None:
         """Its packed claims in these slots, and in any others that were announced with them."""
@@ -76,7 +80,7 @@ class HearingFeed(Feed):
         if (pause := self._last_round + least - self._now()) > 0:
             await asyncio.sleep(pause)
         self._last_round = self._now()
-        upto, count = max(upto, self._wanted), len(self._known_from(first))
+        upto, count = max(upto, self.wanted), len(self._known_from(first))
         if not count or (first + count <= upto and count < BLOCK):
             for number, entry in enumerate(await super().entries(first + count, upto), first + count):
                 self.learn(number, entry)
@@ -111,8 +115,10 @@ class HearingFeed(Feed):
 
     def _patience(self, number: int) -> float:
         """The seconds for which its claims are still awaited."""
-        grace = _GRACE_SECONDS if self._wanted >= number else _IDLE_GRACE_SECONDS
-        return self._known[number][1] + grace - self._now() if self.is_live else 0
+        if not self.is_live or self.wanted - number >= _GRACE_SEGMENTS:
+            return 0
+        grace = _GRACE_SECONDS if self.wanted >= number else _IDLE_GRACE_SECONDS
+        return self._known[number][1] + grace - self._now()
 
     def _pieces(self, name: str) -> _Pieces:
         return self._heard.get(name) or self._passed.get(name) or {}

@@ -161,4 +161,5 @@ CROWD = Method[Crowd, Found]("index", "crowd")
 POSITION = Method[None, int]("index", "position")
 REBUILD = Method[None, None]("index", "rebuild")
 OFFER = Method[str, list[Extent] | None]("index", "offer")
-READ = Method[tuple[str, Extent, int], bytes]("index", "read")
+READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
+"""Not the index's process, which is answering for two while another copies its runs."""

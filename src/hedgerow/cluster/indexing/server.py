@@ -59,7 +59,7 @@ class ShardServer:
         self._feed = HearingFeed(log, self._slots)
         self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
         self._copier = Copier(cluster, me, peers, self._shard, folder)
-        self._furthest = self._furthest_asked = 0
+        self._furthest = 0
         self._may_copy = True
         self._is_watched = asyncio.Event()
         self._incarnation = incarnation
@@ -90,7 +90,7 @@ class ShardServer:
             else:
                 position = self._shard.position
                 has_lost_files = self._furthest - position > _MAX_LAG
-                is_behind = self._furthest_asked - position > _MAX_LAG
+                is_behind = self._feed.wanted - position > _MAX_LAG
                 self._may_copy |= self._feed.is_live and not is_behind
                 if (
                     (not warming or has_lost_files or is_behind)
@@ -101,7 +101,8 @@ class ShardServer:
                     next_copy = monotonic() + (_COPY_SECONDS if has_lost_files else _CATCH_UP_SECONDS)
                 warming = warming or spawn(self._shard.warm())
             self._furthest = max(self._furthest, self._shard.position)
-            if (taken := self._shard.position - before) < 128 and self._feed.is_live:
+            is_level = self._feed.is_live and self._shard.position >= self._feed.wanted
+            if (taken := self._shard.position - before) < 128 and is_level:
                 await self._pause(max(_FOLLOW_SECONDS, _IDLE_SECONDS / (1 + max(taken, 0))))
             elif taken <= 0:
                 await asyncio.sleep(_FOLLOW_SECONDS)
@@ -123,11 +124,10 @@ class ShardServer:
         self._furthest, self._may_copy = 0, False
 
     async def _answer(self, asked: Questions) -> Answers:
-        self._check(asked)
+        upto = max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
+        self._admit(asked, upto)
         written = [self._written(each, asked.slots) for each in asked.rivals]
-        await self._reach(
-            upto := max([each.upto for each in asked.rivals] + [it.upto for it in asked.probes])
-        )
+        await self._reach(upto)
         met, found = await self._shard.answer(upto, written, [each.claims() for each in asked.probes])
         return Answers(
             met, [it and await _encode(it, probe) for it, probe in zip(found, asked.probes, strict=True)]
@@ -146,24 +146,23 @@ class ShardServer:
         )
 
     async def _crowd(self, asked: Crowd) -> Found:
-        self._check(asked)
-        await self._reach((probe := asked.probe).upto)
+        self._admit(asked, (probe := asked.probe).upto)
+        await self._reach(probe.upto)
         left_out = None if asked.left_out is None else np.array(asked.left_out, np.int64)
         return await _encode(await self._shard.crowd(probe.claims(), probe.upto, left_out), probe)
 
-    def _check(self, asked: Addressed) -> None:
+    def _admit(self, asked: Addressed, upto: int) -> None:
         if asked.incarnation != self._incarnation:
             raise Replaced
         if asked.slots & ~self._slots:
             raise Unavailable("this node's cluster file gives it other slots of the index")
+        self._feed.hurry(upto)
+        if upto - self._shard.position > _MAX_LAG:
+            raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
 
     async def _reach(self, upto: int) -> None:
-        if (lag := upto - self._shard.position) <= 0:
+        if upto <= self._shard.position:
             return
-        self._furthest_asked = max(self._furthest_asked, upto)
-        if lag > _MAX_LAG:
-            raise Unavailable(f"the index is catching up: at segment {self._shard.position} of {upto}")
-        self._feed.hurry(upto)
         try:
             async with asyncio.timeout(_WAIT_SECONDS):
                 await self._shard.reach(upto)

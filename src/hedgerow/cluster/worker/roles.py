@@ -21,6 +21,7 @@ from hedgerow.cluster.front.server import Front
 from hedgerow.cluster.home.board import ClusterBoard, board_handlers
 from hedgerow.cluster.home.enrich import RunHome
 from hedgerow.cluster.indexing import ClusterIndex, ShardServer
+from hedgerow.cluster.indexing.copying import run_handlers
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, candidates, log_entries
 from hedgerow.cluster.journal.relay import Relay, RelayedRefs, with_relays
@@ -98,6 +99,7 @@ async def run_home(
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     queues, objects = QueueHome(), open_objects(cluster, me, peers)
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
+    handlers |= run_handlers(me)
     await serve(cluster, me, "home", handlers, prompts={**queues.prompts(), **Relay(refs).prompts()})
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
