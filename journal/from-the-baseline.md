@@ -79,7 +79,7 @@ Together, on five separate machines, they took a clean cycle's p99 on [the lab's
 ### The last round
 
 It aimed to halve a cycle's CPU, and missed: on 15 machines, with 10 million rows, [46.2 ms became 37.2](what-a-cycle-executes.md#on-the-machines). The rate, 1,275 and then 1,329 a second, stayed within the machines' drift.
-About half of that saving was the index's, with two copies, and the third has since come back.
+Over a third of that saving was the index's, with two copies, and the third has since come back.
 
 | step | what it gained | alone? |
 | --- | --- | --- |
