@@ -96,6 +96,7 @@ Over a third of that saving was the index's, with two copies, and the third has 
 | The collector reads ahead, in that entry | Its first scan under load, from 6–8 s to 1.8 | Not alone |
 | [Clients choose nodes by cost, and leave a silent one sooner](no-stall.md#each-change) | The slowest call after the leader is killed, 5.0 to 1.0 s, on five local nodes | The two together |
 | Quicker elections, and a starved leader that resigns, in that entry | The gap after a kill, 0.6 to 0.1 s. Nothing shown after a pause. | Not alone |
+| [Runs copied through `home`, several parts at once](no-stall.md#an-index-that-returns) | A returning index is level after 5 s, not 14 | Not alone |
 | [Parts past the page cache](writing-audio.md#cpu) | Imports 40.7 to 31.3 s of CPU a GB. The first scan of new audio is slower. | Nearly |
 | Parts in short steps, and a smaller gate, in that entry | A cycle's p99 beside 64 uploads, from about 520 ms to 360, and then 143, on three local nodes | The steps, yes |
 | [A crowd at 16 matches](crowds.md#later-16-matches-a-cell-and-a-native-lane) | A cycle's p99 in a storm, from 2.2–4.0 times the quiet one to 1.8–2.5. The native lane alone gave a fifth more reruns, and no better p99. | Not run in turn |
