@@ -82,12 +82,14 @@ def check(store: str, token: str | None, ca_file: str | None, record: Path) -> N
 
 @main.command()
 @load_options
-@click.option("--nodes", type=click.Choice([3, 5]), default=3)
+@click.option("--nodes", type=click.Choice([3, 5, 6, 9]), default=3, help="6 and 9 lie in three zones.")
 @click.option("--loopback", is_flag=True, help="Use `hedgerow cluster up`: no partitions and no full disks.")
 @click.option("--only", multiple=True, help="A kind of fault, as the summary names it. Default: all.")
 @click.argument("folder", type=FOLDER)
 def run(nodes: int, loopback: bool, only: tuple[str, ...], folder: Path, **load: Any) -> None:
     """Start a cluster in a new FOLDER, inject faults under load, and check the record."""
+    if loopback and nodes > 5:
+        raise click.ClickException("--loopback takes 3 or 5 nodes")
     if not loopback:
         if not network.available():
             raise click.ClickException("this user cannot make network namespaces; try --loopback")

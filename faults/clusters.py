@@ -40,7 +40,8 @@ class Cluster(ABC):
     def __init__(self, folder: Path, size: int) -> None:
         self.folder = folder
         self.nodes = list(range(1, size + 1))
-        self.minority = (size - 1) // 2
+        self.zones = 5 if size == 5 else 3
+        self.minority = self.zones // 2
 
     @abstractmethod
     def start(self, node: int) -> None: ...
@@ -170,9 +171,8 @@ class IsolatedCluster(Cluster):
         super().__init__(folder, size)
         self.network = Network(size)
         hosts = [address(node) for node in self.nodes]
-        _hedgerow(
-            "cluster", "init", folder, *hosts, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT
-        )
+        options = ("--zones", self.zones, "--data", "disk/data", "--cores", 1, "--port", FIRST_PORT)
+        _hedgerow("cluster", "init", folder, *hosts, *options)
         url = "hedgerow://" + ",".join(f"{host}:{FIRST_PORT}" for host in hosts)
         secrets = folder / "secrets"
         self.target = Target(url, (secrets / "admin.token").read_text().strip(), str(secrets / "ca.pem"))
