@@ -262,7 +262,10 @@ class Model:
                 merge, stands = earlier, not stands
             known = reverts.get(merge, unknown).commits
             if len(self.commits[merge].parents) > 1:
-                is_own = known <= self._chain(reverted) <= set(self._first_parents(parents[0]))
+                line, chain = set(self._first_parents(parents[0])), self._chain(reverted)
+                # Open only if it reverts another branch's merge once more, and finds nothing to undo.
+                undoes = state.has_other_values(self.commits[parents[0]].state)
+                is_own = reverted in line and known <= chain and (chain <= line or undoes or not stands)
                 reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
         is_idle = len(parents) == 1 and not state.has_other_values(self.commits[parents[0]].state)
         stands_for = self._last_change(parents[0]) if is_idle else None
@@ -306,11 +309,14 @@ class Model:
             is_further = merge not in self.ancestors(source) and source not in self.ancestors(head)
             brought = self.commits[merge].state.has_other_values(self.commits[target].state)
             is_same = self._last_change(source) == self._last_change(merged)
-            is_named = self._continues(source, merge)
-            is_again = (is_same or is_named) and not {merge, *reverts} & self.ancestors(source)
+            behind = self.ancestors(source)
+            may_be_again = (is_same or self._continues(source, merge)) and not reverts <= behind
+            is_again = may_be_again and not {merge, *reverts} & behind
             if stands and (source == merged or is_again or (merged in own and is_further and brought)):
                 return True
-            if (own or is_same or is_named) and choose("is this the reverted work?", (False, True)):
+            if (own or source == merged or may_be_again) and choose(
+                "is this the reverted work?", (False, True)
+            ):
                 return True
         return False
 
