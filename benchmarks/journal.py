@@ -28,8 +28,6 @@ from hedgerow.api.outcomes import RefOutcome
 from hedgerow.cluster import journal, local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.homes import ClusterCommitter
-from hedgerow.cluster.journal.protocol import STATUS
-from hedgerow.cluster.journal.relay import RelayedRefs
 from hedgerow.cluster.settings import config, setup
 from hedgerow.collect.keys import TURN
 from hedgerow.collect.routine import Turn
@@ -81,15 +79,6 @@ async def cycle(refs, homes):
         raise SystemExit("WRONG ANSWER: a cycle was refused")
 
 
-async def await_members(file):
-    cluster = config.load(file)
-    peers = Peers(cluster, cluster.nodes[0])
-    for node in cluster.nodes:
-        while not any(it.is_voter for it in (await STATUS.each(peers, [node], None)).values()):
-            await asyncio.sleep(0.1)
-    await peers.close()
-
-
 async def watch(file, end):
     """The members' keys, and the longest hold of their loops, every five seconds."""
     cluster = config.load(file)
@@ -107,11 +96,9 @@ async def watch(file, end):
 async def work(file, number, workers, begin, end):
     """As one front. The seconds that each cycle took, of those that ended between two times."""
     cluster = config.load(file)
-    peers = Peers(cluster, cluster.nodes[0])
+    peers = Peers(cluster, me := cluster.nodes[number % 3])
+    refs = journal.JournalRefs(cluster, peers, me)
     await asyncio.sleep(begin - 2 - time.monotonic())  # The other processes are still starting.
-    # Few of a large cluster's fronts are beside the leader.
-    others = [node for node in cluster.nodes if (await journal.ask_status(peers, node)).state != "leading"]
-    refs = RelayedRefs(cluster, peers, others[number % 2])
     bound = BoundRefs(refs, (await identity.read(refs)).record)
     await refs.commit({}, {TURN: encode(Turn("", 0))})  # The collector that founded the store is long gone.
     homes, taken = ClusterCommitter(refs, LocalCommitter(bound, None)), []
@@ -169,7 +156,7 @@ def main():
         for node in config.load(file).nodes
     ]
     try:
-        asyncio.run(await_members(file))
+        time.sleep(4)
         children = [child for node in nodes for child in psutil.Process(node.pid).children()]
         members = [child for child in children if child.cmdline()[-1] == "journal"]
         members += [child for child in children if child.cmdline()[-1] == "home"]
@@ -194,12 +181,11 @@ def main():
         shutil.rmtree(folder)
     costs = [seconds * 1e6 / len(taken) for seconds in used]
     _, follower, leader = sorted(costs[:3])
-    queue = costs[3 + costs.index(leader)]
     percentiles = statistics.quantiles(taken, n=100)
     print(
         f"{len(taken) / options.seconds:,.0f} cycles a second; a cycle takes {percentiles[49] * 1e3:.1f} ms,",
         f"p99 {percentiles[98] * 1e3:.1f}; CPU a cycle: leader {leader:.0f} µs, follower {follower:.0f},",
-        f"the queue {queue:.0f}, the relays {sum(costs[3:6]) - queue:.0f}, the collector {max(costs[6:]):.0f};",
+        f"the queue {max(costs[3:6]):.0f}, the collector {max(costs[6:]):.0f};",
         f"the leader reads or writes {max(calls[:3]) / len(taken):.1f} times a cycle",
     )
     print(f"{watched}; the largest member ends with {memory:,.0f} MB")

@@ -51,7 +51,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 | [a-journal-of-batches](a-journal-of-batches.md) | The refs are a replicated journal, and etcd only names its leader. | Stands |
 | [calls-to-the-leader](calls-to-the-leader.md) | Calls reach the leader through funnels, and merges land in its process. | In part: first reads are still unconfirmed, but the funnels are gone and the queues have left the leader. |
 | [a-leader-that-only-orders](a-leader-that-only-orders.md) | Guesses replace reads, and the queues run beside the leader. | Stands |
-| [relays](relays.md) | A busy node's calls reach the leader through its `home`, and the map lies in pages. | Stands |
+| [relays](relays.md) | Relays to the leader through each node's `home`, and a map that lies in pages. | In part: the relays were removed. |
 | [riding-packs](riding-packs.md) | Small packs ride in the journal, but not in a folder. | Stands |
 | [disposable-etcd](disposable-etcd.md) | etcd is thrown away whenever it is in doubt. | Stands. Its leader is now kept off the node of the journal's. |
 | [leaving-etcd](leaving-etcd.md) | How 0.3.0's refs are read out of etcd. | Stands |

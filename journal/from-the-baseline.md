@@ -90,7 +90,7 @@ Over a third of that saving was the index's, with two copies, and the third has 
 | Buffers from the heap, and arenas in huge pages, in that entry | Fronts 19.3 to 18.2 ms. The arenas gave 2% on one machine. | Only the arenas |
 | A first write goes to the front that made the branch, in that entry | Reads of the refs 1.44 to 1.00 a cycle | Yes, as a count |
 | Shared looks at the refs, and packs that wait longer, in that entry | 88 to 84 ms a cycle at 13 a second, on six local nodes | The two together |
-| [Relays](relays.md#relays) | A tenth to a third of the leader's CPU, and its timers 2 ms late in place of 6 to 10. A gain in the rate is not proved. | Nearly |
+| [Relays](relays.md#relays) | A tenth to a third of the leader's CPU, and its timers 2 ms late in place of 6 to 10. No gain in the rate was proved, and the main job lost by them. Removed. | Nearly |
 | The journal's map in pages, in that entry | 31.6 to about 15 µs a cycle | Yes, outside a cluster |
 | Merges enter their queue without a task, in that entry | 71 to 49 µs a merge, in batches of 50 | Yes, outside a cluster |
 | The collector reads ahead, in that entry | Its first scan under load, from 6–8 s to 1.8 | Not alone |

@@ -52,9 +52,24 @@ All the runs, by the machine that led. Other work changed the store between them
 
 The first relays did not join reads, and left out the leader's own node, whose fronts then sent it four fifths of its messages. One batch in flight showed no clear gain, so two stay.
 
-**Relays take a tenth to a third off the leader, and a gain in the rate is not proved.** They are kept because they empty its loop, whose timers are 2 ms late and not 6 to 10.
+**Relays take a tenth to a third off the leader, and a gain in the rate is not proved.** They empty its loop, whose timers are 2 ms late and not 6 to 10.
 They cost the homes 0.5 ms a cycle. **Wrong guess:** that commits would then be quick. A relay's message takes 40 ms, and a call first waits for the one before, so a commit still takes 66.
-Two messages in flight are the next thing to try. The fault test passed a run of 70 s with relays forced on; at its usual rate it does not reach them.
+Two messages in flight were not tried. The fault test passed a run of 70 s with relays forced on; at its usual rate it does not reach them.
+
+### Why they were removed
+
+They had been judged on writes of 100 rows alone. With the main job's 10,000, at 10 million rows and 1,050 workers, in the order of the runs:
+
+| relays | cycles/s | a branch and a delete, median ms | server CPU, ms | cores that the worst machine lost to its host |
+| --- | --- | --- | --- | --- |
+| off | 1,619 | 74, 58 | 35.4 | 0.6 |
+| on | 1,176 | 155, 90 | 39.8 | 3.7 |
+| off | 1,470 | 88, 67 | 35.6 | 1.0 |
+| on | 1,321 | 127, 75 | 38.2 | 4.3 |
+
+Both runs with relays met a starved machine, so they overstate the loss. But with no such machine, at 800 million rows, a branch also took 126 ms.
+The main job does not fill the leader, so the relays only added a hop and 1 ms of CPU. A higher threshold would have kept, for an unproved gain, a path that no fault run reaches.
+Their code is in the commit "Relay the calls of busy fronts to the leader, a list at a time".
 
 ## The map
 

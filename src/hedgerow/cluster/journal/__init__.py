@@ -4,7 +4,6 @@ runner      the process of one member: its ticks, its messages and the arbiter; 
 service     what a member answers to callers
 segments    what it answers about the log, whose segments the leader numbers
 client      the refs, as every other process sees them, by the calls of `protocol`
-relay       how a busy cluster's fronts share their messages to the leader
 homes       the queues of shared branches, which run beside the leader, and the way to them
 """
 

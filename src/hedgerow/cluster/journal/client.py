@@ -36,7 +36,7 @@ _RETRY_SECONDS = 0.05
 _WATCH_SECONDS = 0.05
 """A process that was idle during an election learns of it only through a call that waits."""
 _HEDGE_SECONDS = 0.1
-ATTEMPTS = 3
+_ATTEMPTS = 3
 _RECOVERY_SECONDS = 20
 _LARGE_CORES = 16
 """Where zones have this many, the leader is spared what a follower can answer."""
@@ -80,7 +80,7 @@ class JournalRefs:
         return sorted(await asyncio.gather(*map(ask, self._members)), reverse=True)[len(self._members) // 2]
 
     async def call(
-        self, method: LeaderMethod[Request, Answer], request: Request, attempts: int = ATTEMPTS
+        self, method: LeaderMethod[Request, Answer], request: Request, attempts: int = _ATTEMPTS
     ) -> Answer:
         """An attempt that fails may have run."""
         body = _encode(request)

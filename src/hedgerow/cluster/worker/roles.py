@@ -24,7 +24,6 @@ from hedgerow.cluster.indexing import ClusterIndex, ShardServer
 from hedgerow.cluster.indexing.copying import run_handlers
 from hedgerow.cluster.journal import JournalRefs
 from hedgerow.cluster.journal.homes import ClusterCommitter, QueueHome, candidates, log_entries
-from hedgerow.cluster.journal.relay import Relay, RelayedRefs, with_relays
 from hedgerow.cluster.journal.runner import Runner
 from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
@@ -100,7 +99,7 @@ async def run_home(
     queues, objects = QueueHome(), open_objects(cluster, me, peers)
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
     handlers |= run_handlers(me)
-    await serve(cluster, me, "home", handlers, prompts={**queues.prompts(), **Relay(refs).prompts()})
+    await serve(cluster, me, "home", handlers, prompts=queues.prompts())
     await when_available(watcher.check_disk)
     watcher.opened(identity := await when_available(partial(open_store, refs, objects)))
     queues.open(BoundRefs(refs, identity.record), objects)
@@ -113,7 +112,7 @@ async def run_journal(
     runner = Runner(cluster, me, peers, connect_arbiter(cluster, me), Folder(cluster, me).mark_joined)
     runner.is_fit = lambda: not watcher.is_foreign
     service = Service(runner)
-    prompts = with_relays({**service.prompts(), **SegmentService(runner).prompts()})
+    prompts = {**service.prompts(), **SegmentService(runner).prompts()}
     await serve(cluster, me, "journal", service.handlers(), service.hints(), prompts)
     await asyncio.gather(runner.run(), when_available(watcher.check_disk))
 
@@ -187,7 +186,7 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     gc.freeze()
     gc.set_threshold(20_000)
     peers = Peers(cluster, me)
-    refs = (RelayedRefs if role == "front" else JournalRefs)(cluster, peers, me)
+    refs = JournalRefs(cluster, peers, me)
     watcher = IdentityWatch(me, refs)
     # The journal's process remembers nothing but the refs themselves.
     watching = [] if role == "journal" else [_end_with_history(watcher)]
