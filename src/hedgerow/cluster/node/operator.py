@@ -13,6 +13,8 @@ from hedgerow.errors import InvalidInput, Unavailable
 
 _POLL_S = 0.2
 _TIMEOUT_S = 10.0
+_START_S = 120.0
+"""For a journal's process that waits for nothing but its machine, and the reading of its files."""
 
 
 async def recover(cluster: Cluster, without: Collection[str], salvage: bool = False) -> None:
@@ -48,7 +50,7 @@ async def _await_journals(
     supervisors: Supervisors, peers: Peers, members: list[Node], waiver: Waiver
 ) -> None:
     """See each member through its founding, as in an upgrade, and wait until its journal's process answers."""
-    deadline = monotonic() + _TIMEOUT_S
+    progressed = monotonic()
     while True:
         try:
             await asyncio.gather(*(journal.ask_status(peers, node) for node in members))
@@ -59,7 +61,7 @@ async def _await_journals(
         statuses = [status for status in await supervisors.statuses(members) if status]
         waits = [it.waiting_for for it in statuses if it.founding and not it.founding.is_done]
         if waits and not any(waits):
-            deadline = monotonic() + _TIMEOUT_S
-        elif monotonic() > deadline:
+            progressed = monotonic()
+        elif monotonic() - progressed > (_TIMEOUT_S if waits else _START_S):
             raise Unavailable(f"the refs are waiting for {next(filter(None, waits))}") if waits else failure
         await asyncio.sleep(_POLL_S)
