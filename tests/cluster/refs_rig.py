@@ -31,6 +31,18 @@ import pathlib, sys
 from hedgerow.cluster.node.supervisor import run_node
 run_node(pathlib.Path(sys.argv[1]), sys.argv[2], roles=lambda node: [])
 """
+STEADY = """
+from hedgerow.cluster.node import supervisor
+WORKER = '''
+import runpy, sys
+from hedgerow.cluster.journal import runner
+runner.should_resign = lambda *_: False
+runpy.run_module(sys.argv.pop(1), run_name="__main__")
+'''
+supervisor._Supervisor = lambda *args, real=supervisor._Supervisor: real(
+    *args[:-1], [args[-1][0], "-c", WORKER, *args[-1][2:]]
+)
+"""
 TIMEOUT_S = 120
 OUTRUN_MIB = 96
 
@@ -44,10 +56,14 @@ async def eventually(check):
 
 
 class Rig(contextlib.AsyncExitStack):
-    """Nodes are named by single letters, so a string is a set of nodes."""
+    """Nodes are named by single letters, so a string is a set of nodes.
 
-    def __init__(self, folder: Path, names: str):
+    On a loaded machine a leader may resign at any time. A steady rig's does not, so a test's faults hit whom it means.
+    """
+
+    def __init__(self, folder: Path, names: str, is_steady: bool = False):
         super().__init__()
+        self._program = STEADY + NODE if is_steady else NODE
         self.folder, self.names = folder, names
         self.file = folder / setup.CLUSTER_FILE
         self.processes = {}
@@ -86,7 +102,7 @@ class Rig(contextlib.AsyncExitStack):
         """`prelude` is Python that each supervisor runs first."""
         for name in names:
             with (self.folder / f"{name}.log").open("ab") as log:
-                command = [sys.executable, "-c", prelude + NODE, str(self.file), name]
+                command = [sys.executable, "-c", prelude + self._program, str(self.file), name]
                 self.processes[name] = subprocess.Popen(command, stderr=log, process_group=0, **options)
 
     async def serve(self, names=None):
@@ -277,13 +293,13 @@ async def outrun_the_batches(rig):
         await rig.write()
 
 
-def with_rig(names):
+def with_rig(names, is_steady=True):
     """Run an async test with a `Rig` whose nodes are not started yet."""
 
     def decorate(test):
         def run(tmp_path, **parameters):
             async def main():
-                async with Rig(tmp_path, names) as rig:
+                async with Rig(tmp_path, names, is_steady) as rig:
                     await test(rig, **parameters)
 
             asyncio.run(main())

@@ -116,11 +116,14 @@ def test_merges_land_while_the_home_beside_the_leader_is_paused(tmp_path):
             home.suspend()
         return store.merge(f"b{number}", into="main").added
 
+    async def leaders():
+        return [node["name"] for node in store.status()["nodes"] if node["refs_leading"]][:1]
+
     try:
         described = local.up(tmp_path, 3, cores=1)
         store = hedgerow.connect(described["url"], described["token"])
         store.create_branch("main")
-        [leader] = [node["name"] for node in store.status()["nodes"] if node["refs_leading"]]
+        [leader] = asyncio.run(eventually(leaders))
         children = psutil.Process(local._Local(tmp_path).pids()[leader]).children()
         [home] = [child for child in children if child.cmdline()[-1:] == ["home"]]
         with ThreadPoolExecutor(4) as pool:

@@ -27,7 +27,7 @@ def use(rig, **table):
 
 async def other_rig(rig, name, names):
     (rig.folder / name).mkdir()
-    return await rig.enter_async_context(Rig(rig.folder / name, names))
+    return await rig.enter_async_context(Rig(rig.folder / name, names, is_steady=True))
 
 
 async def plain_etcd(rig, data, port):

@@ -58,9 +58,12 @@ def test_status_counts_the_bytes_and_the_failures_left(cluster):
         assert {"front", "blobs", "home", "keeper", "journal", "etcd"} <= set(node["cpu_by_role"])
         assert ("index" in node["cpu_by_role"]) == (node is not status["nodes"][2])
         assert node["cpu_seconds"] == pytest.approx(sum(node["cpu_by_role"].values()))
-    [leader] = [node["name"] for node in status["nodes"] if node["refs_leading"]]
-    assert f"{leader} leads the refs" in shown(cluster)
-    assert "can take 1 more failure." in shown(cluster)
+    eventually(  # On a loaded machine, the leader may make way for another at any time.
+        lambda: ([node["name"] for node in store.status()["nodes"] if node["refs_leading"]], shown(cluster)),
+        lambda it: (
+            len(it[0]) == 1 and f"{it[0][0]} leads the refs" in it[1] and "can take 1 more failure." in it[1]
+        ),
+    )
     assert json.loads(shown(cluster, "--json"))["coverage"] == {"main": {"rows": 2, "keys": {"p/y": 1}}}
 
     os.killpg(cluster["nodes"][2]["pid"], signal.SIGSTOP)
