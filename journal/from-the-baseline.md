@@ -83,14 +83,14 @@ Over a third of that saving was the index's, with two copies, and the third has 
 
 | step | what it gained | alone? |
 | --- | --- | --- |
-| [Two copies of the index](what-a-shard-costs.md#messages-and-copies), not three | The index 13.1 to 8.8 ms a cycle, and no rate. Undone: at 800 million rows it cost a tenth of the rate. | Not alone |
+| [Two copies of the index](what-a-shard-costs.md#messages-and-copies), not three | The index 13.1 to 8.8 ms a cycle, and no rate. Undone: at 800 million rows it left the shards no room. | Not alone |
 | Held announcements, a short beat, and more native work on a shard's loop, in that entry | 8.8 to 8.2 ms, and five messages of 36. A long beat gained nothing. | The three together |
 | Prefetches in bursts, in that entry | A cycle's probes 1.57 to 1.29 ms | Yes, outside a cluster |
 | [Six small savings in a front](what-a-cycle-executes.md#tried) | A front 11.6 to 10.7 ms, on one machine | The six together |
 | Buffers from the heap, and arenas in huge pages, in that entry | Fronts 19.3 to 18.2 ms. The arenas gave 2% on one machine. | Only the arenas |
 | A first write goes to the front that made the branch, in that entry | Reads of the refs 1.44 to 1.00 a cycle | Yes, as a count |
 | Shared looks at the refs, and packs that wait longer, in that entry | 88 to 84 ms a cycle at 13 a second, on six local nodes | The two together |
-| [Relays](relays.md#relays) | A tenth to a third of the leader's CPU, and its timers 2 ms late in place of 6 to 10. No gain in the rate was proved, and the main job lost by them. Removed. | Nearly |
+| [Relays](relays.md#relays) | A tenth to a third of the leader's CPU, and its timers 2 ms late in place of 6 to 10. No gain in the rate was proved. Removed. | Nearly |
 | The journal's map in pages, in that entry | 31.6 to about 15 µs a cycle | Yes, outside a cluster |
 | Merges enter their queue without a task, in that entry | 71 to 49 µs a merge, in batches of 50 | Yes, outside a cluster |
 | The collector reads ahead, in that entry | Its first scan under load, from 6–8 s to 1.8 | Not alone |

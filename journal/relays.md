@@ -60,15 +60,16 @@ Two messages in flight were not tried. The fault test passed a run of 70 s with 
 
 They had been judged on writes of 100 rows alone. With the main job's 10,000, at 10 million rows and 1,050 workers, in the order of the runs:
 
-| relays | cycles/s | a branch and a delete, median ms | server CPU, ms | cores that the worst machine lost to its host |
-| --- | --- | --- | --- | --- |
-| off | 1,619 | 74, 58 | 35.4 | 0.6 |
-| on | 1,176 | 155, 90 | 39.8 | 3.7 |
-| off | 1,470 | 88, 67 | 35.6 | 1.0 |
-| on | 1,321 | 127, 75 | 38.2 | 4.3 |
+| relays | cycles/s | a branch and a delete, median ms | server CPU, ms | the leader's machine | cores that the worst machine lost to its host |
+| --- | --- | --- | --- | --- | --- |
+| off | 1,619 | 74, 58 | 35.4 | A | 0.6 |
+| on | 1,176 | 155, 90 | 39.8 | B | 3.7 |
+| off | 1,470 | 88, 67 | 35.6 | C | 1.0 |
+| on | 1,321 | 127, 75 | 38.2 | B | 4.3 |
 
-Both runs with relays met a starved machine, so they overstate the loss. But with no such machine, at 800 million rows, a branch also took 126 ms.
-The main job does not fill the leader, so the relays only added a hop and 1 ms of CPU. A higher threshold would have kept, for an unproved gain, a path that no fault run reaches.
+**We took that for a loss, and it does not prove one.** Both runs with relays had the slowest leader, and a starved machine. So did the next run without them, at 800 million rows, and its branch took 129 ms too.
+What is certain is a hop and 1 ms of CPU a cycle, for no gain that any run showed, on a path that no ordinary fault run reaches. So they stay out.
+**The lesson:** on these machines, who leads moves the rate by a tenth or more. A comparison must hold the leader fixed, or have many runs.
 Their code is in the commit "Relay the calls of busy fronts to the leader, a list at a time".
 
 ## The map

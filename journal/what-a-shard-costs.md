@@ -56,6 +56,7 @@ the announcements and the memory, and 0.1 MB of disk a cycle. Three machines a c
 
 **That was the wrong size to judge by, and it is undone.** At 800 million rows, on the same 15 machines ten minutes apart, two copies peaked at 1,104 cycles a second and three at 1,245 (one run each).
 With two, the index took up to 1.9 cores of a machine, since each shard answers half again as many questions and each question costs more. The third copy costs 2 ms a cycle there, and also leaves room while one catches up.
+The rates do not settle it: the first run had [the slowest leader](relays.md#why-they-were-removed), and with that leader and a starved machine three copies did 1,154.
 
 | not built | why |
 | --- | --- |

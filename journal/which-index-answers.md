@@ -41,7 +41,7 @@ There is no relay and no role to fail over. A write sends at most 15 announcemen
 **Copies.** The index can be computed again, so a majority of zones is enough. That is the default under nine machines, where disks bind and a copy costs 0.1 MB a cycle.
 From nine there are three. We do not know why they gave a fifth more; a wider choice of quick machines is a guess, and nine is not measured. Two machines a copy took the
 least CPU (6.5 ms for the index, against 9.0 and 11.0), but each used 1.0 to 1.35 cores at 10 million rows, and would hold half of the index. Choosing that number by the
-store's size was not built: it would move slots under load. The gain from three copies [did not repeat at 10 million rows, but did at 800 million](what-a-shard-costs.md).
+store's size was not built: it would move slots under load. The gain from three copies [did not repeat at 10 million rows, and is uncertain at 800 million](what-a-shard-costs.md).
 
 ## Smaller changes, not timed alone
 
