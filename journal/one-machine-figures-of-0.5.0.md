@@ -1,7 +1,7 @@
 # 0.5.0 on one machine
 
-A record of every run. "New" is `27d02f1`, "Follow the last changes to riding packs and crowds in the manual". 0.4.0 is `805654d`, and the baseline `2b7351b`.
-Each of three sittings had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
+A record of every run. [The last two sittings](#fourth-sitting-against-040-again) give the current figures. In the first three, "new" is `27d02f1`, "Follow the last changes to riding packs and crowds in the manual". 0.4.0 is `805654d`, and the baseline `2b7351b`.
+Each of five sittings had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
 Old and new ran alternately, each with its own `hedgerow bench`, and with no warm-up run. No run gave a wrong answer.
 
 ## First sitting: against 0.4.0
@@ -110,3 +110,80 @@ The storm is worse than the 1.3 of [crowds](crowds.md), which had smaller nodes 
 - `replace=256 shared-id=64 same-rows=64 big-merge=5000000` was cut off by our limit of 65 s, and its output was lost. The first three later took 49 s, so `big-merge` has no figure.
 - `python -m benchmarks.read_targets --rounds 1` was cut off by our limit of 95 s, before it printed anything.
 - The other rows of `overlap.py`, ordered ids, `--ids paths`, small writes and imports were not run. [0.4.0's figures](round-figures.md) are the latest.
+
+## Fourth sitting: against 0.4.0 again
+
+New is `ad493fe`, "Let an index that returns catch up within seconds", 129 commits later. The commands are the first three of the first sitting.
+
+| run | figure | 0.4.0 | new |
+| --- | --- | --- | --- |
+| nodes | cycles/s | 434.0, 545.5, 515.2 | 693.5, 737.3, 711.0 |
+| | merge p99, ms | 154, 97, 110 | 88, 81, 73 |
+| | cycle p50, ms | 213, 168, 175 | 133, 126, 131 |
+| | cycle p99, ms | 390, 315, 461 | 254, 233, 230 |
+| | server CPU, ms | 36.2, 24.6, 24.2 | 24.7, 22.6, 22.1 |
+| | client CPU, ms | 3.5, 3.0, 3.1 | 3.4, 3.5, 3.5 |
+| | written, kB | 1,828, 2,002, 1,796 | 1,301, 1,282, 1,303 |
+| | stored, kB | 1,365, 1,682, 1,412 | 1,246, 1,254, 1,253 |
+| | memory, GB | 1.85, 1.99, 1.94 | 2.68, 2.86, 2.82 |
+| folder | cycles/s | 301.0, 310.5, 277.9 | 258.5, 260.9, 248.7 |
+| | merge p50, ms | 56, 60, 79 | 83, 81, 91 |
+| | merge p99, ms | 380, 355, 442 | 404, 483, 450 |
+| | cycle p50, ms | 290, 286, 316 | 344, 339, 358 |
+| | cycle p99, ms | 644, 631, 791 | 751, 812, 795 |
+| | client CPU, ms | 29.0, 28.3, 30.3 | 34.4, 35.1, 36.5 |
+| bad day | cycles/s | 390.5, 401.0, 386.1 | 547.3, 530.3, 494.4 |
+| | merge p99, ms | 317, 227, 324 | 200, 235, 234 |
+| | cycle p99, ms | 755, 819, 808 | 585, 623, 675 |
+| | server CPU, ms | 35.9, 34.1, 36.3 | 35.4, 35.6, 37.7 |
+| | client CPU, ms | 3.6, 3.6, 3.8 | 4.0, 4.2, 4.5 |
+| | written, kB | 1,672, 1,624, 1,789 | 1,244, 1,268, 1,297 |
+| | stored, kB | 1,416, 1,322, 1,355 | 1,174, 1,201, 1,263 |
+| | memory, GB | 2.09, 2.07, 2.16 | 3.05, 2.86, 2.83 |
+| all three | seconds that the cores waited for the host | 2, 1, 1 | 1, 1, 5 |
+
+By medians, three nodes carry 1.38 times as much, and 1.36 times on the bad day. So the commits between did not raise those ratios, though the p99s of clean cycles fell.
+
+**Worse beyond the range of the runs,** and not profiled:
+
+- **A folder is 14% slower,** where it was 3%, and takes a fifth more CPU. Its median merge and cycle are slower in every run. The medians of its p99s lie just above 0.4.0's range.
+  0.4.0 ran 7% faster than in the first sitting, and the new code 5% slower. We did not time `27d02f1` beside it.
+- A node takes 0.8 to 0.9 GB more memory.
+- A client takes a sixth more CPU on the bad day. On clean cycles it takes an eighth more, which equals 0.4.0's worst run.
+
+## Fifth sitting: the baseline and other stores
+
+New is `2db587c`, "Say which clusters the fault test makes", whose `src/` is that of the fourth sitting. The command is the first of the first sitting.
+
+| figure | baseline | new |
+| --- | --- | --- |
+| cycles/s | 214.5, 272.6, 266.0 | 659.5, 737.6, 725.7 |
+| merge p99, ms | 384, 239, 407 | 93, 76, 74 |
+| cycle p99, ms | 845, 890, 738 | 260, 238, 242 |
+| server CPU, ms | 95.4, 71.0, 71.8 | 24.8, 21.9, 21.6 |
+| client CPU, ms | 4.3, 3.6, 3.7 | 3.6, 3.3, 3.5 |
+| written, kB | 3,667, 3,582, 3,601 | 1,311, 1,288, 1,296 |
+| stored, kB | 608, 610, 619 | 1,284, 1,242, 1,261 |
+| memory, GB | 2.07, 1.99, 1.82 | 2.74, 2.77, 2.81 |
+| seconds that the cores waited for the host | 22, 0, 0 | 1, 0, 11 with the stores below |
+
+The medians differ **2.7 times,** and so do the best runs. The second sitting's 4.0 came of a busy host, which slowed the baseline most.
+The baseline takes less memory, and again reports half as much stored.
+
+Then `python -m benchmarks.peers --ids random` ran once, whole, in 303 s, in an environment of its own as `benchmarks/README.md` says.
+
+| store | writes/s, by writers | p99, ms | scan, M rows/s | one id, ms | 1,000 ids, ms |
+| --- | --- | --- | --- | --- | --- |
+| Lance | 1: 1.6, 8: 1.5 | 956 | 21.3 | 1.77 | 149.6 |
+| Delta Lake | 1: 1.0, 4: 0.5 | 3,004 | 75.3 | 61.67 | 156.9 |
+| DoltLite | 1: 1.7, 4: 1.0 | 946 | 0.8 | 0.04 | 15.1 |
+| PostgreSQL | 16: 25.5, 28: 25.9 | 2,240 | 1.4 | 0.24 | 19.2 |
+| DuckDB | 1: 10.5, 8: 14.3 | 1,349 | 62.0 | 1.09 | 175.4 |
+| RocksDB | 1: 21.7 | 94 | 3.0 | 0.03 | 5.6 |
+| MemWAL | 4: 192.9, 16: 571.8 | 55 | 23.9 | 1.99 | 188.9 |
+| three nodes | 16: 280.6, 48: 495.9 | 154 | 53.7 | 1.95 | 19.5 |
+| folder | 4: 105.2, 16: 117.0 | 691 | 50.6 | 0.83 | 21.6 |
+
+Three nodes write 19 times as much as PostgreSQL, and 0.87 of MemWAL's ceiling. Delta Lake and DuckDB scan faster.
+RocksDB, DoltLite and PostgreSQL are faster at both look-ups, and Lance and DuckDB beat the three nodes at one id.
+The 50M runs and `overlap.py` were not repeated.
