@@ -116,6 +116,25 @@ Fixed examples of old stores had shown none of these. Comparing later merges in 
 A run now fails if work holds the journal's loop for a third of an election timeout. The members count processor time, so no paused node need be excused.
 The rig reads their logs, since `refs_held_seconds` forgets at each restart. Neither run above logged a hold.
 
+## After the quicker elections and the lasting catalog
+
+Another model that had not read the source ran the fault test with new seeds, three or four clusters at once on twelve cores. Three of the runs had only faults of processes and the network. Six and nine nodes lay in three zones.
+
+| source | nodes | faults | calls | longest gap | findings |
+| --- | --- | --- | --- | --- | --- |
+| "Record that the collector stops when the index lags" | 3, 5 and 9 | 298 | 210,853 | 47.8 s | A gap of 5.3 s, over the limit |
+| "Describe how a returning index catches up" | 5 | 124 | 115,158 | 16.3 s | None |
+| "Remove the relays to the leader" | 6 | 44 | 41,074 | 2.0 s | A needless `Conflict` |
+| The same | 5 | 34 | 25,152 | 9.9 s | None |
+
+No run found a wrong row or value, a lost write or a changed pin. Every gap over 6 s began with a restart of all nodes. In the 5.3 s, the leader of three was paused just as another node's etcd, damaged earlier, crashed.
+
+**The `Conflict` breaks law 8, and was not mended when this was written.** A merge brings a revert, and is then reverted and restored. A source that has that first revert is now refused as reverted work, until it merges its target. 0.4.0 accepts it.
+The model had been changed to pass either answer for a source that has the revert. The checker had taken that back, and narrowed a like change for reverts of reverts. Over 4,000 knots in a folder had shown neither to matter.
+
+A script, not kept, restarted nodes on old, partly old, empty, damaged and other nodes' objects and catalogs, in 123 faults on four commits. Once `status` said whole, it ran `check`, or emptied two other zones' objects and read every row. No copy was missing.
+Once, files that had been cut short were still damaged then, until `check` found them, as in 0.4.0. A folder, five nodes and their backups that 0.4.0 wrote opened whole on the first and last source above.
+
 ## Dating format 2
 
 A cell of format 2 is now dated from the segments of its id that its side has seen. We compared the six merges of three heads in 600 histories written by both releases.
