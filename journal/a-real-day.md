@@ -61,6 +61,27 @@ What is left:
 - **The fast scan of rows lost over half of its rate,** and the quiet p99 is a fifth above 0.4.0's. Single runs on machines that drift cannot say how much of either is real.
 - **A first batch is slow to come:** up to 27 s for clips on a slow link. The fast scans' slowest batches took 4.3 and 2.5 s.
 
+## With one machine down
+
+**The aim is missed: the p99 is 3.1 to 5.6 times the quiet one.** It was 1.9 s before [the quicker failover](no-stall.md), and is now mostly 0.55 to 0.85 s.
+These runs had five servers and three client machines, one run each, with no wrong answer. The leader's machine was killed 4 s into the busy phase and stayed down, unless the row says otherwise.
+
+| variant | quiet p50 and p99, ms | busy | ratio of the p99s | most cores that a machine lost to its host |
+| --- | --- | --- | --- | --- |
+| No fault, under a profiler | 87, 166 | 165, 474 | 2.9 | 2.1 |
+| As it is | 97, 211 | 339, 1,178 | 5.6 | 2.3 |
+| The same | 85, 179 | 196, 549 | 3.1 | 0.4 |
+| On the last source, killed before the quiet phase | 105, 206 | 291, 676 | 3.3 | 0.6 |
+| Heavy reads on connections of their own, and send buffers of 128 KB (`experiments/lanes_and_buffers.patch`) | 101, 188 | 189, 662 | 3.5 | 0.9 |
+| Writers not gathered onto few fronts, and every request over 60 ms logged | 103, 175 | 184, 841 | 4.8 | 0.8 |
+
+The failover is no longer the cause: the gap is 0.2 to 0.3 s, and the run that had none in its busy phase was as slow. The neighbours move 13 to 19 MB for each cycle, and four machines carry them with two to four cores idle.
+
+**Two wrong guesses.** A lone commit's p99 was about the time that a 32 MB answer takes on a link, so we blamed queues in the sockets. Then we blamed clients that dial again. Neither change helped.
+In the logged requests, every kind of call was slow together: a slow branch waited 43 ms for a read of the refs and 81 for its commit, and a slow import 60 for its copies and 21 for the index.
+That leaves the fronts' own loops, which also serve the heavy answers, and the tunnels. [Timing every hop](relays.md#where-a-cycle-waits) would tell them apart, and has not been done on this mix.
+The next things to try are fronts that serve only heavy classes, and a first answer that is small: 20 slow readers each begin with two of 32 MB.
+
 ## Counts on the wire
 
 A machine's own counters take in its other programs, and count a tunnel's packets twice. So packets and bytes are summed over the
