@@ -163,6 +163,31 @@ def test_a_trunk_merges_up_again_once_it_has_the_revert(store, n, fork, job, mer
     assert ids(store, n.main) == ids(store, n.job) == {"task"}
 
 
+@pytest.mark.parametrize("is_brought", [False, True])
+def test_a_revert_that_is_undone_and_redone_still_admits_a_source_that_has_it(
+    store, n, fork, job, merge, is_brought
+):
+    fork(n.undo), fork(n.late, n.job)
+    revert = store.revert(merge.id, n.undo if is_brought else n.main)
+    store.merge(n.undo if is_brought else n.main, n.job)
+    step = store.merge(n.undo, n.main) if is_brought else revert
+    again = store.revert(store.revert(step.id, n.main).id, n.main)
+    job.import_rows({"id": ["more"]})
+    store.merge(n.job, n.main)
+    assert ids(store, n.main) == {"more"}
+    assert_refused(store, n.late, n.main, again)
+
+
+def test_the_undoing_of_an_empty_revert_from_elsewhere_changes_no_ruling(store, n, main, fork):
+    job, _ = fork(n.job), fork(n.team)
+    store.revert(store.merge(n.job, n.team).id, n.main)
+    store.merge(n.main, n.job)
+    merge = store.merge(n.main, n.team)
+    store.revert(store.revert(merge.id, n.team).id, n.team)
+    job.import_rows({"id": ["more"]})
+    assert store.merge(n.job, n.team).added == 1
+
+
 def test_a_trunk_that_reverts_a_merge_made_upstream_still_merges_down(store, n, main, fork, job):
     fork(n.team)
     merge = store.merge(n.job, n.main)

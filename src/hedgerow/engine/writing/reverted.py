@@ -28,6 +28,8 @@ from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import map_eagerly
 
 _COMMITS_AT_ONCE = 16
+_UNDONE_BY = "/"
+"""Joins an entry to a commit that undid its revert, and was itself reverted. That key keeps the earlier revert."""
 _lasts: dict[str, int] = {}
 """For each entry of `Version.reverts`, the last segment of the commit that was merged. Its id fixes that."""
 
@@ -37,9 +39,11 @@ def note_revert(
 ) -> None:
     """A revert of a merge stands from now on. Reverts that the commit brought or undid go back to how they were."""
     op_id, standing = draft.attempt.intent.op_id, draft.target.reverts
-    for entry, revert in after.reverts_beyond(before).items():
+    for entry, revert in _beyond(after, before):
         if not revert and before.reverts.get(entry):
             draft.reverts[entry] = op_id
+            if len(commit.parents) == 1:
+                draft.reverts[f"{entry}{_UNDONE_BY}{commit_id}"] = before.reverts[entry]
         elif revert and standing.get(entry) == revert:
             draft.reverts[entry] = ""
     if len(commit.parents) > 1:
@@ -51,7 +55,7 @@ def note_revert(
 async def note_merge(draft: Draft, source: Version) -> None:
     """Take over the reverts of this branch's own merges that were made, or undone, on the source."""
     engine, target, (ref, _) = draft.engine, draft.target, draft.attempt.branch(draft.branch)
-    for entry, op_id in source.reverts_beyond(target).items():
+    for entry, op_id in _beyond(source, target):
         if op_id:
             merge = await _if_kept(engine, _split(entry)[1])
             is_own = merge and _follows(await engine.commits.get(ref.head), merge)
@@ -71,7 +75,9 @@ async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: V
         if not (work := await _last_change(engine, merged_id)):
             continue
         revert_id = await _revert(engine, op_id)
-        if source_id != merged_id and await _has(engine, source_id, revert_id):
+        if source_id != merged_id and (
+            await _has(engine, source_id, revert_id) or await _has_earlier_revert(draft, source_id, entry)
+        ):
             continue
         if (further := await _last_change(engine, source_id)) == work:
             raise revert_conflict(action, revert_id, source_id, source_id)
@@ -81,9 +87,26 @@ async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: V
             raise revert_conflict(action, revert_id, source_id, merged_id)
 
 
+async def _has_earlier_revert(draft: Draft, head: Pointer, entry: str) -> bool:
+    """A revert that was undone and made again is the same to a commit that has neither of those steps."""
+    engine = draft.engine
+    for key, op_id in draft.target.reverts.items():
+        of, _, undoing_id = key.partition(_UNDONE_BY)
+        if of == entry and await _if_kept(engine, undoing_id):
+            earlier_id = await _revert(engine, op_id)
+            is_had = await _if_kept(engine, earlier_id) and await _has(engine, head, earlier_id)
+            if is_had and not await _has(engine, head, undoing_id):
+                return True
+    return False
+
+
+def _beyond(version: Version, other: Version) -> list[tuple[str, str]]:
+    return [item for item in version.reverts_beyond(other).items() if _UNDONE_BY not in item[0]]
+
+
 async def _suspects(draft: Draft, source: Version) -> list[tuple[str, str]]:
     """The standing reverts whose work the source may have. The others are ruled out in bulk, by `_may_follow`."""
-    if not (standing := [item for item in draft.target.reverts_beyond(source).items() if item[1]]):
+    if not (standing := [item for item in _beyond(draft.target, source) if item[1]]):
         return []
     unread = [entry for entry, _ in standing if entry not in _lasts]
     read = await map_eagerly(
