@@ -1,7 +1,7 @@
 # 0.5.0 on one machine
 
-A record of every run. [The last two sittings](#fourth-sitting-against-040-again) give the current figures. In the first three, "new" is `27d02f1`, "Follow the last changes to riding packs and crowds in the manual". 0.4.0 is `805654d`, and the baseline `2b7351b`.
-Each of five sittings had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
+A record of every run. [The fourth and fifth sittings](#fourth-sitting-against-040-again) give the current figures. In the first three, "new" is `27d02f1`, "Follow the last changes to riding packs and crowds in the manual". 0.4.0 is `805654d`, and the baseline `2b7351b`.
+Each of six sittings had a fresh virtual machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants.
 Old and new ran alternately, each with its own `hedgerow bench`, and with no warm-up run. No run gave a wrong answer.
 
 ## First sitting: against 0.4.0
@@ -187,3 +187,20 @@ Then `python -m benchmarks.peers --ids random` ran once, whole, in 303 s, in an 
 Three nodes write 19 times as much as PostgreSQL, and 0.87 of MemWAL's ceiling. Delta Lake and DuckDB scan faster.
 RocksDB, DoltLite and PostgreSQL are faster at both look-ups, and Lance and DuckDB beat the three nodes at one id.
 The 50M runs and `overlap.py` were not repeated.
+
+## Sixth sitting: what slowed the folder
+
+We did not find it. The command is the folder's, with `--seconds 8 --check-fraction 0.002`. `2e03eb5` ran in turn with `be3c16d`, and with `be3c16d` less two suspects:
+a small write's buffers came from Arrow's pool again (before `19cf8c9`), and the index's `_INLINE_SHARE` was 0.1 again (before `a37e60d`).
+
+| figure | `2e03eb5` | `be3c16d` | less both suspects |
+| --- | --- | --- | --- |
+| cycles/s | 256.1, 253.2, 257.0 | 228.5, 253.8, 243.6 | 237.1, 237.2, 247.2 |
+| client CPU, ms | 34.6, 34.2, 32.7 | 40.1, 36.3, 36.4 | 38.8, 39.4, 37.5 |
+| merge p50, ms | 76, 96, 97 | 97, 83, 100 | 97, 102, 94 |
+
+By medians, the commits between cost 5% of the rate and 6% more CPU. The ranges of the rate just overlap, and those of CPU do not.
+That is less than the step from 3% to 14%. The rest may be the difference between sittings, but 0.4.0 did not run in this one.
+Our guess was the heap, since a folder's process lacks a node's malloc settings. Undoing it with the other suspect gained nothing, so both stay.
+With 2 processes and 2M rows on a busy machine, the new code took no more CPU (19 to 22 ms against 22 to 27) and had as many page faults, with the heap or without.
+So the cost may need many processes or a larger index. The other changes were not timed alone, and nothing was profiled.
