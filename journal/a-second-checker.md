@@ -129,11 +129,23 @@ Another model that had not read the source ran the fault test with new seeds, th
 
 No run found a wrong row or value, a lost write or a changed pin. Every gap over 6 s began with a restart of all nodes. In the 5.3 s, the leader of three was paused just as another node's etcd, damaged earlier, crashed.
 
-**The `Conflict` breaks law 8, and was not mended when this was written.** A merge brings a revert, and is then reverted and restored. A source that has that first revert is now refused as reverted work, until it merges its target. 0.4.0 accepts it.
+**The `Conflict` broke law 8.** A merge brings a revert, and is then reverted and restored. A source that had that first revert was refused as reverted work, since it lacked the last. 0.4.0 accepts it.
+Now a branch that makes a revert again keeps the earlier one beside it, with the commit that undid it, and admits a source that has the first without the second.
+Simply putting the earlier revert back would have let a source forked in between cancel it. Searching the history would have cost as much as the commits in between.
 The model had been changed to pass either answer for a source that has the revert. The checker had taken that back, and narrowed a like change for reverts of reverts. Over 4,000 knots in a folder had shown neither to matter.
 
 A script, not kept, restarted nodes on old, partly old, empty, damaged and other nodes' objects and catalogs, in 123 faults on four commits. Once `status` said whole, it ran `check`, or emptied two other zones' objects and read every row. No copy was missing.
 Once, files that had been cut short were still damaged then, until `check` found them, as in 0.4.0. A folder, five nodes and their backups that 0.4.0 wrote opened whole on the first and last source above.
+
+**With power cuts,** on five separate machines, the same load and checks found no violation, and no error with the default timeout:
+
+| source | faults | power cuts, and those of all five at once | longest gap, after one of those |
+| --- | --- | --- | --- |
+| "Describe how a returning index catches up" | 45 | 17, 7 | 32 s |
+| "Let a recovery wait for a journal that is slow to start" | 40 | 13, 3 | 35 s |
+| "Admit a source that has a revert which was undone and made again", the last | 32 | 7, 3 | 25 s |
+
+Other faults went on during those gaps. On the last source, 900 dense histories in a folder also agreed with the audit's model.
 
 ## Dating format 2
 

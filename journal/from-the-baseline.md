@@ -60,7 +60,7 @@ The main job, on 15 machines of eight cores unless it says otherwise:
 | [Three copies in five zones](three-copies.md) | A third of the bytes written, and 559 to 609 a second, on five machines | Yes |
 | [One more try before waiting](crowds-of-merges.md) | Half the time in a simulation. Nothing shown on machines. | Yes, but too noisy to judge |
 
-With those, [run in turn](separate-machines-of-0.5.0.md) at 800 million rows, 15 machines peaked at 1,093 to 1,408 a second, where 0.4.0 did 525 to 870. On [one machine](one-machine-figures-of-0.5.0.md) it is 1.4 times 0.4.0, and 2.7 times the baseline.
+With those, [run in turn](separate-machines-of-0.5.0.md) at 800 million rows, 15 machines peaked at 1,093 to 1,408 a second, where 0.4.0 did 525 to 870. The later steps left that ratio as it was. On [one machine](one-machine-figures-of-0.5.0.md) it is 1.4 times 0.4.0, and 2.7 times the baseline.
 
 Other work, on three local nodes:
 

@@ -1,6 +1,7 @@
 # 0.5.0 against 0.4.0, on separate machines
 
-The aim was 2.5 times 0.4.0's rate on 15 machines. **The peak is 1.6 to 2.1 times at 800 million rows, and 1.2 to 1.5 at 10 million. The rate that held twice within both p99s is 1,100, against 750.**
+The aim was 2.5 times 0.4.0's rate on 15 machines. **The peak is 1.7 to 1.9 times at 800 million rows. The rate that held twice within both p99s is 1,100, against 700.**
+[The last runs](#the-last-runs) have those figures. The earlier runs gave 1.6 to 2.1 times, and 1,100 against 750, so **the work between them did not move the headline.** It shortened the stalls.
 
 ## The machines, and their roofline
 
@@ -23,7 +24,7 @@ The aim needs those halved, and the leader at 0.3 ms.
 Taking the members out of the clients' URL gave 1,210 a second, giving them no objects either 1,281, and the default between them 1,176. That is within the drift, so `cluster init` is unchanged.
 The machines had also seemed half idle, until we saw that the sampling began before the load did.
 
-## Every run
+## The earlier runs
 
 The source is that of "Hold what 0.4.0 replaced and reverted to the laws too" where marked †. The other runs are up to five changes of the source earlier. No answer was wrong; scans compared 0.02 to 1% of the rows.
 Each cell is cycles a second, with the p99 of merges and of cycles in ms.
@@ -68,9 +69,67 @@ In the ten minutes the backlog stayed level. The first fifth had a merge p99 of 
 
 **A limit that was too tight.** With a crowd set at eight matches a cell, the bad day did 512 a second with a merge p99 of 9.2 s. At 32, and with no other change, it did the 664 above. The storm's own figures were taken at eight.
 
+## The last runs
+
+Other machines of the same kind, with five more for clients. The loop took 0.6 to 1.7 s, and synced writes ran at 230 to 380 MB/s. The source is that of "Remove the relays to the leader", or a change of `recover` later.
+Rows marked ‡ are earlier, with [relays](relays.md). No answer was wrong; scans compared 0.02 to 0.05% of the rows. A and B are two of the members, and B was the slower. *Lost* is the most cores that one machine lost to its host.
+
+**800 million rows,** in the order of the runs. The peak is 15 s of 630 workers for 0.4.0, and 1,050 for 0.5.0.
+
+| release | leader | lost | peak | offered | held |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0‡, two copies of the index | B | 0.8 | 1,104 (678, 1,590) | 1,300 | **overloaded:** 1,013 |
+| 0.5.0‡ | A | 0.7 | 1,245 (597, 1,417) | | |
+| 0.4.0 | A | 0.6 | 748 (569, 1,395) | 700 | 698 (493, 1,328) |
+| 0.5.0‡ | A | 0.7 | 1,301 (597, 1,356) | 1,150 | 1,132 (650, 1,606) |
+| 0.5.0 | B | 3.3 | 1,154 (658, 1,662) | 1,300 | **overloaded:** 1,116 |
+| 0.4.0 | B | 2.5 | 614 (672, 1,879) | 750 | **overloaded:** 448 |
+| 0.5.0 | A | 1.6 | | 1,100, twice | 1,099 (551, 1,398); 1,098 (580, 1,520) |
+
+At 1,100 the p99s are twice those of the earlier runs, on machines where 0.4.0 was also a tenth slower. We cannot say how much of that is the code.
+
+**10 million rows,** one run for each figure:
+
+| work | 0.4.0 | 0.5.0 | target | met? |
+| --- | --- | --- | --- | --- |
+| 15 machines, and 3 others | 367 on 3 | 1,619 and 1,470; 450 | 4.5 times | No: 3.4 |
+| Five, in five zones, in turn | 475, 449 | 671, 683 | 1.5 times | Nearly: 1.47 |
+| Server CPU a cycle on 15, at the peak and at 33 a second, ms | | 35 and 133 | 20 and 50 | No |
+| Packets and MB a cycle at 500 a second: 18 nodes on 9 machines; 60 on 15 | | 110 and 1.58; 135 and 1.58 | 70 and 1.6, level | The bytes only |
+| MB written a cycle at 800 million rows | 2.5 to 3.0 | 1.4 to 1.5 | 1.6 | Yes. [Over 600 cycles](what-a-shard-costs.md), 1.34 and 1.53. |
+| A lone cycle on three, median ms | | 92 back to back, earlier; 182 at 2 a second | 25 | No |
+| Merge p99 at 33 a second on 15, ms | | 115; 65 earlier | 30 | No |
+| The bad day on 15, offered 600 | | 550 (1,515, 3,878) | 60%, within both p99s | No |
+| Writes of 100 rows on 15, offered 1,700 for ten minutes | | 1,702 (**10,278, 10,654**) | 5,000 | No |
+| The slowest call at 900 a second, with no fault | | 1.2 s | 1 s | No |
+
+The ten minutes began at 1 million rows. The backlog stayed level, and the largest node ended with 3.4 GB. The merge calls' own p99 was 339 ms: the rest is cycles that clients began late, in mid-run, and we did not find why.
+
+**The leader's machine in trouble,** at 900 a second. That is about 60% of the best peak here, and 75% of the worst.
+
+| fault | cycles/s (p99s) | gap | slowest call | within 1 s and 2 s? |
+| --- | --- | --- | --- | --- |
+| Killed for 6 s, and started again | 894 (768, 1,702) | 0.18 s | 1.7 s | Yes |
+| Paused for 6 s | 895 (715, 1,943) | 0.47 s | 2.2 s | The gap only |
+| Cut off for 6 s; 800 a second, into 800 million rows | 817 (718, 2,416) | 0.27 s | 2.4 s | The gap only |
+| Stopped for 45 ms in every 50, for 8 s | 907 (791, 2,620) | 0.59 s | **8.1 s** | The gap only |
+
+After a kill or a pause, the slowest call was 7 s before [the quicker failover](no-stall.md). A slowed machine goes on answering pings, so we suppose that the calls which it holds wait out the fault.
+
+## What explains the misses
+
+| miss | limit | how near | tried |
+| --- | --- | --- | --- |
+| The headline, scaling out, and CPU | At 45 ms a cycle, and about 17 more for tunnels and the kernel, 85% of 120 cores allow 1,650. The leader's loop is full at about 0.7 of a core, which at 0.4 to 0.6 ms is 1,200 to 1,750. | 70 to 80% of the first, and at the second when B leads | [Fronts](what-a-cycle-executes.md), [the index](what-a-shard-costs.md), [the leader](relays.md), [beats](few-busy-fronts.md) |
+| Five machines | Their disks: 1.5 MB a cycle at about 280 MB/s each allows 930. | 73% | [Three copies](three-copies.md) |
+| Small writes | The leader, and then the queue and the collector, which are full near 5,000. | At the first: peaks of 1,900 to 2,600 | [Relays](relays.md) |
+| Packets | Every write calls each shard of three copies, and more fronts share fewer sends. | | Held announcements, batched questions, two copies |
+| A lone cycle, and p99 at 33 a second | Some 20 round trips in a row, at 2 to 3 ms each, and cold wake-ups. | The trips alone are half | [Guesses](a-leader-that-only-orders.md), [riding packs](riding-packs.md) |
+| The bad day | A cycle costs 94 ms, and an overlapping merge goes to the queue three or four times. | 60% of what CPU allows | [Crowds](crowds.md) |
+
 ## What to try next
 
-1. The fronts: a flat profile, a quarter of it in sockets and TLS. Handling a moment's requests as one list was not built.
-2. The index at 800 million rows: 16 ms a cycle, against 10 at 10 million.
-3. The leader: five calls a cycle, each from one of some 60 fronts. Beats did not make them share packets.
-4. Overlapping merges, whose p99 is 3 to 9 s near the top rate, and the slowest calls after a failover.
+1. A front spends 16 to 20 ms where its floor is 3, mostly waiting for memory. Trimming calls gave a sixth. Taking a moment's requests through each stage as one list has still not been built.
+2. Choose the leader by its machine's speed, or keep other work off it.
+3. Leave a machine that is slow but alive: hedge the calls that it holds.
+4. Settle an overlapping merge in one trip to the queue.
