@@ -147,6 +147,10 @@ Once, files that had been cut short were still damaged then, until `check` found
 
 Other faults went on during those gaps. On the last source, 900 dense histories in a folder also agreed with the audit's model.
 
+**One fault is open.** A short fault test on the last source failed once. One branch attached two keys of three rows, while another reverted the same values; the two calls overlapped by 35 ms.
+A later merge with `prefer="into"` kept one key as later work, and removed the other, with a true count. Either order of the two calls is allowed, but not one for each key.
+Probably the revert's removals lay in two segments, each dated by its own place in the log, with the attach between them. The cure would be one date for all that a commit writes. That is neither confirmed nor built, and the checker is unchanged.
+
 ## Dating format 2
 
 A cell of format 2 is now dated from the segments of its id that its side has seen. We compared the six merges of three heads in 600 histories written by both releases.

@@ -204,3 +204,12 @@ That is less than the step from 3% to 14%. The rest may be the difference betwee
 Our guess was the heap, since a folder's process lacks a node's malloc settings. Undoing it with the other suspect gained nothing, so both stay.
 With 2 processes and 2M rows on a busy machine, the new code took no more CPU (19 to 22 ms against 22 to 27) and had as many page faults, with the heap or without.
 So the cost may need many processes or a larger index. The other changes were not timed alone, and nothing was profiled.
+
+## The last source, on three nodes
+
+The first command above, on "Admit a source that has a revert which was undone and made again", in two sittings. No answer was wrong.
+
+| against | its cycles/s | 0.5.0's | 0.5.0's merge p99, ms | ratio of medians |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 460, 535, 523 | 691, 769, 742 | 86, 77, 73 | 1.4 |
+| The baseline | 208, 249, 255 | 662, 714, 707 | 83, 74, 78 | 2.8 |
