@@ -1,7 +1,5 @@
 """Ordinary commands still work beside the checks that stop doubtful ones."""
 
-from contextlib import suppress
-
 import pytest
 from corpora import jsonl, wav, write
 
@@ -140,12 +138,23 @@ def test_a_folder_does_not_vouch_for_one_whose_name_starts_alike(lab):
     assert attach_file(lab.store, lab.folder / "k.csv", "main", "p", strip_path="/x/train2/").commit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column that both sides lack counts as equal")
-def test_a_mistyped_id_column_replaces_nothing(lab):
-    before = lab.load(supervisions("r"), audio=False)
-    with suppress(InvalidInput):
+@pytest.mark.parametrize("lost", [[], ["a", "b"]])
+def test_a_mistyped_id_column_replaces_nothing(lab, lost):
+    lab.load(supervisions("r"), audio=False)
+    lab.store.branch("main").remove(lost)
+    before = lab.rows()
+    with pytest.raises(InvalidInput, match=r"'recordng_id'.* no such column"):
         lab.load(supervisions("s"), audio=False, id_column="recordng_id", replace=True)
     assert lab.rows() == before
+
+
+@pytest.mark.parametrize("value", [None, ""])
+def test_an_empty_id_column_matches_no_row(lab, value):
+    line = {"id": "a", "recording_id": "r", "start": 0.0, "duration": 1.0, "speaker": value}
+    before = lab.load({"s.jsonl": jsonl(line)}, audio=False)
+    other = {"s.jsonl": jsonl(line | {"recording_id": "s"})}
+    assert lab.load(other, audio=False, id_column="speaker", replace=True) == before
+    assert "it has no id" in lab.complaints()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reverted row keeps its usual id")

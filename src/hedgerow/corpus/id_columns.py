@@ -50,7 +50,7 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
     with reading_of(source.path):
         items = FORMATS[source.format].read(source.path, reading)
         names = (_both_names(item, column) for item in items if isinstance(item, Row) and not reading.exact)
-        names = (pair for pair in names if is_text("".join(pair)))
+        names = (pair for pair in names if pair[1] and is_text("".join(pair)))
         while pairs := list(islice(names, CHUNK_ROWS)):
             ids = {prefix + each for pair in pairs for each in pair}
             present = _names_held(held, ids, column)
@@ -81,11 +81,16 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
 
 
 def _both_names(row: Row, column: str) -> tuple[str, str]:
-    return row.id, str(row.fields.get(find_column(row.fields, [column]) or column))
+    return row.id, _name(row.fields.get(find_column(row.fields, [column]) or column))
+
+
+def _name(value: object) -> str:
+    """It is empty if there is no value, and then matches nothing."""
+    return "" if value is None or value == [] else str(value)
 
 
 def _names_held(held: Held, ids: Collection[str], column: str) -> dict[str, tuple[str, str]]:
     """Each row's `source_id`, which it has if it was renamed, and its value in the column."""
     name = find_column(held.types, [column]) or column
     rows = held.look_up(ids, [name, "source_id"])
-    return {sample: (str(row.get("source_id")), str(row.get(name))) for sample, row in rows.items()}
+    return {sample: (_name(row.get("source_id")), _name(row.get(name))) for sample, row in rows.items()}
