@@ -134,17 +134,17 @@ def _is_late(writing: Writing, cut: Cut, choose: Choose) -> bool:
     return removed.end < wrote.start or choose(("which came later?", wrote, removed), (True, False))
 
 
-def _late_work(cell: Cell, name: Put, cut: Cut, choose: Choose) -> Iterator[bool]:
-    return (_is_late(writing, cut, choose) for writing in cell.writings if writing.put is name)
+def _late_work(cell: Cell, cut: Cut, choose: Choose) -> Iterator[Put]:
+    return (w.put for w in cell.writings if w.put.content == cut.content and _is_late(w, cut, choose))
 
 
 def _loses_late_work(side: Cell, other: Cell, both: Cell, choose: Choose) -> bool:
     """Work that the other side has left out before is not new to it, and nor is a rerun of that work."""
     return any(
-        any(_late_work(side, name, cut, choose)) and not any(_late_work(other, name, cut, choose))
+        all(writing.put is not name for writing in other.writings) or not any(_late_work(other, cut, choose))
         for cut in in_force(both, value(side))
         if any(cut not in name.over for name in names(side, cut.content))
-        for name in {writing.put for writing in side.writings if writing.put.content == cut.content}
+        for name in _late_work(side, cut, choose)
     )
 
 

@@ -130,20 +130,31 @@ def test_a_rerun_does_not_contest_the_replacement_of_what_was_restored(removing)
     assert removing.shown("main") == "z"
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="what was left out is known by its name")
-def test_a_rerun_does_not_reopen_what_prefer_settled(tmp_path):
-    def put(branch, value):
-        branch.attach("p", {"id": ["a"], "k": [value]}, replace=True)
+@pytest.mark.parametrize("kind", ["row", "value"])
+@pytest.mark.parametrize("was_late", ["the change back", "a rerun of the first write"])
+def test_a_rerun_does_not_reopen_what_prefer_settled(tmp_path, kind, was_late):
+    def put(name, values):
+        for value in values:
+            branch, data = store.branch(name), {"id": ["a"], "k": [value]}
+            branch.import_rows(data, replace=True) if kind == "row" else branch.attach("p", data, True)
+
+    def rerun(values):
+        put(store.create_branch(f"rerun-{values}", start.id).name, values)
+        store.merge(f"rerun-{values}", "main")
 
     store = hedgerow.connect(tmp_path)
-    main = store.create_branch("main")
-    main.import_rows({"id": ["a"]})
-    rerun = store.create_branch("rerun", "main")
-    put(main, "x")
-    store.create_branch("team", "main").detach("p")
-    for value in "yx":
-        put(main, value)
+    start = store.create_branch("main").import_rows({"id": ["b" if kind == "row" else "a"]})
+    put("main", "x")
+    team = store.create_branch("team", "main")
+    put("main", "" if was_late == "the change back" else "yx")
+    team.remove(["a"]) if kind == "row" else team.detach("p")
+    put("main", "yx") if was_late == "the change back" else rerun("x")
+    with pytest.raises(hedgerow.Conflict):
+        store.merge("main", "team")
     store.merge("main", "team", prefer="into")
-    rerun.attach("p", {"id": ["a"], "k": ["x"]})
-    store.merge("rerun", "main")
+
+    rerun("x" if was_late == "the change back" else "xyx")
     assert store.merge("main", "team").added == 0
+    put("main", "zx")  # This is new work.
+    with pytest.raises(hedgerow.Conflict):
+        store.merge("main", "team")

@@ -88,12 +88,15 @@ class Cell:
             if cut.value == self.value and any(cut not in each.supersedes for each in standing)
         ]
         return any(
-            turn > cut.turn and not any(theirs == revision and at > cut.turn for theirs, at in other.written)
-            for revision, turn in self.written
-            if revision.value == self.value
+            revision not in other.said or not other.written_after(cut)
             for cut in cuts
-            if cut not in revision.supersedes
+            for revision in self.written_after(cut)
         )
+
+    def written_after(self, cut):
+        """The revisions of a removal's value that were written later, and did not know of it."""
+        later = {revision for revision, turn in self.written if turn > cut.turn}
+        return {each for each in later if each.value == cut.value and cut not in each.supersedes}
 
     def conflicts_with(self, other):
         standing = (self | other).standing

@@ -204,17 +204,28 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell) -> bool:
     """Whether an earlier removal takes what a side wrote without knowing of it, and had not left that out before.
 
     A superseded put counts while its content stands: a late write can have the name of one that was since made anew.
+    Once the other side has left the content out, a rerun of any put that it knows is no news.
     """
     standing = [side.puts[name] for names in side.standing.values() for name in names]
-    return any(
-        (other.puts[name].time if name in other.puts else 0) < removal.time < put.time
-        for removal_name, removal in both.in_force.items()
-        for taken in standing
-        if are_equal(taken.content, removal.content) and removal_name not in taken.restores
-        for name, put in side.puts.items()
-        if are_equal(put.content, taken.content) and are_equal(put.content, removal.content)
-        if removal_name not in put.restores
-    )
+    for name, removal in both.in_force.items():
+        if any(are_equal(put.content, removal.content) and name not in put.restores for put in standing):
+            late = {
+                each
+                for each in _late(side, name, removal)
+                if are_equal(side.puts[each].content, side.content)
+            }
+            if late and not (late <= other.puts.keys() and _late(other, name, removal)):
+                return True
+    return False
+
+
+def _late(cell: Cell, name: bytes, removal: Removal) -> list[bytes]:
+    """The puts of a removal's content that were written after it, and without knowing of it."""
+    return [
+        each
+        for each, put in cell.puts.items()
+        if put.time > removal.time and are_equal(put.content, removal.content) and name not in put.restores
+    ]
 
 
 def _put(cell: Cell, content: bytes, time: int, namer: Namer, is_plain: bool) -> Cell:
