@@ -6,6 +6,6 @@
 
 **Cause.** Each removed row's history was asked for.
 
-**Fix.** The diffs of the branch's latest removals answer for many rows at once, and their ids are held in memory. Rows that a merge removed, or that were removed long ago, still cost a request each.
+**Fix.** The diffs of the branch's latest removals answer for many rows at once, and their ids are held in memory. Rows that were removed long ago still cost a request each.
 
 **Test.** `test_many_undone_rows_are_not_asked_about_one_by_one` in `tests/corpus/test_corpus_two_readings.py`.

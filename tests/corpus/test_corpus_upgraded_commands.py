@@ -1,9 +1,11 @@
 """Ordinary commands still work beside the checks that stop doubtful ones."""
 
+from itertools import pairwise
+
 import pytest
 from corpora import jsonl, wav, write
 
-from hedgerow import InvalidInput
+from hedgerow import InvalidInput, Store
 from hedgerow.corpus import attach_file
 from hedgerow.corpus.held import Held
 from hedgerow.engine.reading import removed
@@ -157,10 +159,44 @@ def test_an_empty_id_column_matches_no_row(lab, value):
     assert "it has no id" in lab.complaints()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reverted row keeps its usual id")
-def test_an_id_column_gives_new_ids_after_a_revert(lab):
+@pytest.mark.parametrize("replace", [False, True])
+def test_an_id_column_gives_new_ids_after_a_revert(lab, replace):
     lab.load(supervisions("r"), audio=False)
-    for commit in list(lab.store.log("main")):
-        if commit.added:
-            lab.store.revert(commit.id, "main")
-    assert set(lab.load({}, audio=False, id_column="recording_id")) == {"ra", "rb"}
+    lab.store.revert(lab.report.commit, "main")
+    for _ in range(2):
+        assert set(lab.load({}, audio=False, id_column="recording_id", replace=replace)) == {"ra", "rb"}
+        assert not lab.report.left_out
+
+
+@pytest.mark.parametrize("how", ["removed", "reverted", "restored and reverted"])
+@pytest.mark.parametrize("merges", [0, 1, 2])
+def test_rows_that_a_merge_took_are_not_asked_about_one_by_one(lab, monkeypatch, how, merges):
+    ids = [f"n{n}" for n in range(40)]
+    lines = ({"id": id, "recording_id": f"r{id}", "start": 0.0, "duration": 0.1} for id in ids)
+    lab.load({"s.jsonl": jsonl(*lines)}, audio=False)
+    undone, names = lab.report.commit, ["main", "team", "job"][: merges + 1]
+    for target, source in pairwise(names):
+        lab.store.create_branch(source, target)
+    job = lab.store.branch(names[-1])
+    if how != "reverted":
+        job.remove(ids)
+    if how == "restored and reverted":
+        undone = job.import_rows({"id": ids}, replace=True).id
+    if how != "removed":
+        lab.store.revert(undone, job.name)
+    for source, target in pairwise(reversed(names)):
+        lab.store.merge(source, target)
+    asked, history = [], Store.history
+    monkeypatch.setattr(Store, "history", lambda *args: asked.append(1) or history(*args))
+    rows = lab.load({}, audio=False, id_column="recording_id")
+    assert set(rows) == {f"r{id}" for id in ids if how == "reverted"}
+    assert not asked or how == "restored and reverted"
+
+
+def test_a_removed_row_whose_past_is_unknown_is_not_restored_on_a_guess(lab, monkeypatch):
+    lab.load(supervisions("r"), audio=False)
+    lab.store.branch("main").remove(["a", "b"])
+    monkeypatch.setattr(Store, "history", lambda *_: [])
+    with pytest.raises(InvalidInput, match="--id-prefix"):
+        lab.load(supervisions("s"), audio=False, id_column="recording_id", replace=True)
+    assert not lab.rows()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
 from itertools import islice
@@ -30,7 +30,8 @@ class Held:
         """With a `prefix`, the columns are that producer's keys."""
         self.types: dict[str, pa.DataType] = {}
         self.rows = 0
-        self._lost: dict[str, Commit | None] = {}
+        self._lost: dict[str, Commit] = {}
+        self._merged: dict[str, Held] = {}
         self._store, self._prefix, self.exists = store, prefix, False
         with suppress(NotFound):
             self._snapshot = store.snapshot(branch)
@@ -88,36 +89,54 @@ class Held:
                 names.update(Held(self._store, removal.parents[0]).types)
         return names
 
-    def before_removal(self, removed: list[str]) -> Iterator[tuple[Held, list[str]]]:
-        """These removed rows, with what the branch held before it lost them, where history says."""
-        by_commit: dict[str, list[str]] = {}
+    def withdrawals(self, ids: Iterable[str]) -> dict[str, Commit | None]:
+        """The last removal of each of these rows that was removed, or None where history does not say.
+
+        A row that only reverts took away was never meant to be there, so it is not among them.
+        """
+        removed, found = list(self.removed(ids)), dict[str, Commit | None]()
         last = self._last_removals(removed)
         for sample in removed:
-            for removal in [last[sample]] if sample in last else self._removals(sample)[:1]:
-                for parent in removal.parents[:1]:
-                    by_commit.setdefault(parent, []).append(sample)
+            removals = [last[sample]] if sample in last else self._removals(sample)
+            if not removals or not all(each.reverted or _REVERT.fullmatch(each.message) for each in removals):
+                found[sample] = removals[0] if removals else None
+        return found
+
+    def before(self, removals: Mapping[str, Commit | None]) -> Iterator[tuple[Held, list[str]]]:
+        """These rows, with what the branch held before each removal."""
+        by_commit: dict[str, list[str]] = {}
+        for sample, removal in removals.items():
+            if removal and removal.parents:
+                by_commit.setdefault(removal.parents[0], []).append(sample)
         return ((Held(self._store, commit), samples) for commit, samples in by_commit.items())
 
     def _last_removals(self, ids: list[str]) -> dict[str, Commit]:
         """The write that last removed each of many rows, where the latest commits show it and it tells all."""
         for commit in islice(self._log, len(ids)) if len(set(ids) - self._lost.keys()) > _FEW else ():
             if commit.removed and commit.parents and not commit.is_subset:
-                self._lost = (
-                    dict.fromkeys(self._rows_lost(commit), commit if len(commit.parents) == 1 else None)
-                    | self._lost
-                )
+                self._lost = dict.fromkeys(self._rows_lost(commit), commit) | self._lost
                 if self._lost.keys() >= set(ids):
                     break
-        found = {sample: last for sample in ids if (last := self._lost.get(sample))}
-        for revert in {commit for commit in found.values() if commit.reverted}:
-            own = [sample for sample, commit in found.items() if commit is revert]
-            with suppress(NotFound):  # A row that the reverted commit only restored has an earlier removal.
-                own = list(
-                    Held(self._store, next(self._store.log(str(revert.reverted), 1)).parents[0]).removed(own)
-                )
-            for sample in own:
-                del found[sample]
+        by_commit: dict[Commit, list[str]] = {}
+        for sample in filter(self._lost.__contains__, ids):
+            by_commit.setdefault(self._lost[sample], []).append(sample)
+        found: dict[str, Commit] = {}
+        for commit, own in by_commit.items():
+            with suppress(NotFound):
+                if len(commit.parents) > 1:
+                    found |= self._source_of(commit)._last_removals(own)
+                    continue
+                earlier = set[str]()
+                if commit.reverted:  # A row that the reverted commit only restored has an earlier removal.
+                    start = next(self._store.log(commit.reverted, 1)).parents[0]
+                    earlier.update(Held(self._store, start).removed(own))
+                found |= {sample: commit for sample in own if sample not in earlier}
         return found
+
+    def _source_of(self, merge: Commit) -> Held:
+        if merge.id not in self._merged:
+            self._merged[merge.id] = Held(self._store, merge.parents[1])
+        return self._merged[merge.id]
 
     def _rows_lost(self, commit: Commit) -> Iterator[str]:
         lost = pc.field("producer").is_null() & (pc.field("change") == "removed")
@@ -126,30 +145,18 @@ class Held:
 
     @cached_property
     def _log(self) -> Iterator[Commit]:
-        return self._store.log(self._snapshot.id)
+        return self._store.log(self._snapshot.id) if self.exists else iter(())
 
     def _removals(self, sample: str) -> list[Commit]:
         origins = self._store.history(self._snapshot.id, sample)
         return [each.commit for each in origins if each.is_removal and not each.producer]
 
     def removed_payloads(self, ids: Iterable[str]) -> dict[str, bytes]:
-        """The same for removed rows, which `--replace` restores with theirs. It is empty where history does not say.
-
-        A row that only reverts took away was never meant to be there, so it has none.
-        """
-        by_commit: dict[str, list[str]] = {}
-        found: dict[str, bytes | None] = {}
-        removed = list(self.removed(ids))
-        last = self._last_removals(removed)
-        for sample in removed:
-            removals = [last[sample]] if sample in last else self._removals(sample)
-            if removals and all(commit.reverted or _REVERT.fullmatch(commit.message) for commit in removals):
-                continue
-            found[sample] = b""
-            if removals and len(removals[0].parents) == 1:
-                by_commit.setdefault(removals[0].parents[0], []).append(sample)
-        for commit, samples in by_commit.items():
-            before = Held(self._store, commit)
+        """The digests of `withdrawals`, which `--replace` restores. One is empty where history does not say."""
+        removals = self.withdrawals(ids)
+        found: dict[str, bytes | None] = dict.fromkeys(removals, b"")
+        writes = {sample: each for sample, each in removals.items() if each and len(each.parents) == 1}
+        for before, samples in self.before(writes):
             found |= dict.fromkeys(before.among(samples)) | before.payloads(samples)
         return {sample: each for sample, each in found.items() if each is not None}
 

@@ -15,6 +15,8 @@ from hedgerow.corpus.names import find_column
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.errors import InvalidInput
 
+_DECIDE = "leave out --id-column if it is the same clip, or else use --id-prefix"
+
 
 def applies(source: Source, reading: Reading) -> bool:
     return not FORMATS[source.format].takes_id_column and reading.options.id_column not in (None, "id")
@@ -54,13 +56,11 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
         while pairs := list(islice(names, CHUNK_ROWS)):
             ids = {prefix + each for pair in pairs for each in pair}
             present = _names_held(held, ids, column)
-            removed = set(held.removed(ids - present.keys()))
-            known = removed | present.keys()
-            lost = removed.intersection(
-                prefix + own for own, given in pairs if own == given or prefix + given not in known
-            )
+            known = present.keys() | set(held.removed(ids - present.keys()))
+            asked = {prefix + own for own, given in pairs if own == given or prefix + given not in known}
+            lost = held.withdrawals((asked & known) - present.keys())
             theirs = dict(present)
-            for before, samples in held.before_removal(sorted(lost)):
+            for before, samples in held.before(lost):
                 theirs |= _names_held(before, samples, column)
             for own, given in pairs:
                 if row := theirs.get(prefix + own):
@@ -69,11 +69,16 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
                     elif prefix + given not in known:
                         changed = changed or prefix + own
                 elif prefix + own in lost:  # History does not say.
+                    if reading.corrected and own != given:
+                        raise InvalidInput(
+                            f"{source.path}: the branch has removed {prefix + own!r:.200}, and its {column!r} is "
+                            f"not known; {_DECIDE}"
+                        )
                     kept.add((own, given))
     if kept and changed:
         raise InvalidInput(
             f"{source.path}: the branch knows some of these rows by their usual ids, but {changed!r:.200} with "
-            f"another {column!r}; leave out --id-column if it is the same clip, or else use --id-prefix"
+            f"another {column!r}; {_DECIDE}"
         )
     if kept:
         reading.own_ids[source.path] = kept
