@@ -4,9 +4,10 @@ import gzip
 import json
 from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from corpora import jsonl, wav
+from corpora import jsonl, wav, write
 
 from hedgerow import AlreadyExists, InvalidInput
 from hedgerow.corpus import export_snapshot, import_corpus, output
@@ -141,3 +142,43 @@ def test_of_two_exports_that_found_the_folder_empty_one_is_refused(clips, monkey
         export(clips, "parquet")
     assert pq.read_table(clips.out)["id"].to_pylist() == ["a"]
     assert [path.name for path in clips.out.iterdir()] == ["part-00000.parquet"]
+
+
+@pytest.mark.parametrize("format", FORMATS)
+@pytest.mark.parametrize("step", ["write", "sync", "rename"])
+@pytest.mark.parametrize("error", [OSError, KeyboardInterrupt])
+def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatch):
+    rename, named = Path.rename, []
+
+    def fail(*_):
+        raise error
+
+    def second_fails(path, to):
+        named.extend([to] * path.name.endswith(".partial"))
+        return fail() if named[1:] == [to] else rename(path, to)
+
+    with monkeypatch.context() as patch, pytest.raises(error):
+        if step != "write":
+            patch.setattr(
+                *((output, "_sync_all", fail) if step == "sync" else (Path, "rename", second_fails))
+            )
+        export(clips, format, shard_bytes=1, on_progress=fail if step == "write" else None)
+    assert not [*clips.out.iterdir(), *clips.out.parent.glob(".*")]
+    assert export(clips, format).added == 3
+
+
+def test_what_a_killed_one_left_is_named(clips):
+    write(clips.folder.with_name("out"), {".export.unfinished": ""})
+    with pytest.raises(AlreadyExists, match="has not finished"):
+        export(clips, "parquet")
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [pa.decimal128(5, -2), pa.decimal128(2, 5), pa.list_(pa.decimal256(5, -2)), pa.binary(0), pa.struct([])],
+)
+def test_a_column_that_parquet_cannot_hold_is_named(lab, kind):
+    lab.store.create_branch("main").import_rows({"id": ["a"], "n": [1], "odd": pa.nulls(1, kind)})
+    with pytest.raises(InvalidInput, match="column 'odd'"):
+        export(lab, "parquet")
+    assert export(lab, "parquet", columns=["n"]).added == 1

@@ -80,9 +80,8 @@ def export_snapshot(
 
     has_audio = partial(_has_audio, snapshot, where)
     output = Output(folder.absolute(), shard_bytes, tally, text_column, texts, has_audio)
-    output.claim()
-    WRITERS[format](reader.schema, slices(), output)
-    output.publish()
+    with output.writing():
+        WRITERS[format](reader.schema, slices(), output)
     report.added = report.done - report.left_out
     return report
 

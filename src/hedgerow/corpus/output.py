@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+import shutil
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from hedgerow.corpus import sound
@@ -23,6 +25,8 @@ def require_empty(folder: Path, but: str = "") -> None:
 
 
 def _taken(folder: Path) -> AlreadyExists:
+    if os.path.lexists(folder / UNFINISHED):
+        return AlreadyExists(f"{folder} holds an export that has not finished; if none is running, delete it")
     return AlreadyExists(f"{folder} is not an empty folder; an export never overwrites")
 
 
@@ -37,6 +41,19 @@ class Output:
     _names: list[str] = field(default_factory=list)
     _clips: int = 0
 
+    @contextmanager
+    def writing(self) -> Iterator[None]:
+        """Publishes what the block writes, or else leaves the folder empty for another try."""
+        self.claim()
+        try:
+            syncing.sync_folder(self.folder)
+            yield
+            _sync_all(self.folder.resolve())
+        except BaseException:
+            self._discard()
+            raise
+        self._publish()
+
     def claim(self) -> None:
         """Keeps other exports out of the folder, and imports."""
         syncing.make_folder(self.folder)
@@ -48,8 +65,18 @@ class Output:
             require_empty(self.folder, but=UNFINISHED)
         except AlreadyExists:
             (self.folder / UNFINISHED).unlink()
-            raise
-        syncing.sync_folder(self.folder)
+            raise _taken(self.folder) from None
+
+    def _discard(self) -> None:
+        """Empties the claimed folder of what this export wrote. The mark goes last, and stays if anything else does."""
+        with suppress(OSError):
+            for name in self._names:
+                (self.folder / name).unlink(missing_ok=True)
+                (self.folder / f".{name}.partial").unlink(missing_ok=True)
+            if (self.folder / "audio").exists():
+                shutil.rmtree(self.folder / "audio")
+            syncing.sync_folder(self.folder)
+            (self.folder / UNFINISHED).unlink()
 
     def file(self, name: str) -> Path:
         """Where to write a shard or a manifest, which is hidden until the end."""
@@ -68,16 +95,22 @@ class Output:
             file.write(data)
         return path
 
-    def publish(self) -> None:
+    def _publish(self) -> None:
         """Files get their names one by one, so the folder is moved aside meanwhile, and returns in one step."""
-        _sync_all(folder := self.folder.resolve())
+        folder = self.folder.resolve()
         try:
             aside = folder.rename(folder.parent / f".export-{os.urandom(6).hex()}")
         except OSError:  # It is a mount point, or its parent is not ours.
             aside = folder
-        for name in self._names:
-            (aside / f".{name}.partial").rename(aside / name)
-        syncing.sync_folder(aside)
+        try:
+            for name in self._names:
+                (aside / f".{name}.partial").rename(aside / name)
+            syncing.sync_folder(aside)
+        except BaseException:
+            replace(self, folder=aside)._discard()
+            if aside != folder:
+                aside.rename(folder)
+            raise
         (aside / UNFINISHED).unlink()
         syncing.sync_folder(aside)
         if aside != folder:

@@ -55,6 +55,13 @@ def _json(value: object) -> bytes:
 def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
     import pyarrow.parquet as pq
 
+    for field in schema:
+        try:
+            pq.write_table(pa.Table.from_batches([], pa.schema([field])), pa.MockOutputStream())
+        except (OSError, pa.ArrowException) as error:
+            raise InvalidInput(
+                f"Parquet cannot hold the column {field.name!r}; choose others with --column: {error}"
+            ) from None
     first = next(batches, pa.record_batch([pa.nulls(0, t) for t in schema.types], schema=schema))
     as_audio = output.has_audio()
     text = output.text_column if output.text_column != "text" else None
