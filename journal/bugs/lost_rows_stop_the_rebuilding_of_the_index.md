@@ -1,16 +1,18 @@
-# A lost segment of rows stops the rebuilding of the index (open)
+# A lost segment of rows stopped the rebuilding of the index
 
-**Found by** a model that tested upgrades from 0.5.0.
+**Found by** a model that tested upgrades from 0.5.0. Every release has it.
 
-**How it shows.** Every copy of a segment of rows is lost, and the index must be built again, as after an upgrade. Every look-up and write is then `Unavailable`, and names the object. Scans of other rows work.
+**How it showed.** Every copy of a segment was lost, and the index had to be built again, as after an upgrade. Every look-up and write was then `Unavailable`, on all branches.
 
-**Cause.** The segment's claims are in its own object. An index that passed it would call its ids absent, and an import would add them twice.
+**Cause.** The segment's claims are in its own object. An index that passed it would have called its ids absent, and an import would have added them twice.
 
-**Open.** A branch that holds the segment can have no right answer. Others could, but the index would have to keep which segments it lacks, in its files and its answers, and every reader would have to test them.
-The files of 0.5.0 have the claims, but nothing ties them to their log. Putting the object back, or freeing it with forced deletes and `gc`, ends the stop.
+**Fix.** The index passes a segment that is proven lost, gives it a negative checkpoint, and names it in every answer to claims of its kind (ids or values).
+A look-up refuses if its version holds or has seen that segment. To any other version the segment is as one that was collected, which every reader already had to allow for.
+`history` also looks behind subsets. A write takes the segment for a rival, so merges stay right if the object comes back. While it lacks one, an index that is in use looks for it every 5 s, and is built again when it is there.
 
-We worked through one design, and did not build it: the index gives such a segment one reserved claim in each slot, so that its files and answers keep their form.
-Every probe and every search for rivals must then ask for that claim too. A twin of the segment must not take it for its holder, and the files must be dropped when the object comes back.
-Most callers also cannot say which segments matter to them, since removals rest on segments that are no longer live. One that is overlooked adds an id twice.
+An earlier design gave the segment a reserved claim in each slot. We dropped it, since every probe would have had to ask for that claim.
 
-**Test.** The expected failure in `tests/behaviour/test_parts_lost_before_indexing.py`.
+**Cost.** A branch that has only superseded the segment refuses too, and a lost segment of one producer's values stops the look-ups of all values on the branches that held it.
+Until the segment is back or freed, every new segment of its kind counts as contested, so its merge reads it. A lost segment of the archive still stops every write, since no op id can be shown to be new.
+
+**Tests.** `tests/behaviour/test_segments_lost_before_indexing.py` compares every answer with that of a whole copy of the store.

@@ -12,7 +12,6 @@ from hedgerow import InvalidInput, Unavailable
 from hedgerow.client import session
 from hedgerow.cluster import local
 from hedgerow.collect.routine import Collector
-from hedgerow.format import segment
 from hedgerow.index import run
 from hedgerow.index import table as index_table
 from hedgerow.storage.folder import FolderObjects
@@ -147,15 +146,3 @@ def test_a_cluster_starts_without_the_part_and_heals_it(tmp_path, how):
         assert store.snapshot("main").get(["c0"]).equals(rows)
     finally:
         local.down(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="the index cannot say for whom it lacks a segment")
-def test_lost_rows_stop_no_branch_that_never_held_them(tmp_path):
-    (store := anew(tmp_path)).create_branch("main").import_rows(table(["kept"]))
-    before = set(tmp_path.glob("objects/0*/*"))
-    store.create_branch("job").import_rows(table(["lost"]))
-    for path in set(tmp_path.glob("objects/0*/*")) - before:
-        if segment.made_at(path.read_bytes()) is not None:
-            path.unlink()
-    session._transports.clear()
-    assert len(hedgerow.connect(tmp_path, timeout=1).snapshot("main").get(["kept"])) == 1

@@ -27,6 +27,7 @@ from hedgerow.engine.incarnation import BoundRefs, Incarnation
 from hedgerow.engine.landing.batch import Proposal
 from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.sorted_tables import SortedTables
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, decode
@@ -185,6 +186,10 @@ class Engine:
         matches = await self.index.probe(
             claim_ids(self.store.archive_secret, pa.array(keys, pa.string())), upto
         )
+        if len(matches.lacking):
+            for each in (await self.log.get(matches.lacking.tolist())).values():
+                if each.producer == records.ARCHIVE_PRODUCER:
+                    raise Unavailable(f"object {each.object} of the archive is lost: run `hedgerow check`")
         if not len(matches.addresses):
             return {}
         found = await self.segments.take(

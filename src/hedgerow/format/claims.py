@@ -73,6 +73,8 @@ class Matches(NamedTuple):
     """Two rows of segments' numbers. A match in one of the first row is also one in that below it, at its position."""
     unlisted: I64 = NO_SEGMENTS
     """Segments whose matches were left out, because the caller had no use for them. Any query may have met them."""
+    lacking: I64 = NO_SEGMENTS
+    """Segments whose claims the index never read, because their objects are lost. Any query may have met them too."""
 
     @classmethod
     def unpack(cls, data: bytes | memoryview, twins: I64 = NO_TWINS) -> "Matches":
@@ -103,8 +105,10 @@ class Matches(NamedTuple):
         return numbers[:1] if (numbers == numbers[:1]).all() else distinct(numbers)
 
     def segments(self) -> I64:
-        """All the segments that have a match, in order."""
-        holders = np.union1d(self.holders(), self.unlisted) if len(self.unlisted) else self.holders()
+        """All the segments that have a match, or may have, in order."""
+        holders = self.holders()
+        if len(self.unlisted) or len(self.lacking):
+            holders = distinct(np.concatenate([holders, self.unlisted, self.lacking]))
         if not self.twins.size:
             return holders
         return distinct(np.append(holders, self.twins[1, np.isin(self.twins[0], holders)]))
@@ -133,7 +137,8 @@ class Matches(NamedTuple):
         places = np.arange(len(which)) + shifts
         moved = twins[order][places] << POSITION_BITS | self.addresses[which] & POSITION_MASK
         which = np.append(alone, which)
-        found = Matches(self.queries[which], self.details[which], np.append(self.addresses[alone], moved))
+        addresses = np.append(self.addresses[alone], moved)
+        found = Matches(self.queries[which], self.details[which], addresses, lacking=self.lacking)
         if len(distinct(twins)) == len(twins):
             return found
         # Slots need not agree on which segment of a family holds its claims.

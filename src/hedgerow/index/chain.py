@@ -95,6 +95,10 @@ class Sources:
             for (piece, floor), slots in used.items()
         )
 
+    def lacking(self) -> dict[int, bool]:
+        """The segments that were lost when they came by, and whether each claims ids."""
+        return {number: kind for piece in self._pieces for number, kind in piece.lacking.items()}
+
     def without_rivals_of(self, name: str, upto: int) -> int:
         """The position of a table that has no rival, up to this number, of the segment with this object, or -1."""
         for at, table in self._tables:

@@ -3,6 +3,8 @@
 A run has a checkpoint for each segment: the end of its object's name, or 0 if it was left out as collected. A segment's
 object is unique, so a log that has it at that number has the same entries before it too. It need not have erased the
 same ones, since the store may have been put back to before a collection. So each 0 is tested as well.
+
+A negative checkpoint says that the run lacks the segment's claims, because its object was lost.
 """
 
 from collections.abc import Sequence
@@ -17,10 +19,23 @@ from hedgerow.util.tasks import map_limited
 _STRETCH = 512
 """As many as lie in one object of the log."""
 _READS_AT_ONCE = 8
+_CLAIMS_IDS = 1 << 60
+"""Above the end of the name, in a negative checkpoint."""
 
 
 def checkpoint(segment: Segment) -> int:
     return int(segment.object[-15:], 16) or 1
+
+
+def of_lost(segment: Segment) -> int:
+    return -(checkpoint(segment) | _CLAIMS_IDS * segment.claims_ids)
+
+
+def lacking(first: int, checkpoints: I64) -> dict[int, bool]:
+    """The lost ones among the segments from `first`, and whether each claims ids."""
+    return {
+        first + at: -int(checkpoints[at]) > _CLAIMS_IDS for at in np.flatnonzero(checkpoints < 0).tolist()
+    }
 
 
 async def agree(log: Log, first: int, checkpoints: I64) -> bool:
@@ -33,7 +48,9 @@ async def agree(log: Log, first: int, checkpoints: I64) -> bool:
         if len(entries := await _read(log, start, stop - start)) < stop - start:
             return False
         noted = checkpoints[start - first : stop - first].tolist()
-        verdicts = [checkpoint(it) == its for it, its in zip(entries, noted, strict=True) if it]
+        verdicts = [
+            its in (checkpoint(it), of_lost(it)) for it, its in zip(entries, noted, strict=True) if it
+        ]
         return all(verdicts) if verdicts else None
 
     stretch = last // _STRETCH

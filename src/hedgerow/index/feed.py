@@ -1,10 +1,11 @@
 """Where a shard gets the log's entries, and their claims."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Protocol
 
 from hedgerow.errors import Unavailable
-from hedgerow.format.records import PART_PRODUCER
+from hedgerow.format.claims import SLOTS
 from hedgerow.format.segment import CLAIM, Segment
 from hedgerow.index.slots import ALL, Slots, stretches
 from hedgerow.storage.objects import Bytes
@@ -46,7 +47,7 @@ class Feed:
     async def all_claims(self, segments: Mapping[int, Segment], slots: Slots) -> dict[int, Bytes | None]:
         """The claims of these segments, or of the first few.
 
-        None is for one that has been collected meanwhile, and for a lost part, whose claims could only save uploads.
+        None is for one that has been collected meanwhile, and for one whose object is lost.
         """
 
         async def fetch(number: int) -> Bytes | None:
@@ -54,13 +55,23 @@ class Feed:
             try:
                 return await self.claims(segment, slots)
             except Unavailable:
-                if (await self.log.read(number, 1))[0] and not (
-                    segment.producer == PART_PRODUCER and await self.log.is_lost(segment)
-                ):
+                if (await self.log.read(number, 1))[0] and not await self.log.is_lost(segment):
                     raise
                 return None
 
         return dict(zip(segments, await map_eagerly(fetch, list(segments), _FETCHES_AT_ONCE), strict=True))
+
+    async def erased(self, numbers: Iterable[int]) -> set[int]:
+        return {number for number in numbers if not (await self.log.read(number, 1))[0]}
+
+    async def has_any(self, numbers: Iterable[int]) -> bool:
+        """Whether the claims of one of these segments can be read."""
+        for number in numbers:
+            with suppress(Unavailable):
+                if segment := (await self.log.read(number, 1))[0]:
+                    await self.log.packed_claims(segment, range(SLOTS))
+                    return True
+        return False
 
 
 class Slicer:

@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from hedgerow.format.claims import I64
 from hedgerow.index import _native
+from hedgerow.index.checkpoints import lacking
 from hedgerow.index.slots import Slots
 from hedgerow.index.twins import Roster
 
@@ -41,7 +42,7 @@ class Extent(NamedTuple):
 
 
 class Run:
-    """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
+    """It holds every claim, in its slots, of the segments from `first` to `last`, but for twins and `lacking`."""
 
     def __init__(self, path: Path, found_at: Path | None = None) -> None:
         """Raises `Damaged`."""
@@ -61,6 +62,7 @@ class Run:
             raise Damaged(path)
         self.roster = roster
         self.checkpoints: I64 = np.frombuffer(counted, np.int64)[1:]
+        self.lacking = lacking(self.first, self.checkpoints)
         self.lane: tuple[object, int] | tuple[()] = ()
         """Its guide and its place there, once it has one."""
 

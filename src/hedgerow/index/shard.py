@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+import math
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -38,6 +39,7 @@ _WAITING_TABLES = 2
 _ROUND_CLAIMS = 1 << 21
 _UNSYNCED_CLAIMS = 1 << 21
 _SLOW_SECONDS = 0.5
+_LOST_RETRY_SECONDS = 5
 _SPARE_SECONDS = 15
 """A saved table's memory is kept this long. Only a busy shard needs it again so soon."""
 _REST = 1
@@ -82,6 +84,9 @@ class Shard(Index):
         """Runs that it no longer needs, but that have slots which another machine may want to copy."""
         self._keeps_spares = True
         self._wanted = 0
+        self._retry_lost_at = 0.0
+        self._freed: set[int] = set()
+        """The lost segments that have been collected since they came by."""
         self._workshop = Workshop(is_lasting)
         self._filling: Memtable | None = None
         """The table that a thread may be adding to."""
@@ -121,10 +126,19 @@ class Shard(Index):
             ]
             searches += [Search(*claims, crowd=crowds.CROWD) for claims in probes]
             found = await self._workshop.search(sources, searches)
-            met, matched = found[: len(written)], found[len(written) :]
+            lacking = self._lost(sources)
+
+            def rivals(met: bytes, claims: Claims) -> list[int]:
+                return families.with_twins({*memoryview(met).cast("q"), *_of_kind(lacking, claims)})
+
+            def matches(met: bytes, claims: Claims) -> Matches:
+                return _with(lacking, claims, families.added_to(Matches.unpack(met)))
+
+            of_written = zip(found[: len(written)], written, strict=True)
+            of_probes = zip(found[len(written) :], probes, strict=True)
             return (
-                [None if it is None else families.with_twins(set(memoryview(it).cast("q"))) for it in met],
-                [None if it is None else families.added_to(Matches.unpack(it)) for it in matched],
+                [None if it is None else rivals(it, each.claims) for it, each in of_written],
+                [None if it is None else matches(it, claims) for it, claims in of_probes],
             )
 
         return await self._ask(upto, look)
@@ -132,9 +146,8 @@ class Shard(Index):
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         async def look(sources: Sources, families: Families) -> Matches:
             holders = None if left_out is None else families.wholly_among(left_out)
-            return families.added_to(
-                await self._workshop.run_unbounded(crowds.search, sources, claims, holders)
-            )
+            found = await self._workshop.run_unbounded(crowds.search, sources, claims, holders)
+            return _with(self._lost(sources), claims, families.added_to(found))
 
         return await self._ask(upto, look)
 
@@ -191,10 +204,26 @@ class Shard(Index):
     async def _ask(self, upto: int, look: Callable[[Sources, Families], Awaitable[T]]) -> T:
         while True:
             await self.reach(upto)
+            if (lacking := self._lost(self._cover.sources)) and monotonic() >= self._retry_lost_at:
+                self._retry_lost_at = math.inf
+                spawn(self._retry_lost(lacking))
             try:
                 return await look(self._cover.sources, self._families)
             except Damaged as damage:
                 self._drop(damage)
+
+    def _lost(self, sources: Sources) -> dict[int, bool]:
+        return {number: kind for number, kind in sources.lacking().items() if number not in self._freed}
+
+    async def _retry_lost(self, numbers: Collection[int]) -> None:
+        try:
+            with suppress(Unavailable):
+                self._freed |= await self._feed.erased(numbers)
+            if await self._feed.has_any(numbers):
+                logger.warning("a segment that was lost is back; rebuilding the index from the log")
+                await self.rebuild()
+        finally:
+            self._retry_lost_at = monotonic() + _LOST_RETRY_SECONDS
 
     def _start(self, job: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         """Run each kind of job once at a time."""
@@ -225,6 +254,8 @@ class Shard(Index):
         wanted = self._cover.limit and self._cover.limit + 1 - first
         entries, listed = (await self._feed.entries(first, self._wanted))[: wanted or None], monotonic()
         claims, read = await self._feed.all_claims(self._lacking(first, entries), slots), monotonic()
+        if erased := await self._feed.erased(number for number, it in claims.items() if it is None):
+            entries = [None if number in erased else it for number, it in enumerate(entries, first)]
         number = first
         while count := await self._fill(number, slots, entries[number - first :], claims):
             number += count
@@ -280,9 +311,11 @@ class Shard(Index):
                 self._signatures.note(signed)
                 coming.setdefault(signed, number if signed else 0)
                 room -= len(stored) // CLAIM.itemsize
-            elif not entry or number in claims:
-                is_part = entry and entry.producer == PART_PRODUCER  # A run is right without its claims.
-                arrivals.append(Arrival(checkpoint=checkpoint(entry) if entry and is_part else 0))
+            elif not entry:
+                arrivals.append(Arrival())
+            elif number in claims:
+                is_part = entry.producer == PART_PRODUCER  # Its claims could only save uploads.
+                arrivals.append(Arrival(checkpoint=(checkpoint if is_part else checkpoints.of_lost)(entry)))
             elif holder := coming.get(signed) or self._holder(signed):
                 arrivals.append(Arrival(holder=holder, checkpoint=checkpoint(entry)))
             else:
@@ -453,3 +486,11 @@ class Shard(Index):
                 yield self._folder / f"{job}.tmp"
             finally:
                 fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep it past our close.
+
+
+def _of_kind(lacking: Mapping[int, bool], claims: Claims) -> list[int]:
+    return [number for number, claims_ids in lacking.items() if claims_ids == claims.exact]
+
+
+def _with(lacking: Mapping[int, bool], claims: Claims, found: Matches) -> Matches:
+    return found._replace(lacking=np.array(_of_kind(lacking, claims), np.int64)) if lacking else found

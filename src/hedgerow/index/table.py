@@ -6,7 +6,10 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+import numpy as np
+
 from hedgerow.index import _native
+from hedgerow.index.checkpoints import lacking
 from hedgerow.index.slots import ALL, Slots
 from hedgerow.index.twins import Roster
 from hedgerow.storage.objects import Bytes
@@ -34,7 +37,7 @@ class Room(NamedTuple):
 
 
 class Arrival(NamedTuple):
-    """A segment, as a table takes it. A twin has a holder for its claims, and one that was collected has nothing."""
+    """A segment, as a table takes it. A twin has a holder for its claims, and a collected or lost one has nothing."""
 
     claims: Bytes = b""
     exact: bool = True
@@ -71,7 +74,7 @@ def _memory_for(room: Room) -> object:
 
 
 class Memtable:
-    """It holds every claim, in its slots, of the segments from `first` to `last`, except those of twins."""
+    """It holds every claim, in its slots, of the segments from `first` to `last`, but for twins and `lacking`."""
 
     def __init__(self, first: int, slots: Slots = ALL, room: Room | None = None) -> None:
         self.first, self.last, self.slots, self.size = first, first - 1, slots, 0
@@ -81,6 +84,7 @@ class Memtable:
         self.strangers: dict[str, int] = {}
         """By object, the segments whose claims were all new to it."""
         self.checkpoints: list[int] = []
+        self.lacking: dict[int, bool] = {}
         self._holders: dict[bytes, int] = {}
         self._twins: list[tuple[int, int]] = []
         self._roster: Roster | None = None
@@ -125,6 +129,8 @@ class Memtable:
             self.size += added
             self.last += 1
             self.checkpoints.append(checkpoint)
+            if checkpoint < 0:
+                self.lacking |= lacking(self.last, np.array([checkpoint]))
             if holder:
                 self._twins.append((holder, self.last))
             elif signature:

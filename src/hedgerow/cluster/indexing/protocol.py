@@ -111,6 +111,7 @@ class Found(Struct, array_like=True, gc=False):
     addresses: bytes
     twins: bytes
     unlisted: bytes
+    lacking: bytes
 
     @classmethod
     def of(cls, found: Matches, exact: bool) -> "Found":
@@ -127,6 +128,7 @@ class Found(Struct, array_like=True, gc=False):
             np.frombuffer(self.addresses, np.int64),
             np.frombuffer(self.twins, np.int64).reshape(2, -1),
             np.frombuffer(self.unlisted, np.int64),
+            np.frombuffer(self.lacking, np.int64),
         )
 
 

@@ -49,7 +49,7 @@ async def of_values(
     """As `of_rows`, for one key of these rows."""
     if not len(at := _undated(steps)):
         return steps
-    numbers = await lookup.segments_of_values(engine, producer, rows[at], version.manifest.last + 1)
+    numbers = await lookup.segments_of_values(engine, version, producer, rows[at])
     columns = [key + value_revisions.NAMES, key + value_revisions.REMOVALS]
     return [*steps, await _step(engine, version, at, numbers, producer, columns)]
 

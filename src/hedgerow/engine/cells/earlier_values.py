@@ -33,8 +33,7 @@ class Cells(NamedTuple):
         """The segments that may have the asked cells."""
         if not (version and asked.any()):
             return np.zeros(0, np.int64)
-        args = self.engine, self.producer, self.rows[asked], version.manifest.last + 1
-        met = await lookup.segments_of_values(*args)
+        met = await lookup.segments_of_values(self.engine, version, self.producer, self.rows[asked])
         found: I64 = met[await version.states(met) & SEEN != 0]
         return found
 

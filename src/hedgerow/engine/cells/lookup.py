@@ -1,7 +1,7 @@
 """Finding what a version holds for an id or an address. The index proposes; what the version holds decides."""
 
 from collections.abc import Awaitable, Callable, Sequence
-from itertools import pairwise
+from itertools import pairwise, starmap
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ from hedgerow import values
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet, Runs, ranges
 from hedgerow.engine.graph.version import Version
-from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.format.claims import (
     I64,
     POSITION_BITS,
@@ -22,7 +22,8 @@ from hedgerow.format.claims import (
     claim_ids,
     distinct,
 )
-from hedgerow.format.states import LIVE, MASKED, ROWS
+from hedgerow.format.segment import addresses_of
+from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
 
 
 class Found(NamedTuple):
@@ -40,7 +41,7 @@ async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
     """Every claim that could be live in the version and matches one of these."""
     if not len(claims.keys) or not version.manifest.last:
         return Matches.unpack(b"")
-    return await engine.index.probe(claims, version.manifest.last)
+    return await complete_for(await engine.index.probe(claims, version.manifest.last), version)
 
 
 async def probe_live(engine: Engine, claims: Claims, *versions: Version, upto: int = 0) -> Matches:
@@ -51,9 +52,17 @@ async def probe_live(engine: Engine, claims: Claims, *versions: Version, upto: i
         return found
 
     upto = max(upto, *(version.manifest.last for version in versions))
-    return (
-        await engine.index.probe(claims, upto, matter) if len(claims.keys) and upto else Matches.unpack(b"")
-    )
+    if not (len(claims.keys) and upto):
+        return Matches.unpack(b"")
+    return await complete_for(await engine.index.probe(claims, upto, matter), *versions)
+
+
+async def complete_for(matches: Matches, *versions: Version) -> Matches:
+    """Refuse if a version has held a segment that the index lacks. To any other, that is as if it were collected."""
+    for version in versions if len(matches.lacking) else ():
+        if len(held := matches.lacking[await version.states(matches.lacking) & (LIVE | SEEN) != 0]):
+            raise Unavailable(f"segment {held[0]}, which this needs, is lost: run `hedgerow check`")
+    return matches
 
 
 async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims]) -> list[Matches]:
@@ -82,6 +91,7 @@ async def _live(
     Twins that cannot count are left out. Given some with their states, `kinds` says which overlay each other, and
     gives -1 for one that is of no interest.
     """
+    await complete_for(matches, version)
     if matches.twins.size:
         families = matches.families()
         states = await version.states(families[1])
@@ -139,12 +149,20 @@ async def find_again(engine: Engine, rows: I64, *versions: Version) -> tuple[Cla
     return claims, [await find(version, matches, len(rows)) for version in versions]
 
 
-async def segments_of_values(engine: Engine, producer: str, rows: I64, before: int) -> I64:
-    """Those that may have these rows' values, on any branch. Another may keep them at another address of the id."""
+async def segments_of_values(
+    engine: Engine, version: Version, producer: str, rows: I64, before: int = 0
+) -> I64:
+    """Those that may have these rows' values, on any branch. Another may keep them at another address of the id.
+
+    By default, they go up to the version's last.
+    """
+    before = before or version.manifest.last + 1
     ids = claim_ids(engine.store.secret, await ids_at(engine, rows))
-    addresses = distinct((await engine.index.probe(ids, before - 1)).spread().addresses)
+    found = await complete_for(await engine.index.probe(ids, before - 1), version)
+    lost = await engine.log.get(found.lacking.tolist()) if len(found.lacking) else {}
+    addresses = distinct(np.concatenate([found.spread().addresses, *starmap(addresses_of, lost.items())]))
     claims = claim_addresses(producer, addresses[addresses >> POSITION_BITS < before])
-    return met(await engine.index.probe(claims, before - 1))
+    return met(await complete_for(await engine.index.probe(claims, before - 1), version))
 
 
 async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:
@@ -204,7 +222,7 @@ async def find_runs(
     """
     if matches is None:
         matches = await probe_live(engine, rows.claims(producer), version)
-    if not len(matches.queries):
+    if not len((await complete_for(matches, version)).queries):
         return [(list(keys), Runs(*np.zeros((3, 0), np.int64)))] if keys else []
 
     async def wanted_kinds(numbers: I64, _: I64) -> I64:

@@ -22,7 +22,7 @@ async def of_rows_matter(engine: Engine, version: Version, matches: Matches, our
     """For the ids that met these matches, given the addresses of both rows. Either is 0 for an id that is not meant."""
     found = np.zeros(len(ours), bool)
     if len(removals := await _removals(engine, version, ROW_PRODUCER, lookup.met(matches))):
-        found[:] = len(matches.unlisted) > 0
+        found[:] = len(matches.unlisted) + len(matches.lacking) > 0
         matches = matches.spread()
         found[matches.queries[np.isin(matches.numbers(), removals)]] = True
         found &= (ours != 0) & (theirs != 0)
@@ -41,7 +41,7 @@ async def of_values_matter(
         between = await engine.log.get(range(low + 1, high))
         if not any(each.may_remove for each in between.values()):
             return np.zeros(len(rows), bool)
-    numbers = await lookup.segments_of_values(engine, producer, rows, high)
+    numbers = await lookup.segments_of_values(engine, version, producer, rows, high)
     found: Mask = (await _removals(engine, version, producer, numbers)).min(initial=high) < later
     return found
 

@@ -75,7 +75,7 @@ class _Sample:
 
     async def writes(self, head: Pointer, version: Version) -> AsyncIterator[tuple[_Cell, _Write]]:
         segments = self.engine.segments
-        addresses, rows = await _candidates_with_rows(self.engine, version, self.claims)
+        addresses, rows = await _candidates_with_rows(self.engine, head, version, self.claims)
         row_of, payloads = dict(zip(addresses.tolist(), rows.tolist(), strict=True)), {}
         for stored, (commit, kept) in (await known_writers(self.engine, head, addresses)).items():
             number, at, row = stored >> POSITION_BITS, np.array([stored]), row_of[stored]
@@ -159,20 +159,22 @@ class _Sample:
         return await self.engine.commits.version(commit_id)
 
 
-async def candidates(engine: Engine, version: Version, claims: Claims) -> I64:
+async def candidates(engine: Engine, head: Pointer, version: Version, claims: Claims) -> I64:
     """Where any branch has stored the sample's row, or values for it from one of the version's producers."""
-    return (await _candidates_with_rows(engine, version, claims))[0]
+    return (await _candidates_with_rows(engine, head, version, claims))[0]
 
 
-async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims) -> tuple[I64, I64]:
+async def _candidates_with_rows(
+    engine: Engine, head: Pointer, version: Version, claims: Claims
+) -> tuple[I64, I64]:
     upto = await _log_end(engine)
-    rows = np.unique((await engine.index.probe(claims, upto)).spread().addresses)
+    rows = np.unique((await _probe(engine, head, claims, upto)).addresses)
     producers = sorted(version.keys_by_producer())
     if not (producers and len(rows)):
         return rows, rows
     asked = [claim_addresses(producer, rows) for producer in producers]
     keys, bits = np.concatenate([c.keys for c in asked]), np.concatenate([c.details for c in asked])
-    matches = (await engine.index.probe(Claims(keys, bits, exact=False), upto)).spread()
+    matches = await _probe(engine, head, Claims(keys, bits, exact=False), upto)
     segments = await engine.log.get(matches.numbers().tolist())
     meant = [
         number in segments and segments[number].producer == producers[query // len(rows)]
@@ -181,6 +183,16 @@ async def _candidates_with_rows(engine: Engine, version: Version, claims: Claims
     stored = matches.addresses + np.bitwise_count(matches.details & (bits[matches.queries] - np.uint64(1)))
     at = np.flatnonzero(meant)
     return np.append(rows, stored[at]), np.append(rows, rows[matches.queries[at] % len(rows)])
+
+
+async def _probe(engine: Engine, head: Pointer, claims: Claims, upto: int) -> Matches:
+    """It refuses if a segment that the index lacks is in the sample's past, which goes back beyond subsets."""
+    matches = (await engine.index.probe(claims, upto)).spread()
+    if len(matches.lacking):
+        await lookup.complete_for(matches, await engine.commits.version(head))
+        async for each in _earlier(engine.commits, head, matches.addresses):
+            await lookup.complete_for(matches, await engine.commits.version(each))
+    return matches
 
 
 async def _log_end(engine: Engine) -> int:

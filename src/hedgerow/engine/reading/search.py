@@ -67,7 +67,7 @@ async def commits_of_sample(engine: Engine, head: Pointer, sample_id: str, merge
     """Those that wrote, removed or merged in its row or a value of it, newest first."""
     version = await engine.commits.version(head)
     claims = claim_ids(engine.store.secret, checked_ids(pa.array([sample_id])))
-    addresses = await provenance.candidates(engine, version, claims)
+    addresses = await provenance.candidates(engine, head, version, claims)
     if not (await version.holds(addresses)).any():
         raise NotFound(f"there has never been a sample {sample_id!r:.200} here, or a subset left it out")
     found = {

@@ -46,7 +46,7 @@ async def check_values(
     engine, (producer, key, rows) = draft.engine, where
 
     async def first_writes(at: I64) -> list[int]:
-        met = await lookup.segments_of_values(engine, producer, rows[at], source.manifest.last + 1)
+        met = await lookup.segments_of_values(engine, source, producer, rows[at])
         return [
             number
             for number, each in (await _brought(draft, source, met)).items()
