@@ -6,6 +6,6 @@
 
 **Cause.** The reader [left the column off that line](supervision_correction_clears_speaker.md), and a column of the file is null where a line lacks it.
 
-**Fix.** The column is left off only if no line has it, which takes one more pass of the file. Otherwise such a line has channel 0, as in Lhotse.
+**Fix.** Such a line keeps its row's channel. At first it got 0, as in Lhotse, which [was wrong too](correction_writes_a_formats_defaults.md).
 
 **Test.** `test_a_supervision_with_no_channel_has_the_first_on_a_rerun` in `tests/corpus/test_corpus_upgraded_commands.py`.

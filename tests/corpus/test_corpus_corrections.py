@@ -1,6 +1,7 @@
 """`--replace` changes only what each file gives."""
 
-from corpora import wav, write
+import pytest
+from corpora import jsonl, wav, write
 
 from hedgerow.corpus import import_corpus
 
@@ -24,3 +25,78 @@ def test_new_audio_clears_the_place_in_the_old(lab):
     assert lab.load(files, "m.csv", whole_recordings=True)["a"]["payload_start"] == 0.5
     row = lab.load({}, "m.csv", replace=True)["a"]
     assert row["payload_start"] is None and len(row["payload"]) < len(files["long.wav"])
+
+
+SAID = {"id": "a", "recording_id": "r", "start": 0.0, "duration": 0.5}
+SOURCE = {"type": "file", "channels": [0], "source": "r.wav"}
+RECORDING = {"id": "a", "sources": [SOURCE], "sampling_rate": 8000, "duration": 1.0}
+
+
+@pytest.mark.parametrize("lost", [[], ["a"]])
+def test_a_supervision_that_omits_its_channel_keeps_it(lab, lost):
+    lines = [SAID | {"id": id, "channel": 1} for id in "ab"]
+    lab.load({"s.jsonl": jsonl(*lines)}, audio=False)
+    lab.store.branch("main").remove(lost)
+    fixes = jsonl(SAID, SAID | {"id": "b", "channel": 2}, SAID | {"id": "new"})
+    rows = lab.load({"s.jsonl": fixes}, audio=False, replace=True)
+    assert {id: row["channel"] for id, row in rows.items()} == {"a": [1], "b": [2], "new": [0]}
+
+
+@pytest.mark.parametrize("audio", [False, True])
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_cut_corrects_only_what_it_gives(lab, audio, whole):
+    said = SAID | {"text": "old", "speaker": "ann", "language": "en"}
+    cut = {"id": "a", "duration": 0.5, "supervisions": [said]}
+    files = {
+        "c.jsonl": jsonl(cut | {"start": 0.25, "channel": 0, "recording": RECORDING}),
+        "r.wav": wav(0, 1),
+    }
+    before = lab.load(files, whole_recordings=whole)["a"]
+    fix = cut | {"supervisions": [SAID | {"text": "new", "language": None}]}
+    after = lab.load({"f.jsonl": jsonl(fix)}, "f.jsonl", audio=audio, replace=True)["a"]
+    assert after == before | {"text": "new", "language": None, "supervisions": after["supervisions"]}
+
+
+@pytest.mark.parametrize("audio", [False, True])
+def test_a_recording_keeps_its_words_and_only_its_audio_moves_its_place(lab, audio):
+    lab.load({"t.csv": "id,path,start,end,text\na,r.wav,0.25,0.5,hi\n", "r.wav": wav(0, 1)})
+    row = lab.load({"r.jsonl": jsonl(RECORDING)}, "r.jsonl", format="lhotse", audio=audio, replace=True)["a"]
+    assert (row["text"], row["start"]) == ("hi", 0 if audio else 0.25)
+
+
+def test_new_cuts_under_replace_are_those_of_a_plain_import(lab):
+    lab.store.create_branch("main").import_rows({"id": ["other"]})
+    cut = {"id": "a", "type": "MonoCut", "recording": RECORDING}
+    lab.load({"c.jsonl": jsonl(cut, cut | {"id": "b", "supervisions": []})}, audio=False, replace=True)
+    lab.load({}, audio=False)
+    assert (lab.report.unchanged, lab.report.left_out) == (2, 0)
+
+
+def test_an_stm_file_with_no_labels_keeps_them(lab):
+    lab.load({"t.stm": "r 1 ann 0.0 0.5 <f0> old\n"}, audio=False)
+    [row] = lab.load({"t.stm": "r 1 ann 0.0 0.5 new\n"}, audio=False, replace=True).values()
+    assert (row["text"], row["label"]) == ("new", "f0")
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells", "advice", "more"),
+    [
+        (
+            "start_ms,end_ms",
+            ",",
+            "give a column payload_start and a column payload_duration with no value",
+            ",",
+        ),
+        ("end_ms", "", "give a column payload_duration with no value", ""),
+        ("end_ms", "750", "or a column payload_duration in seconds", "0.5"),
+        ("end_ms,payload_start", "750,0.25", "or a column payload_duration in seconds", "0.5"),
+    ],
+)
+def test_the_advice_for_times_in_a_whole_recording_works(lab, columns, cells, advice, more):
+    files = {"t.csv": "id,path,start_ms,end_ms\na,r.wav,250,500\n", "r.wav": wav(0, 1)}
+    before = lab.load(files, whole_recordings=True)
+    assert lab.load({"f.csv": f"id,{columns}\na,{cells}\n"}, "f.csv", replace=True) == before
+    assert lab.complaints().endswith(advice)
+    named = ",".join(word for word in advice.split() if word.startswith("payload_"))
+    row = lab.load({"f.csv": f"id,{columns},{named}\na,{cells},{more}\n"}, "f.csv", replace=True)["a"]
+    assert row["payload_duration"] == (0.5 if more == "0.5" else None)

@@ -114,7 +114,8 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
             column = _to_array(name, values, fixed.get(name), file, lines, reading)
         names.append(name)
         columns.append(column)
-    return Chunk(pa.table(columns, names), [row.audio for row in rows], file, lines, untyped)
+    audio, defaults = [row.audio for row in rows], [row.defaults for row in rows]
+    return Chunk(pa.table(columns, names), audio, file, lines, untyped, defaults=defaults * any(defaults))
 
 
 def _as_text(value: object, quote: bool) -> str | None:

@@ -12,9 +12,9 @@ import pyarrow as pa
 from hedgerow.corpus.corpus import Corpus
 from hedgerow.corpus.held import Held, cells_of
 from hedgerow.corpus.model import Chunk, Head, Problem, Segment
-from hedgerow.corpus.names import folded, is_audio_file
+from hedgerow.corpus.names import PART_COLUMNS, folded, is_audio_file
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.times import start_column
+from hedgerow.corpus.times import start_column, stop_columns
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 
@@ -25,7 +25,11 @@ _ELSEWHERE = (
 )
 _STALE = (
     "its payload is a whole recording, and new times alone would not move its place there; "
-    "give its audio with --whole-recordings, or a column payload_start in seconds"
+    "give its audio with --whole-recordings, or {} in seconds"
+)
+_STILL_PLACED = (
+    "its payload is a whole recording, and clearing its times would leave its place there; "
+    "to clear that too, give {} with no value"
 )
 _DECIDE = "to store that audio, give its path in a column named path; to keep the payload, use --no-audio"
 _REMOVED = (
@@ -94,29 +98,51 @@ def without_stale_places(
 ) -> Iterator[Chunk | Problem]:
     """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
     start = start_column(held.types) if "payload_start" in held.types else None
+    times = {start: "payload_start"} if start else {}
+    times |= dict.fromkeys(stop_columns(held.types) if start else (), "payload_duration")
     for item in items:
-        given = set() if isinstance(item, Problem) else set(item.table.column_names) - item.places
-        if isinstance(item, Problem) or not start or "payload_start" in given:
+        if isinstance(item, Problem) or not times:
             yield item
             continue
-        places = {
-            name: "payload_start" if name == start else "payload_duration"
-            for name in (start, "end", "duration")
-        }
-        places = {name: place for name, place in places.items() if name in given}
+        given = set(item.table.column_names) - item.places
+        places = {name: place for name, place in times.items() if name in given and place not in given}
         rows = {
             row: id for row, id in enumerate(item.ids()) if places and not (has_audio and item.audio[row])
         }
         theirs = held.look_up(set(rows.values()), [*places, *set(places.values())])
         ours = cells_of(item.table.select(list(places))) if theirs else []
-        yield from item.without(
-            {
-                row: _STALE
-                for row, id in rows.items()
+        causes = {}
+        for row, id in rows.items():
+            if moved := [
+                name
                 for name, place in (places.items() if id in theirs else ())
-                if theirs[id].get(place) is not None and theirs[id].get(name) != ours[row][name]
-            }
-        )
+                if theirs[id].get(place) is not None
+                and theirs[id].get(name) != ours[row][name]
+                and not (item.defaults and folded(name) in item.defaults[row])
+            ]:
+                cause = _STILL_PLACED if all(ours[row][name] is None for name in moved) else _STALE
+                needed = dict.fromkeys(f"a column {places[name]}" for name in moved)
+                causes[row] = cause.format(" and ".join(needed))
+        yield from item.without(causes)
+
+
+def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
+    """A format's defaults are for new rows. Those by which audio is cut go with that audio too."""
+    for item in items:
+        if isinstance(item, Problem) or not any(item.defaults):
+            yield item
+            continue
+        ids, groups = item.ids(), dict[frozenset[str], list[int]]()
+        known = held.among(ids).union(held.removed(ids))
+        for row, sample in enumerate(ids):
+            groups.setdefault(item.defaults[row] if sample in known else frozenset(), []).append(row)
+        for names, rows in groups.items():
+            part = item.take(rows)
+            omitted = {name for name in part.table.column_names if folded(name) in names}
+            places = {name for name in omitted if folded(name) in PART_COLUMNS}
+            yield replace(
+                part, table=part.table.drop_columns(list(omitted - places)), places=part.places | places
+            )
 
 
 def require_same_spelling(table: pa.Table, held: Held) -> None:

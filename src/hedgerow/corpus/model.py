@@ -164,6 +164,9 @@ class Row(msgspec.Struct, gc=False):
     audio: Audio
     line: int
     size: int = 0  # roughly, the bytes that it holds in memory
+    defaults: frozenset[str] = (
+        frozenset()
+    )  # the fields that hold its format's default, since its line omits them
 
 
 @dataclass(frozen=True)
@@ -179,19 +182,22 @@ class Chunk:
     places: frozenset[str] = (
         frozenset()
     )  # the columns that were added to say where each row is in its payload
+    defaults: Sequence[frozenset[str]] = ()  # those of each `Row`, or none at all
 
     def __len__(self) -> int:
         return len(self.lines)
 
     def __getitem__(self, rows: slice) -> Chunk:
         audio, lines, guesses = self.audio[rows], self.lines[rows], self.guesses[rows]
-        return replace(self, table=self.table[rows], audio=audio, lines=lines, guesses=guesses)
+        table, defaults = self.table[rows], self.defaults[rows]
+        return replace(self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults)
 
     def take(self, rows: list[int]) -> Chunk:
         audio, lines = [self.audio[row] for row in rows], [self.lines[row] for row in rows]
         guesses = self.guesses and [self.guesses[row] for row in rows]
         table = self.table.take(pa.array(rows, pa.int64()))
-        return replace(self, table=table, audio=audio, lines=lines, guesses=guesses)
+        defaults = self.defaults and [self.defaults[row] for row in rows]
+        return replace(self, table=table, audio=audio, lines=lines, guesses=guesses, defaults=defaults)
 
     def without(self, causes: Mapping[int, str]) -> Iterator[Chunk | Problem]:
         """Turns these rows into problems."""

@@ -22,6 +22,7 @@ TRANSCRIPT_COLUMNS = (
 TEXT_COLUMNS = (*TRANSCRIPT_COLUMNS, "wrd", "words", "raw_text", "src_text", "tgt_text")
 SPEAKER_COLUMNS = ("speaker", "speaker_id", "client_id", "spk", "spk_id")
 SECONDS_COLUMNS = ("duration", "offset", "start", "end")
+PART_COLUMNS = ("start", "duration", "channel")  # which part of its recording a row's audio is
 AUDIO_SUFFIXES = (
     *(".wav", ".flac", ".mp3", ".ogg", ".opus", ".oga", ".m4a", ".aac", ".webm", ".wma", ".sph"),
     *(".aif", ".aiff", ".au", ".caf", ".amr"),

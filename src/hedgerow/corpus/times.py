@@ -93,6 +93,14 @@ def start_column(names: Collection[str]) -> str | None:
     return next((column.name for column in _columns(names, _ROLE_WORDS["start"])), None)
 
 
+def stop_columns(names: Collection[str]) -> list[str]:
+    """The ends and the durations."""
+    ends, durations = (
+        [column.name for column in _columns(names, _ROLE_WORDS[role])] for role in ("end", "duration")
+    )
+    return ends + [name for name in durations if not ends or "dur" in name.lower()]
+
+
 class TimeColumns:
     """The start, end and duration among a table's columns."""
 

@@ -18,6 +18,7 @@ from hedgerow.corpus.corrections import (
     corrections,
     require_same_spelling,
     returned_places,
+    without_defaults,
     without_guesses,
     without_stale_places,
 )
@@ -81,6 +82,7 @@ def import_corpus(
     if has_audio:
         items = with_payloads(items, jobs, corpus.bounds)
     items = corpus.known.rename(corpus.repeats.agreeing(items, by_column=replace))
+    items = without_defaults(items, held)
     durations = Durations(store, branch, message, restores=replace)
 
     def write(batch: list[Chunk]) -> _Written:

@@ -17,6 +17,7 @@ from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.locate import Locator, working_folders
 from hedgerow.corpus.lookup import Lookup
 from hedgerow.corpus.model import Audio, BadRow, Head, Item, Problem, Reading, Row, Segment, Unreadable
+from hedgerow.corpus.names import PART_COLUMNS
 from hedgerow.corpus.sound import OVERSHOOT_S, WHOLE_WITHIN_S
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.supervisions import SAID_COLUMNS, said_columns
@@ -30,6 +31,7 @@ _SUPERVISION_TYPES = {
     **dict.fromkeys((*SAID_COLUMNS, "alignment", "custom"), pa.string()),
 }
 TYPES = _SUPERVISION_TYPES | {"supervisions": pa.list_(pa.struct(_SUPERVISION_TYPES))}
+_DEFAULTED = frozenset((*PART_COLUMNS, "supervisions"))
 
 T = TypeVar("T")
 
@@ -105,16 +107,6 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
     locate = Locator(working_folders(path), reading.options)
     kind, stamp = kind_of(set(first_keys(path, reading))), Stamp.beside(path, reading)
     here = Locator([path.parent], reading.options)
-    # Where other lines give a channel, one that does not means the first, and not a null.
-    keeps_channels = (
-        kind == "supervisions"
-        and reading.corrected
-        and not reading.options.audio
-        and all(
-            isinstance(item, Problem) or "channel" not in item.value
-            for item in text.json_objects(path, reading.options)
-        )
-    )
     with Lookup() as recordings:
         if kind == "supervisions" and path != (beside := recordings_of(path)) and beside.is_file():
             reading.used.append(beside)
@@ -134,20 +126,15 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
                 record = {"id": record.get("id"), "duration": record.get("duration"), "recording": record}
             if kind != "supervisions":
                 cut = _parse(record, _Cut)
-                return Row(str(cut.id), _cut_columns(cut), _cut_audio(cut, locate, reading), line)
+                row = Row(str(cut.id), _cut_columns(cut), _cut_audio(cut, locate, reading), line)
+                return _as_given(row, record, reading)
             columns = _supervision_columns(_parse(record, _Supervision))
             audio: Audio = Unreadable(f"no recordings manifest beside it lists {columns['recording_id']!r}")
             if found := recordings.get(columns["recording_id"]):
                 recording = _parse(json.loads(found), _Recording)
                 audio = _audio(recording, columns["start"], columns["duration"], columns["channel"], locate)
                 columns |= _recording_columns(recording)
-            if reading.corrected:  # A null would clear what the line does not speak of.
-                columns = {
-                    name: value for name, value in columns.items() if name in record or value is not None
-                }
-                if keeps_channels:
-                    del columns["channel"]
-            return Row(columns.pop("id"), columns, audio, line)
+            return _as_given(Row(columns.pop("id"), columns, audio, line), record, reading)
 
         yield from rows_of(path, reading, make)
 
@@ -160,7 +147,7 @@ def read_shar(path: Path, reading: Reading) -> Iterator[Item]:
 
         def make(record: dict[str, Any], line: int) -> Row:
             cut = _parse(record, _Cut)
-            return Row(str(cut.id), _cut_columns(cut), None, line)
+            return _as_given(Row(str(cut.id), _cut_columns(cut), None, line), record, reading)
 
         for item in rows_of(path, reading, make):
             pair = next(pairs, None)  # a broken line uses up its pair too
@@ -175,6 +162,18 @@ def read_shar(path: Path, reading: Reading) -> Iterator[Item]:
             yield Problem(str(tar.path), 0, f"{extra.name}, and what follows it, has no cut in {path.name}")
         elif tar.damage:
             yield tar.damage
+
+
+def _as_given(row: Row, record: dict[str, Any], reading: Reading) -> Row:
+    """A correction changes nothing that its line does not speak of."""
+    if reading.corrected:
+        said = (name for each in record.get("supervisions", ()) for name in SAID_COLUMNS if name in each)
+        omitted = row.fields.keys() - {*record, *said}
+        row.defaults = _DEFAULTED.intersection(omitted)
+        for name in omitted - _DEFAULTED:
+            if row.fields[name] is None:
+                del row.fields[name]
+    return row
 
 
 def _shar_audio(sample: str, pair: tuple[Member, Member] | None, tar: Tar, reading: Reading) -> Audio:

@@ -109,6 +109,8 @@ def _segment(match: re.Match[str], channel: int | None, line: int, path: Path, r
         raise BadRow(f"it ends at {end:g} s, which is not after its start")
     record = {"text": match[7] or "", "speaker": match[3], "label": match[6], "recording_id": name}
     record |= {"start": start, "end": end, "duration": duration}
+    if reading.corrected and match[6] is None:  # A null would clear what the line does not speak of.
+        del record["label"]
     picked = None if channel is None else (channel,)
     audio = Segment(Guess(_recording(tree.stem(name), path, reading), by_id=True), start, duration, picked)
     sample = segment_id(f"{name}-{match[2]}", start, duration)
