@@ -10,6 +10,5 @@
 `status` says so on a line of its own and allows no failure, since each damaged copy may hold the last of some pages.
 
 **Cost.** A keeper cannot tell a part that a ref shows from one that only history names. So `spare_failures` stays at most 0 for as long as such a part is kept.
-An object of which no node has even a damaged copy is in neither count, and only `check` reports it.
 
-**Tests.** `test_an_object_beyond_repair_fails_no_node_and_allows_no_failure` in `tests/cluster/node/test_status_of_faults.py`, and the last in `tests/cluster/replicas/test_lost_copies.py`.
+**Tests.** `test_an_object_beyond_repair_fails_no_node_and_allows_no_failure` in `tests/cluster/node/test_status_of_faults.py`, and one in `tests/cluster/replicas/test_lost_copies.py`.

@@ -95,8 +95,12 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
             click.echo(safe(f"{node['name']} cannot reach {', '.join(node['cannot_reach'])}."))
     if others := [node["name"] for node in nodes if node["same_file"] is False]:
         click.echo(f"Started with another cluster file than the node that answers: {', '.join(others)}.")
-    if ruined := max(node["beyond_repair"] or 0 for node in nodes):
-        click.echo(f"Every copy of {ruined:,} or more objects is damaged: run `hedgerow check`.")
+    if ruined := max((node["beyond_repair"] or 0) - (node["only_in_history"] or 0) for node in nodes):
+        click.echo(f"Every copy of {ruined:,} or more objects is damaged or gone: run `hedgerow check`.")
+    if past := max(node["only_in_history"] or 0 for node in nodes):
+        click.echo(
+            f"{past:,} or more objects are gone. At the last `check`, only earlier commits needed them."
+        )
     if cluster.get("kept"):
         click.echo(safe(f"Note: {cluster['kept']}."))
     click.echo(f"When all are up: {cluster['survives']}")

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 
 from hedgerow.api.outcomes import Checked, Finding
-from hedgerow.collect import deletion, epochs, keys, logparts, mark, parts, sparing
+from hedgerow.collect import deletion, epochs, keys, logparts, lost_parts, mark, parts, sparing
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
@@ -18,7 +18,7 @@ from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import commit_in
 from hedgerow.format.segment import Segment
-from hedgerow.storage.copies import Copies, verify_copies
+from hedgerow.storage.copies import Copies, NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost
 from hedgerow.storage.refs import BULK_KEYS
 
@@ -27,11 +27,15 @@ _SEGMENTS_AT_ONCE = 64
 
 
 async def check(engine: Engine) -> Checked:
-    """It changes nothing, except that a wrong index is rebuilt, and a cluster repairs damaged copies."""
+    """It changes nothing, except that a wrong index is rebuilt, and a cluster repairs copies and notes losses."""
     collections = await engine.refs.get(keys.FULL, keys.FULL_REPORT)
-    report = await _Check(engine).run()
+    objects, checking = engine.objects, _Check(engine)
+    noted = await objects.losses() if isinstance(objects, NotingLosses) else set()
+    report = await checking.run()
     if report.missing and await engine.refs.get(keys.FULL, keys.FULL_REPORT) != collections:
         raise Unavailable("a full collection ran during the check")
+    if isinstance(objects, NotingLosses) and (verdicts := await checking.verdicts(noted)):
+        await objects.judge_losses(verdicts)
     return report
 
 
@@ -53,6 +57,8 @@ class _Check:
         """What else could not be followed to its end, and how to try again."""
         self._lost: set[str] = set()
         """The objects with no good copy."""
+        self._gone: set[str] = set()
+        """Those of which there is not even a damaged one."""
         self._is_unreadable = False
 
     @property
@@ -90,6 +96,19 @@ class _Check:
         if kept := await deletion.why_kept(engine):
             self._report.kept = identity.advice(kept)
         return self._report
+
+    async def verdicts(self, noted: set[str]) -> dict[str, Verdict]:
+        """On the objects with no good copy, and on those that were noted as such before the check began."""
+        past = set[str]()
+        if self._gone and self._is_complete:
+            with suppress(Unavailable):
+                past = await lost_parts.only_in_history(self._engine, self._gone)
+        found: dict[str, Verdict] = dict.fromkeys(noted if self._is_complete else (), "not lost")
+        for name in sorted(self._lost, key=lambda it: (it not in noted, it in past, it))[
+            : len(noted) + MAX_FINDINGS
+        ]:
+            found[name] = "only in history" if name in past else "lost"
+        return found
 
     async def _follow(self, what: str, follow: Callable[[], Awaitable[None]]) -> None:
         if what not in self._stops:
@@ -219,6 +238,7 @@ class _Check:
             if not (copies.good or copies.damaged):
                 if copies.unreachable:
                     await self._prove_absent(name)
+                self._gone.add(name)
                 self._lose(name, _describe(copies))
             elif copies.damaged:
                 self._is_unreadable |= not copies.good

@@ -63,6 +63,13 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     return freed + await _delete_retired(engine)
 
 
+async def was_left_out(engine: Engine, name: str) -> bool:
+    """Whether the object's epoch has been swept, and never published it."""
+    swept, _ = await keys.load(engine.refs, keys.SWEPT, Swept())
+    own = [epoch_of(name)] if 0 < epoch_of(name) <= swept.epoch else []
+    return any([name not in published.names() async for published in ledger.read(engine, own)])
+
+
 async def roots(refs: Refs) -> AsyncIterator[str]:
     """The objects that are kept although no commit refers to them."""
     for prefix in records.ROOTS:

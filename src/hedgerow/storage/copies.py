@@ -1,7 +1,7 @@
 """Verifying every copy of an object."""
 
-from collections.abc import Collection, Sequence
-from typing import Protocol, runtime_checkable
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, Protocol, TypeAlias, runtime_checkable
 
 import msgspec
 
@@ -10,6 +10,8 @@ from hedgerow.storage.objects import Damaged, Lost, Objects
 from hedgerow.util.tasks import map_limited
 
 ONLY_COPY = "the store"
+
+Verdict: TypeAlias = Literal["lost", "only in history", "not lost"]
 
 
 class Copies(msgspec.Struct):
@@ -33,6 +35,14 @@ class Replicated(Protocol):
 
     def are_enough(self, holders: Collection[str]) -> bool:
         """Whether copies on these nodes are as safe as those that a put waits for."""
+
+
+@runtime_checkable
+class NotingLosses(Protocol):
+    async def losses(self) -> set[str]:
+        """The objects that `status` counts as having no copy at all."""
+
+    async def judge_losses(self, verdicts: Mapping[str, Verdict]) -> None: ...
 
 
 @runtime_checkable

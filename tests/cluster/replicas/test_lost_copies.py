@@ -1,6 +1,7 @@
 """A reader says that an object is lost once every node has shown that it has no intact copy, and no sooner."""
 
 import asyncio
+import shutil
 
 import pytest
 from replica_rig import eventually, with_rig
@@ -120,9 +121,6 @@ async def test_only_a_lost_object_that_was_never_published_is_not_counted_as_mis
         await asyncio.wait([keeping])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a name with no copy at all is taken for garbage"
-)
 @with_rig
 async def test_an_object_with_no_copy_at_all_stays_missing(rig):
     rig.describe("a")
@@ -138,3 +136,55 @@ async def test_an_object_with_no_copy_at_all_stays_missing(rig):
     await rig.fill(2, epoch=2)  # A report that counts these is newer than that.
     await rig.until("a", lambda status: status.objects >= 2)
     assert (await rig.status())["a"].missing
+
+
+async def count(rig, expected):
+    """Wait until every node is whole, and has that many objects beyond repair and no other missing."""
+
+    async def reached():
+        statuses = (await rig.status()).values()
+        return all(it.whole and it.missing == it.beyond_repair == expected for it in statuses)
+
+    await eventually(reached)
+
+
+@pytest.mark.parametrize("nodes", ["a", "a b c"])
+@pytest.mark.parametrize("gone", ["epochs", "epochs while it runs", "all"])
+@with_rig
+async def test_copies_that_vanish_everywhere_are_counted_until_they_are_back_or_deleted(rig, nodes, gone):
+    rig.describe(nodes)
+    await rig.start()
+    (back, data), (deleted, _) = ({**await rig.fill(1), **await rig.fill(1, epoch=2)}).items()
+    for node in nodes.split():
+        await rig.until(node, lambda status: status.whole and status.objects == 2)
+    if gone != "epochs while it runs":
+        await rig.stop(nodes)
+    for folder in list(rig.folder.glob("?/objects" if gone == "all" else "?/objects/0000000[12]")):
+        shutil.rmtree(folder)
+    if gone != "epochs while it runs":
+        await rig.start()
+
+    await count(rig, 2)
+    with pytest.raises(Absent):
+        await rig.objects.get(back)
+    await rig.objects.put(back, data)
+    await count(rig, 1)
+    await rig.objects.delete([deleted])
+    await count(rig, 0)
+
+
+@with_rig
+async def test_a_copy_that_vanishes_on_a_node_that_missed_its_deletion_is_no_loss(rig):
+    rig.describe("a b c")
+    await rig.start()
+    [name] = await rig.fill(1)
+    await rig.until("c", lambda status: status.objects == 1)
+    await rig.stop("c")
+    await rig.objects.delete([name])
+    shutil.rmtree(rig.folder / "c/objects/00000001")
+    (disk := Disk(rig.cluster.node("c"))).want(name)
+    await rig.start("c")
+
+    await rig.settled()
+    await eventually(lambda: asyncio.sleep(0, not disk.wanted()))
+    assert not disk.losses.names()

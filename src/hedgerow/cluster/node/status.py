@@ -70,6 +70,8 @@ class NodeReport(msgspec.Struct):
     reaches_bucket: bool | None = None
     beyond_repair: int | None = None
     """Those of the missing copies of which no node has an intact one. They are no fault of this node."""
+    only_in_history: int | None = None
+    """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
 
     def is_repairing(self) -> bool:
         return not self.whole or (self.missing_copies or 0) > (self.beyond_repair or 0)
@@ -126,7 +128,7 @@ class Survey:
         if copies:
             report.objects, report.whole, report.full = copies.objects, copies.whole, copies.full
             report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
-            report.beyond_repair = copies.beyond_repair
+            report.beyond_repair, report.only_in_history = copies.beyond_repair, copies.only_in_history
         if member:
             report.refs_serving = member.is_voter and member.leader is not None
             report.refs_leading, report.queues = member.state == "leading", queues
@@ -205,6 +207,7 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
 
     A node is whole only by its own cluster file. So while the files differ, no failure is known to be safe.
     Nor is any while an object is beyond repair, since each damaged copy may hold the last of some pages.
+    One that is only in history has no copy left to lose.
     """
     pairs = list(zip(cluster.nodes, reports, strict=True))
     without_copies = {
@@ -219,7 +222,8 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     # The cluster serves on without etcd, and round a broken link. Only the next failure would need them.
     at_risk = max(len(it | cut_off) for it in (without_copies, without_index, without_refs | without_etcd))
     spare = minority - max(failed, min(at_risk, minority))
-    return min(spare, 0) if any(it.same_file is False or it.beyond_repair for it in reports) else spare
+    is_harmed = any((it.beyond_repair or 0) > (it.only_in_history or 0) for it in reports)
+    return min(spare, 0) if is_harmed or any(it.same_file is False for it in reports) else spare
 
 
 async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:

@@ -144,6 +144,7 @@ class Catalog:
         return None
 
     def _begin(self, layout: str) -> CatalogFile:
+        self._disk.want_vanished()
         own_files.remove(self._disk.notes / "catalog", EPOCH)  # These two are of earlier releases.
         (self._disk.notes / "feed").unlink(missing_ok=True)
         file = CatalogFile(self._disk.catalog, Summary(os.urandom(16).hex(), layout))

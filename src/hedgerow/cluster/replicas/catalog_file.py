@@ -80,6 +80,10 @@ class Reading:
         batches = [names for _, names in self._batches("epoch = ?", epoch)]
         return np.concatenate([np.empty(0, RECORD), *batches])
 
+    def numbers(self) -> list[int]:
+        """Those of the epochs."""
+        return [number for (number,) in self._db.execute("SELECT number FROM epochs")]
+
     def batches_after(self, position: int) -> Iterator[tuple[int, Names]]:
         return self._batches("position > ?", position)
 

@@ -4,13 +4,14 @@
     objects/deleted/<epoch> names that repair must not bring back; they go back in time with the copies
     repair/whole           the layout under which it became whole
     repair/wanted/<name>   a copy to fetch again
+    repair/lost/<name>     an object of which no node has a copy
     repair/histories       those of the marks that were here when these names were deleted
     repair/catalog.sqlite  the names that the keeper has seen here, and how far it has followed the others
     repair/adopted         the logs of earlier releases have been given their synced lengths
     repair/progress        the keeper's counts
 
-A note that is lost costs only time. Being whole is a lock rather than a file, so that it ends with the keeper,
-and cannot come back with an old disk.
+A note that is lost costs only time, or a `check`. Being whole is a lock rather than a file, so that it ends with
+the keeper, and cannot come back with an old disk.
 """
 
 import asyncio
@@ -24,9 +25,12 @@ from itertools import groupby
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from hedgerow.cluster.replicas.catalog_file import reading
+from hedgerow.cluster.replicas.losses import Losses
 from hedgerow.cluster.replicas.messages import Condition, Progress
+from hedgerow.cluster.replicas.names import RECORD, distinct, unpack, without
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
@@ -37,6 +41,8 @@ from hedgerow.storage.syncing import sync_folder
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
 WEIGHING_SECONDS = 0.25
+MOST_VANISHED = 1000
+"""Of more copies than this, a sample shows whether others have them."""
 
 
 class Disk:
@@ -44,6 +50,7 @@ class Disk:
         self.objects = LoggedObjects(Path(node.data, "objects"))
         self.notes = Path(node.data, "repair")
         self.catalog = self.notes / "catalog.sqlite"
+        self.losses = Losses(self.notes / "lost")
         self._wanted = self.notes / "wanted"
         self._deleted = self.objects.path / "deleted"
         self._free_share, self._weigh_at = 1.0, 0.0
@@ -126,6 +133,20 @@ class Disk:
         self.sync_wanted()
         progress = self.progress()
         self.report(msgspec.structs.replace(progress, missing=progress.missing + len(names)))
+
+    def want_vanished(self) -> None:
+        """Call it before the catalog is given up. Nothing else knows of a copy that no other node offers."""
+        room = MOST_VANISHED
+        with suppress(Unavailable, OSError), reading(self.catalog) as catalog:
+            for epoch in catalog.numbers():
+                listed = distinct(np.frombuffer(self.objects.list_binary(epoch), RECORD))
+                if len(gone := without(catalog.names(epoch), listed)):
+                    for name in sorted(set(unpack(gone)) - self.deleted(epoch))[:room]:
+                        self.want(name)
+                        room -= 1
+                if not room:
+                    break
+            self.sync_wanted()
 
     def want(self, name: str) -> None:
         self._wanted.mkdir(parents=True, exist_ok=True)

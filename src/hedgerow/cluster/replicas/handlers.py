@@ -15,7 +15,8 @@ from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.cold import putting_cold
-from hedgerow.storage.objects import Absent, Bytes, Damaged, passes
+from hedgerow.storage.copies import Verdict
+from hedgerow.storage.objects import NAME, Absent, Bytes, Damaged, passes
 from hedgerow.storage.reserve import using_reserve
 
 
@@ -52,6 +53,11 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     async def glance(names: list[str]) -> Inspection:
         return Inspection(layout, await asyncio.to_thread(disk.glance, names))
 
+    def judge_losses(verdicts: dict[str, Verdict]) -> None:
+        for name, verdict in verdicts.items():
+            if NAME.fullmatch(name):
+                disk.losses.judge(name, verdict if me in placement.owners(name) else "not lost")
+
     async def status(_: None) -> NodeStatus:
         disk.objects.path.mkdir(parents=True, exist_ok=True)
         usage = shutil.disk_usage(disk.objects.path)
@@ -77,5 +83,7 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
         **messages.INSPECT.served_by(inspect),
         **messages.GLANCE.served_by(glance),
+        **messages.LOSSES.served_by(lambda _: asyncio.to_thread(disk.losses.names)),
+        **messages.JUDGE_LOSSES.served_by(lambda verdicts: asyncio.to_thread(judge_losses, verdicts)),
         **messages.FEED.served_by(lambda request: asyncio.to_thread(feed.read, request)),
     }

@@ -61,6 +61,7 @@ async def keep(
                 await Keeper(placement, me, disk, peers, catalog, followed, is_unpublished).run()
         except* Exception as errors:
             logger.warning("%s is not whole, and repair starts again: %r", me.name, errors.exceptions[0])
+            await asyncio.to_thread(disk.want_vanished)
             with suppress(OSError):
                 disk.catalog.unlink()
         await asyncio.sleep(1)
@@ -96,6 +97,7 @@ class Keeper:
             group.create_task(self._follower.run())
             group.create_task(self._scan_forever())
             group.create_task(_repeat(self._mend, rest_seconds=0.5, rest_ratio=1))
+            group.create_task(_repeat(self._review_losses, rest_seconds=1, rest_ratio=10))
             group.create_task(_repeat(self._hand_over, rest_seconds=1, rest_ratio=0.5))
             group.create_task(_repeat(self._scrub, rest_seconds=SCRUB_REST_SECONDS, rest_ratio=4))
 
@@ -106,10 +108,11 @@ class Keeper:
             began = thread_time()
             catalog.scan(followed)
             held, missing = catalog.summary, lacking.union(self._disk.wanted()).difference(self._torn.copy())
-            ruined = len(missing & self._beyond_repair.copy())
-            self._disk.report(
-                Progress(held.objects, len(missing), held.misplaced, waiting_for, held.stored_bytes, ruined)
-            )
+            lost = set(self._disk.losses.names())  # After the wanted, which become these.
+            ruined = len(missing & self._beyond_repair.copy() | lost)
+            past = len(lost & self._disk.losses.only_in_history())
+            counts = held.objects, len(missing | lost), held.misplaced
+            self._disk.report(Progress(*counts, waiting_for, held.stored_bytes, ruined, past))
             return thread_time() - began
 
         while True:
@@ -133,7 +136,8 @@ class Keeper:
                     await self._mend_copy(name)
 
     async def _mend_copy(self, name: str) -> None:
-        if await self._disk.verify(name) != "good" and name not in self._disk.deleted(epoch_of(name)):
+        condition = await self._disk.verify(name)
+        if condition != "good" and name not in self._disk.deleted(epoch_of(name)):
             try:
                 data = await self._reader.get(name, None)
             except Damaged:
@@ -142,7 +146,9 @@ class Keeper:
                     self._torn[name] = monotonic() + TORN_RETRY_SECONDS
                 raise
             except Lost:
-                pass
+                # A copy that is damaged here, and that most zones never had, was never acknowledged.
+                if condition == "missing" and not await self._was_deleted(name):
+                    self._disk.losses.note(name)
             else:
                 self._torn.pop(name, None)
                 self._beyond_repair.discard(name)
@@ -152,6 +158,21 @@ class Keeper:
         self._disk.stop_wanting(name)
         self._beyond_repair.discard(name)
         self._torn.pop(name, None)
+
+    async def _was_deleted(self, name: str) -> bool:
+        glances = await GLANCE.each(self._peers, self._placement.nodes, [name])
+        return any(it.conditions == ["deleted"] for it in glances.values())
+
+    async def _review_losses(self) -> None:
+        """Forget those that are back or deleted, or were never published. `check` judges the rest."""
+        if not (names := self._disk.losses.names()):
+            return
+        for name, condition in zip(names, await asyncio.to_thread(self._disk.glance, names), strict=True):
+            with suppress(Unavailable):
+                if condition == "good":
+                    await self._disk.verify(name)
+                if condition != "missing" or await self._is_unpublished(name):
+                    self._disk.losses.forget(name)
 
     async def _scrub(self) -> None:
         """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""

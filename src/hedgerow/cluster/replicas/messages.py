@@ -11,6 +11,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.cold import is_cold
+from hedgerow.storage.copies import Verdict
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.storage.reserve import reserve_is_open
 
@@ -108,6 +109,8 @@ class Progress(msgspec.Struct):
     stored_bytes: int = 0
     beyond_repair: int = 0
     """Those of the missing copies of which no node has an intact one."""
+    only_in_history: int = 0
+    """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
 
 
 class NodeStatus(Progress, kw_only=True):
@@ -133,4 +136,6 @@ DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
 INSPECT = Method[list[str], Inspection]("blobs", "inspect")
 GLANCE = Method[list[str], Inspection]("blobs", "glance")
 """`INSPECT` that reads no copy, and so calls any that is there good."""
+LOSSES = Method[None, list[str]]("blobs", "losses")
+JUDGE_LOSSES = Method[dict[str, Verdict], None]("blobs", "judge_losses")
 FEED = Method[FeedRequest, FeedPage]("blobs", "feed")

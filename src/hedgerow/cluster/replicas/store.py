@@ -12,6 +12,8 @@ from hedgerow.cluster.replicas.messages import (
     DELETE_MARKS,
     EPOCHS,
     INSPECT,
+    JUDGE_LOSSES,
+    LOSSES,
     MARKS,
     NAMES,
     PUT_MARK,
@@ -21,7 +23,7 @@ from hedgerow.cluster.replicas.reading import Reader
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
-from hedgerow.storage.copies import Copies
+from hedgerow.storage.copies import Copies, Verdict
 from hedgerow.storage.gathering import Gathering, Wanted
 from hedgerow.storage.naming import Choosing
 from hedgerow.storage.objects import Bytes, Local, Objects, Partial, Place, Span
@@ -125,6 +127,12 @@ class ReplicatedObjects(Local, Choosing, Gathering):
                 holders = owners if copies.good else sorted(node.name for node in self._placement.nodes)
                 copies.unreachable = [node for node in holders if node not in held]
         return found
+
+    async def losses(self) -> set[str]:
+        return set[str]().union(*(await LOSSES.each(self._peers, self._placement.nodes, None)).values())
+
+    async def judge_losses(self, verdicts: Mapping[str, Verdict]) -> None:
+        await JUDGE_LOSSES.each(self._peers, self._placement.nodes, dict(verdicts))
 
     def are_enough(self, holders: Collection[str]) -> bool:
         return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority

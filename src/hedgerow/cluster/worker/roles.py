@@ -38,6 +38,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sparing import was_unpublished
+from hedgerow.collect.sweep import was_left_out
 from hedgerow.engine.coordination.answers import MemoryBoard
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.recall import RECALL_SECONDS
@@ -128,7 +129,13 @@ async def run_keeper(
     fit = [node for node in Peers.ranked("\tbundlers", cluster.nodes) if node.storage or node.index]
     bundlers = sorted(fit, key=lambda node: node.storage)[:_BUNDLERS]
 
+    engine: Engine | None = None
+
+    async def is_unpublished(name: str) -> bool:
+        return await was_unpublished(refs, name) or bool(engine and await was_left_out(engine, name))
+
     async def collect() -> None:
+        nonlocal engine
         engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
         if engine.role:  # The process starts again when the restore ends.
             return
@@ -147,7 +154,7 @@ async def run_keeper(
     await when_available(watcher.check_disk)
     if not me.index:
         await asyncio.to_thread(histories.remove_all, Path(me.data, "index"))
-    keeping = keep(cluster, me, peers, partial(was_unpublished, refs))
+    keeping = keep(cluster, me, peers, is_unpublished)
     await asyncio.gather(keeping, collect(), Changes(cluster, me, peers).follow())
 
 
