@@ -132,6 +132,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | entry | decision | status |
 | --- | --- | --- |
 | [fault-testing](fault-testing.md) | The promises are tested from outside. | The method stands, but its model is now that of the second checker. Its runs were of 0.3.0 and earlier. |
+| [disagreements](disagreements.md) | Where two documents disagreed, the stronger reading holds. | Stands |
 | [a-second-checker](a-second-checker.md) | A checker is written from the documents alone. | Stands |
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |

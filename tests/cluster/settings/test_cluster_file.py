@@ -58,6 +58,13 @@ def test_an_existing_etcd_replaces_the_nodes_own(node):
 
 
 @pytest.mark.parametrize(
+    "endpoint", ["https://s3", "http://127.0.0.1:3900", "http://[::1]/", "http://localhost"]
+)
+def test_a_bucket_is_reached_by_tls_or_on_loopback(endpoint):
+    assert parse("", top=f'[s3]\nendpoint = "{endpoint}"\nbucket = "b"').s3.endpoint == endpoint
+
+
+@pytest.mark.parametrize(
     ("nodes", "top", "message"),
     [
         ([], "", "nodes"),
@@ -65,6 +72,10 @@ def test_an_existing_etcd_replaces_the_nodes_own(node):
         ([""], "cores = 0", "cores"),
         ([""], "zones = 3", "zones = 3, but the storage nodes are in 1"),
         ([""], "tls = false", "only when every node is on loopback"),
+        ([""], '[s3]\nendpoint = "http://s3:3900"\nbucket = "b"', "http://s3:3900 is not TLS"),
+        ([""], '[etcd]\nendpoints = ["https://e:2379", "http://f:2379"]', "http://f:2379 is not TLS"),
+        ([""], '[s3]\nendpoint = "http://[::1]"\nbucket = "b"\nproxy = "http://p"', "is not TLS"),
+        ([""], '[s3]\nendpoint = "http://[oops"\nbucket = "b"', "oops"),
         ([""], "= 1", "line 1"),
         (["storage = false"], "", "at least one storage node"),
         (['zone = "x"', ""], "", "h1 needs a zone"),

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Sized
 from pathlib import Path
 from typing import Annotated, Literal, TypeAlias, get_args
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -218,6 +219,8 @@ def parse(text: str, folder: Path) -> Cluster:
     remote = not all(is_loopback(node.host) for node in nodes)
     if remote and file.tls is False:
         raise InvalidInput("tls = false is allowed only when every node is on loopback")
+    if remote:
+        _check_endpoints(file)
     etcd = file.etcd
     if etcd:
         paths = (path and str(folder / path) for path in (etcd.ca, etcd.certificate, etcd.key))
@@ -232,6 +235,20 @@ def parse(text: str, folder: Path) -> Cluster:
         must_state_zones=not (file.zones or any(entry.zone for entry in file.nodes if entry.storage))
         and _most_zones(sum(node.storage for node in nodes)) > _MOST_UNSTATED_ZONES,
     )
+
+
+def _check_endpoints(file: _File) -> None:
+    """Refuse an endpoint that would take traffic off a machine without TLS."""
+    routes = [(url, url) for url in file.etcd.endpoints] if file.etcd else []
+    if file.s3:
+        routes += [(file.s3.endpoint, hop) for hop in (file.s3.endpoint, file.s3.proxy) if hop]
+    for url, hop in routes:
+        try:
+            host = urlsplit(hop).hostname
+        except ValueError as error:
+            raise InvalidInput(f"{hop} is not a URL: {error}") from None
+        if url.startswith("http://") and not is_loopback(host or ""):
+            raise InvalidInput(f"{url} is not TLS: use https://, or a tunnel that listens on loopback")
 
 
 def majority(voters: Sized) -> int:
