@@ -78,15 +78,13 @@ class Draft:
         self.before, self.change, self.choose, self.size = head.state, change, choose, size
         self.samples: dict[Block, Sample] = {}
         self.rivals: list[Rivals] = []
-        self.is_not_found = self.is_refused = False
+        self.is_not_found = self.is_refused = self.recalls = False
         self.equal = 0
         self.source: State | None = None
         self.wholes = head.wholes
 
     def rule(self, block: Block, slot: Slot, offered: Content, ruling: Callable[[Cell], Cell]) -> None:
-        cell = self.before[block].get(slot, EMPTY)
-        if slot == ROW and cell == EMPTY and offered is not None:
-            self._refuse_forgotten(block, offered)
+        cell = self._sample(block).get(slot, EMPTY)
         try:
             ruled = ruling(cell)
         except cells.Refused:
@@ -97,31 +95,40 @@ class Draft:
         else:
             self.samples.setdefault(block, dict(self.before[block]))[slot] = ruled
 
-    def _refuse_forgotten(self, block: Block, offered: Content) -> None:
-        """What was removed before a subset was made comes to its branches by no merge and no plain import."""
-        known = (
-            whole[block][ROW] for whole in reversed(self.wholes) if whole[block].get(ROW, EMPTY) != EMPTY
-        )
-        old = next(known, EMPTY)
-        if self.source is None:
-            is_plain = self.change.kind == "import" and not self.change.replace
-            is_out = is_plain and value(old) is None and bool(cells.in_force(old, offered))
-        else:
-            both = old.union(theirs := self.source[block][ROW])
-            is_contested = old != EMPTY and cells.is_contested(old, theirs, self.choose)
-            if value(old) is None:
-                is_out = is_contested or value(both) is None
-            else:
-                is_out = not is_contested and (value(both) is None or bool(cells.in_force(both, offered)))
-        if is_out:
-            self.rivals.append(Rivals(block, "", None, offered))
+    def _whole_with(self, block: Block, slot: Slot) -> State | None:
+        """The nearest source of a subset that has a cell which the branch lacks."""
+        knowing = (whole for whole in reversed(self.wholes) if whole[block].get(slot, EMPTY) != EMPTY)
+        return next(knowing, None) if self.before[block].get(slot, EMPTY) == EMPTY else None
+
+    def _recall(self, block: Block, is_revert: bool = False) -> None:
+        """A write starts from what was removed before a subset, and a revert also from what that left out."""
+        whole = self._whole_with(block, ROW)
+        if whole is not None and (is_revert or value(whole[block][ROW]) is None):
+            self.samples[block] = dict(whole[block])
+            self.recalls = True
+
+    def _is_behind_a_subset(self, block: Block, slot: Slot, theirs: Cell, shared: Sequence[State]) -> bool:
+        """What was removed or replaced before a subset was made comes to its branches by no merge.
+
+        A branch of the same subset may do what it likes with a row that the filter left out, and with any key.
+        """
+        if (whole := self._whole_with(block, slot)) is None or value(theirs) is None:
+            return False
+        if whole in shared and (slot != ROW or value(whole[block][ROW]) is not None):
+            return False
+        return value(theirs) not in cells.standing(whole[block][slot].union(theirs))
+
+    def _sample(self, block: Block) -> Sample:
+        return self.samples.get(block, self.before[block])
 
     def write(self) -> None:
         change = self.change
         if change.kind == "detach" and not self.before.held_keys() >= set(change.keys):
             self.is_not_found = self.choose("is a key with no value not found?", (False, True))
         for block, given in change.blocks.items():
-            sample = self.before[block]
+            if change.kind == "import":
+                self._recall(block)
+            sample = self._sample(block)
             row = sample.get(ROW, EMPTY)
             if change.kind == "import":
                 self._put(block, ROW, self._row(block, row, given))
@@ -150,6 +157,8 @@ class Draft:
 
     def revert(self, old: State, new: State) -> None:
         for block in new.differences(old):
+            if ROW in shown(old[block]) and ROW not in shown(new[block]):
+                self._recall(block, is_revert=True)
             for slot, cell in new[block].items():
                 before, after = value(old[block].get(slot, EMPTY)), value(cell)
                 if slot == ROW or self._has_had(block, slot.payload):
@@ -158,13 +167,15 @@ class Draft:
 
     def _has_had(self, block: Block, payload: Content) -> bool:
         """A key belongs to an id and a payload, so a commit from elsewhere may have keys that have no row here."""
-        row = self.samples.get(block, self.before[block]).get(ROW, EMPTY)
+        row = self._sample(block).get(ROW, EMPTY)
         return any(payload_of(writing.put.content) == payload for writing in row.writings)
 
-    def merge(self, source: State) -> None:
-        self.source = source
+    def merge(self, merged: Commit) -> None:
+        self.source = source = merged.state
         for block in source.differences(self.before):
             for slot, theirs in source[block].items():
+                if self._is_behind_a_subset(block, slot, theirs, merged.wholes):
+                    self.rivals.append(Rivals(block, slot.key, None, value(theirs)))
                 self.rule(block, slot, value(theirs), partial(self._join, block, slot, theirs))
 
     def _join(self, block: Block, slot: Slot, theirs: Cell, ours: Cell) -> Cell:
@@ -239,6 +250,7 @@ class Draft:
             source = None if self.source is None else self.source[block]
             sides = self.before[block], after[block], source
             counts.add(*sides, self.size(block), kept_out.get(block, {}), self.change.is_protected)
+        counts.needs_right |= self.recalls
         if other:
             if self.source is None:
                 changed = history.changed_by_revert(head, other, "this", after).values()
@@ -364,7 +376,7 @@ class Model:
                 reverted = self.commits[other]
                 draft.revert(self.commits[reverted.parents[0]].state, reverted.state)
             else:
-                draft.merge(self.commits[other].state)
+                draft.merge(self.commits[other])
                 refusals = [Outcome("Conflict")] * draft.is_refused
                 if self._brings_reverted_work(head, other, choose):
                     refusals.append(Outcome("Conflict", was_reverted=True))

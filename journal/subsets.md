@@ -13,6 +13,10 @@ The same histories found a fault that needs no subset: the kept plan of one writ
 
 No state can say that a target has seen a part of a segment, so [it notes the commit](bugs/subset_merged_again_counts_again.md).
 
+## The past of what it left out
+
+A branch of a subset asks the subset's source about a cell for which it has nothing. [A write starts from that past](bugs/branch_of_a_subset_lacks_the_past_of_rows_left_out.md), and a merge that goes against it is refused.
+
 ## Packs
 
 A random half of 800 million rows is over 100 MB of masks, and as much again for each producer. A reader loads a whole pack for one mask.

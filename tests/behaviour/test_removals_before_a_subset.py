@@ -1,6 +1,4 @@
-"""A subset holds no removal, but a sample that was removed before it stays out of the branches made from it."""
-
-from contextlib import suppress
+"""A subset holds no removal, but the branches made from it know what was removed or replaced before."""
 
 import pytest
 
@@ -99,36 +97,116 @@ def test_a_large_merge_is_refused_too(tmp_path, monkeypatch, n, is_twin):
         store.merge(n.twin if is_twin else n.job, n.team)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subset has no keys of a row that it lacks")
-def test_reverting_the_removal_there_restores_the_keys(store, n):
+def with_keys(store, n):
+    """`gone` had another payload before, with a key of its own. Returns its removal."""
     main = store.create_branch(n.main)
-    main.import_rows(ROWS)
+    main.import_rows(ROWS | {"payload": [b"A", b"B", b"first"]})
+    main.attach("p", {"id": ["gone"], "k": [0]})
+    main.import_rows({"id": ["gone"], "payload": [b"G"]}, replace=True)
     main.attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
-    removal = main.remove(["gone"])
-    store.create_branch(n.team, store.pin(n.main, n.part, where="id != 'b'").id)
-    store.revert(removal.id, n.team)
-    assert store.snapshot(n.team).get(["gone"])["p/k"].to_pylist() == [3]
+    return main.remove(["gone"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only removals are asked of a subset's source")
-def test_an_older_job_does_not_bring_what_was_replaced_in_a_row_that_was_left_out(store, n):
-    main = store.create_branch(n.main)
-    old = main.import_rows(ROWS)
-    main.import_rows({"id": ["b"], "payload": [b"right"]}, replace=True)
-    store.create_branch(n.team, store.pin(n.main, n.part, where="id == 'a'").id)
-    with suppress(Conflict):
-        store.merge(old.id, n.team)
-    assert b"B" not in store.snapshot(n.team).scan().read_all()["payload"].to_pylist()
+def team_of(store, n, where="id == 'a'"):
+    return store.create_branch(n.team, store.pin(n.main, n.part, where=where).id)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Conflict, reason="the restore is stored as a new row, which saw no removal"
+def gone(store, ref):
+    return tuple(store.snapshot(ref).get(["gone"], ["payload", "p/k"]).to_pylist()[0].values())
+
+
+@pytest.mark.parametrize("how", ["revert", "revert of what is back", "replace", "import with a new column"])
+def test_a_restore_there_brings_the_keys_and_outlasts_merges_with_the_source(store, n, how):
+    removal = with_keys(store, n)
+    if how == "revert of what is back":
+        store.revert(removal.id, n.main)
+    team = team_of(store, n)
+    if how == "replace":
+        commit = team.import_rows({"id": ["gone"]}, replace=True)
+    elif how == "import with a new column":
+        commit = team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]})
+    else:
+        commit = store.revert(removal.id, n.team)
+    assert (commit.added, commit.removed, gone(store, n.team)) == (3, 0, (b"G", 3))  # One key is hidden.
+
+    store.create_branch(n.fork, n.team).import_rows({"id": ["gone"], "payload": [b"first"]}, replace=True)
+    assert gone(store, n.fork) == (b"first", 0)
+    store.merge(removal.id, n.team)
+    store.merge(commit.id, n.main)
+    assert gone(store, n.team) == gone(store, n.main) == (b"G", 3)
+
+
+def test_reverting_a_removal_there_is_refused_if_the_row_had_changed_again(store, n):
+    removal = with_keys(store, n)
+    store.branch(n.main).import_rows({"id": ["gone"], "payload": [b"third"]})
+    team_of(store, n)
+    with pytest.raises(Conflict, match="changed again"):
+        store.revert(removal.id, n.team)
+
+
+def test_reverting_a_merge_there_brings_back_the_key_that_it_detached(store, n):
+    store.revert(with_keys(store, n).id, n.main)
+    job = store.create_branch(n.job, n.main)
+    job.detach("p", ids=["gone"])
+    job.attach("p", {"id": ["gone"], "j": [9]})
+    job.remove(["gone"])
+    merge = store.merge(n.job, n.main)
+    team_of(store, n)
+    commit = store.revert(merge.id, n.team)
+    assert (commit.added, commit.removed, gone(store, n.team)) == (3, 0, (b"G", 3))
+    assert not store.snapshot(n.team).count("p/j")
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("is_twin", [False, True])
+@pytest.mark.parametrize(
+    ("change", "refusal"),
+    [
+        (
+            lambda main: main.import_rows({"id": ["b"], "lang": ["cy"]}, replace=True),
+            "row of 'b' was replaced",
+        ),
+        (lambda main: main.attach("p", {"id": ["b"], "k": [9]}, replace=True), "p/k of 'b' was replaced"),
+        (lambda main: main.detach("p", ids=["b"]), "p/k of 'b' was removed"),
+    ],
 )
-def test_a_restore_on_a_job_of_the_branch_merges(store, n):
+def test_an_older_job_does_not_bring_what_gave_way_in_a_row_that_was_left_out(
+    tmp_path, monkeypatch, n, change, refusal, is_twin, is_large
+):
+    monkeypatch.setattr(bulk, "LEAST_SEGMENTS", 1 if is_large else bulk.LEAST_SEGMENTS)
+    store = hedgerow.connect(tmp_path)
+    for name in n.main, n.twin:
+        store.create_branch(name).import_rows(ROWS)
+        store.branch(name).attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
+    job = n.twin if is_twin else store.create_branch(n.job, n.main).name
+    change(store.branch(n.main))
+    team_of(store, n)
+    with pytest.raises(Conflict, match=f"1 conflict; (the )?{refusal} before the subset"):
+        store.merge(job, n.team, prefer="source")
+    store.merge(n.main, n.team)
+    store.merge(job, n.team)
+    assert store.diff(n.main, n.team).read_all().num_rows == 0
+
+
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_a_restore_on_a_job_of_the_branch_merges(store, n, is_direct):
     with_a_removal(store, n)
     store.branch(n.team).attach("p", {"id": ["a"], "k": [1]})
     job = store.create_branch(n.restoring, n.team)
     job.import_rows({"id": ["gone"], "payload": [b"G"]}, replace=True)
     job.attach("p", {"id": ["gone"], "k": [3]})
-    store.merge(n.restoring, n.team)
+    if not is_direct:
+        store.merge(job.name, (job := store.create_branch(n.staging)).name)
+    store.merge(job.name, n.team)
     assert ids(store, n.team) == ["a", "gone"]
+
+
+def test_a_job_of_the_branch_may_write_anything_for_a_row_that_was_left_out(store, n):
+    with_keys(store, n)
+    store.branch(n.main).detach("p")
+    store.branch(n.main).import_rows({"id": ["b"], "lang": ["cy"]}, replace=True)
+    team_of(store, n)
+    job = store.create_branch(n.job, n.team)
+    job.import_rows({"id": ["b"], "payload": [b"B"]})
+    job.attach("p", {"id": ["b"], "k": [2]})
+    assert store.merge(n.job, n.team).added == 2

@@ -6,6 +6,7 @@ from itertools import count, permutations
 
 import pyarrow as pa
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
+from before_subsets import forgotten, may_be_kept_out, only_forgotten, recalled
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
@@ -34,6 +35,8 @@ class Point:
     id: str = ""
     state: State | None = None
     acts: dict = field(default_factory=dict)
+    recalled: dict = field(default_factory=dict)
+    """The cells that the call took from the source of a subset, and started from."""
 
     def __post_init__(self):
         self.history = {self}.union(*(parent.history for parent in self.parents))
@@ -112,23 +115,6 @@ def work_of(act):
     return act.old, act.new, frozenset(map(work_of, act.knew))
 
 
-def forgotten(head, place):
-    """What the source of a subset did to a row of which this branch of that subset knows nothing."""
-    while head and not place.column and not head.at(place):
-        while head.parents:
-            head = head.parents[0]
-        if (head := head.subset_of) and head.at(place):
-            return head.at(place)
-    return NONE
-
-
-def only_forgotten(merge):
-    """Whether it is refused just for rows that were removed before its target's subset. That goes one way only."""
-    head, source = merge.parents
-    rows = {p.name for p in source.state.cells if any(act.removes for act in forgotten(head, p))}
-    return not merge and merge.named <= rows
-
-
 def vanishes(head, source, place):
     """Law 3: whether both sides hold a value that their union lacks. None if the acts leave that open."""
     value, sides = head.state.cells.get(place), (head.at(place), source.at(place))
@@ -166,11 +152,12 @@ class Witness:
         self.payloads |= {repr(row.get("payload")): row.get("payload") for row in rows.values()}
         self.columns |= set(data.column_names) - {"id", "payload"}
         call = f"import_rows({spelled(data)}, {replace=})"
-        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head)
+        past = recalled(head, [place.id for place in rows])
+        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head, past=past)
         given = {place: row_value(row) for place, row in rows.items()}
         for place, row in rows.items() if point and replace else ():
             now = head.state.cells.get(place)
-            starts = [now] if now is not None else [act.old for act in head.at(place) if act.old is not None]
+            starts = [now] if now is not None else [act.old for act in point.at(place) if act.old is not None]
             kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
             made = point.state.cells.get(place)
             is_right = made in [tuple(sorted(rest + given[place])) for rest in kept]
@@ -217,23 +204,25 @@ class Witness:
         def revert(on, store=self.store):
             return store.revert(undone.id, on.name)
 
-        point = self._run(f"revert({undone})", revert, head, undone=undone)
         before = undone.parents[0].state
         changes = differences(before.cells, undone.state.cells)
-        since = {place.name for place, both in changes.items() if head.state.cells.get(place) not in both}
+        gone = [place.id for place, (_, new) in changes.items() if not place.column and new is None]
+        point = self._run(f"revert({undone})", revert, head, undone=undone, past=recalled(head, gone, True))
+        now = head.state.cells | point.recalled
+        since = {place.name for place, both in changes.items() if now.get(place) not in both}
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
-            nulls = {p.name for p in changes if p.column in self.mixed and head.state.cells.get(p) == NULL}
+            nulls = {p.name for p in changes if p.column in self.mixed and now.get(p) == NULL}
             require(named <= since | nulls, "law 6: a revert is refused", named, point)
             return point
         require(not since, "law 6: a revert passes over a later change", since, point)
         wanted = {place: old for place, (old, _) in changes.items()}
         clips = {
             (place.id, payload_of(act.new))
-            for place in head.acts
+            for place in point.acts
             if not place.column
-            for act in head.at(place)
+            for act in point.at(place)
             if act.new is not None
         }
         clips |= {
@@ -286,8 +275,8 @@ class Witness:
         pin = self.store.pin(head.id, uuid.uuid4().hex[:20] + "/subset", where=f"id in {ids}")
         chosen = {id for id in ids if Place(id) in head.state.cells}
         point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id)
-        point.state = self._observe(pin.id, head)
         point.acts = {place: acts for place, acts in head.acts.items() if place.id in chosen}
+        point.state = self._observe(point, head)
         expected = {place: value for place, value in head.state.cells.items() if place.id in chosen}
         require(point.outcome == expected, "a subset holds its rows", point.outcome, point)
         return point
@@ -324,9 +313,10 @@ class Witness:
             require(end.outcome == ends[0].outcome, "law 3: the order matters", end.outcome, ends[0], end)
         return results
 
-    def _run(self, call, operation, head, *source, undone=None):
+    def _run(self, call, operation, head, *source, undone=None, past=({}, {})):
         """The first call from a point goes on its own branch, and later ones on forks."""
-        point = Point(next(self.turns), f"{head}.{call}", (head, *source), undone, acts=head.acts)
+        point = Point(next(self.turns), f"{head}.{call}", (head, *source), undone)
+        point.acts, point.recalled = head.acts | past[0], past[1]
         branch = self.branches.pop(head, None) or fork(self.store, head.id)
         try:
             point.answer = operation(branch)
@@ -339,15 +329,18 @@ class Witness:
             require(False, "a call fails", repr(error), point)
         point.id, self.branches[point] = point.answer.id, branch
         try:
-            point.state = self._observe(point.id, *point.parents, *([undone] if undone else []))
+            point.state = self._observe(point, *point.parents, *([undone] if undone else []))
         except Exception as error:
             require(False, "a commit cannot be read, or its rows restored", repr(error), point)
         return point
 
-    def _observe(self, commit, *points):
-        places = {place for point in points for place in point.acts if place.column}
+    def _observe(self, point, *others):
+        """To restore a row that was removed before a subset would show the keys of its source, and not the point's."""
+        places = {place for each in (point, *others) for place in each.acts if place.column}
+        unknown = {place.id for place in places} - {p.id for each in point.parents for p in each.acts}
+        places -= recalled(point, unknown)[0].keys()
         clips = {(place.id, self.payloads[place.payload]) for place in places}
-        return observe(self.store, commit, clips, self.columns)
+        return observe(self.store, point.id, clips, self.columns)
 
     def _act(self, point, place, old, new, by, is_sure=True):
         """A scan does not tell a null's own type, so acts on the nulls of a mixed key are not sure."""
@@ -356,7 +349,7 @@ class Witness:
 
     def _check_changes(self, point, wanted, by, law):
         """Just the `wanted` places have changed."""
-        before = point.parents[0].state.cells
+        before = point.parents[0].state.cells | point.recalled
         wrong = differences(before | wanted, point.state.cells)
         require(not wrong, law, f"(expected, found): {wrong}", point)
         point.acts = point.acts | {
@@ -374,16 +367,11 @@ class Witness:
             return point
         certain, possible = set(), set()
         for place, value in () if replace else given.items():
-            acts = head.at(place) or forgotten(head, place)
+            acts = point.at(place)
             cuts = removals(acts, value) if place not in now else []
             if now.get(place, value) != value:
                 certain.add(place.name)
-            is_known = head.at(place) or not any(
-                may_stand(acts, act.new) for act in acts if act.new is not None
-            )
-            if is_known and any(
-                cut.is_sure and not any(cut in w.knew for w in writes(acts, value)) for cut in cuts
-            ):
+            if any(cut.is_sure and not any(cut in w.knew for w in writes(acts, value)) for cut in cuts):
                 certain.add(place.name)
             possible |= {place.name} if cuts else set()
         if not point:
@@ -437,7 +425,7 @@ class Witness:
                 for side, other, value in [(ours, theirs, values[0]), (theirs, ours, values[1])]
             )
             is_lost = vanishes(head, source, place)
-            if values[1] is not None and any(act.removes for act in forgotten(head, place)):
+            if may_be_kept_out(head, source, place):
                 unexplained.discard(place.name)
             if is_lost and not prefer and all(id for id, _, _ in point.named):
                 require(place.name in point.named, "law 3: a conflict omits what would vanish", place, point)
@@ -461,7 +449,7 @@ class Witness:
         require(ours != theirs or result == ours, "law 2: both sides lose their value", seen, point)
         require(not vanishes(head, source, place), "law 3: what would vanish is no conflict", seen, point)
         require(result is None or may_stand(acts, result), "law 6: it returns unrestored", seen, point)
-        if removals(before := forgotten(head, place), result):
+        if result is not None and (before := forgotten(head, source, place)):
             require(may_stand(acts | before, result), "law 6: it returns behind a subset", seen, point)
         for side, other, value in (head, source, ours), (source, head, theirs):
             if value not in (None, result):
@@ -558,5 +546,5 @@ class Witness:
             only_adds = all(act.old is None and not act.knew and not head.at(place) for place, act in news)
             # A conflict names one revert. If that is another merge's, it does not show whether this one stands.
             is_masked = any(all(both) and undone_merges(both) != {m} for m, both in refusals.items())
-            only_adds &= not (changed or is_masked)
+            only_adds &= not (changed or is_masked or point.recalled)
             require(not only_adds, "law 8: a plain writer may add", "", point)

@@ -105,12 +105,6 @@ class Cell:
         vanishes = not standing and self.value == other.value and self.value is not GONE
         return len(standing) > 1 or is_new or is_late or vanishes
 
-    def shuts_out(self, other):
-        """Whether a merge would not simply take the other's value, and a removal is why."""
-        if self.conflicts_with(other):
-            return self.value is GONE
-        return (self | other).value is GONE or (self | other).keeps_out(other.value)
-
     def settled_over(self, other, turn):
         both = self | other
         if self.value is not GONE:
@@ -141,15 +135,34 @@ def has_payload(row):
 class Content:
     cells: dict = field(default_factory=dict)
     """Place -> Cell. A row's value is its columns that are not null."""
-    forgotten: dict = field(default_factory=dict)
-    """Place -> Cell, as the sources of its subsets had the rows that those left out."""
+    wholes: tuple = ()
+    """The contents of the sources of its subsets, nearest first."""
 
     def cell(self, place):
         return self.cells.get(place) or Cell()
 
-    def before_subsets(self, place):
-        """Once it has a cell of its own, only that counts."""
-        return Cell() if place in self.cells else self.forgotten.get(place, Cell())
+    def whole_with(self, place):
+        """The nearest that has this cell. Once there is one here, only that counts."""
+        return next((each for each in self.wholes if place in each.cells and place not in self.cells), None)
+
+    def recalling(self, ids, is_revert=False):
+        """With all the cells that these ids had before a subset, if they were removed or a revert brings them back."""
+        cells = {}
+        for id in ids:
+            if (whole := self.whole_with(Place(id))) and (is_revert or id not in whole.rows):
+                cells |= {place: cell for place, cell in whole.cells.items() if place.id == id}
+        return Content(self.cells | cells, self.wholes)
+
+    def is_behind_a_subset(self, source, place):
+        """Whether a merge offers what a subset's source had removed or replaced.
+
+        A branch of the same subset may do what it likes with a row that the filter left out, and with any key.
+        """
+        if not (whole := self.whole_with(place)) or place not in source.held:
+            return False
+        if any(each is whole for each in source.wholes) and (place.producer or place in whole.held):
+            return False
+        return source.held[place] not in (whole.cells[place] | source.cells[place]).standing
 
     @cached_property
     def held(self):
@@ -190,13 +203,13 @@ class Content:
 
     def _result(self, changed, clashes=()):
         """The new content, and the (id, producer, key) that conflict. A clash of types has no id."""
-        content = Content(self.cells | changed, self.forgotten)
+        content = Content(self.cells | changed, self.wholes)
         mixed = {(None, *name) for name, types in content.types().items() if len(types) > 1}
         return content, mixed | {place[:3] for place in clashes}
 
     def corrected(self, id, columns):
         """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
-        cell = self.cell(Place(id))
+        cell = self.recalling([id]).cell(Place(id))
         removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals}]
         return {
             row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
@@ -204,7 +217,8 @@ class Content:
 
     def imported(self, rows, replace, turn):
         """The rows are whole."""
-        return self._written({Place(id): row_value(row) for id, row in rows.items()}, replace, turn)
+        values = {Place(id): row_value(row) for id, row in rows.items()}
+        return self.recalling(rows)._written(values, replace, turn)
 
     def attached(self, values, replace, turn):
         places = {Place(*name, self.rows[name[0]].get("payload")): value for name, value in values.items()}
@@ -215,10 +229,7 @@ class Content:
         for place, value in values.items():
             if (cell := self.cell(place)).value == value:
                 continue
-            old = self.before_subsets(place)
-            if not replace and old.value is GONE and old.keeps_out(value):
-                clashes.add(place)
-            elif replace or (cell.value is GONE and not cell.keeps_out(value)):
+            if replace or (cell.value is GONE and not cell.keeps_out(value)):
                 changed[place] = cell.given(value, turn, is_plain=not replace)
             else:
                 clashes.add(place)
@@ -232,7 +243,7 @@ class Content:
         changed, clashes = {}, set()
         for place, theirs in source.cells.items():
             ours = self.cell(place)
-            if theirs.value is not GONE and self.before_subsets(place).shuts_out(theirs):
+            if self.is_behind_a_subset(source, place):
                 clashes.add(place)
             winner, loser = (ours, theirs) if prefer == "into" else (theirs, ours)
             if not ours.conflicts_with(theirs):
@@ -246,6 +257,9 @@ class Content:
 
     def reverted(self, before, after, turn):
         """After undoing the commit that turned `before` into `after`."""
+        return self.recalling(before.rows.keys() - after.rows.keys(), True)._reverted(before, after, turn)
+
+    def _reverted(self, before, after, turn):
         changed, clashes = {}, set()
         for place in sorted(after.cells, key=lambda place: bool(place.producer)):
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)

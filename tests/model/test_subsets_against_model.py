@@ -25,7 +25,7 @@ class WithSubsets(History):
         cells = source.content.cells
         content = Content(
             {place: cell for place, cell in cells.items() if place.id in chosen},
-            source.content.forgotten | {place: cell for place, cell in cells.items() if not place.producer},
+            (source.content, *source.content.wholes),
         )
         self.forks += 1
         pin = self.store.pin(name, f"subset{self.forks}", where=f"id in {ids}")

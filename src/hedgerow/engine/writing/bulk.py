@@ -92,9 +92,11 @@ class Bulk:
     def has_values(self) -> bool:
         return len(self._values) > 0
 
-    async def take_values(self, after: Version) -> Difference:
+    async def take_values(self, after: Version, must_be_read: bool) -> Difference:
         """`after` is the target with the source's rows. Returns the other segments that must be planned one by one."""
         draft, at = self._draft, self._values
+        if must_be_read:
+            return self._offered.take(at)
         numbers = self._offered.numbers[at]
         is_plain = await self._are_in_place(numbers, self._kinds[at], after)
         for start in range(0, len(at) if draft.is_protected else 0, _SEGMENTS_A_STEP):
@@ -131,8 +133,8 @@ class Bulk:
         """The offered rows in these segments whose ids have more to them, in order, with their claims."""
         source, target = self._source, self._draft.target
         searches = [(source, target, np.append(revisions, contested))]
-        beyond = await target.beyond(source)
-        if len(beyond.live()) < len(contested) and not await forgotten.wholes(self._draft):
+        beyond, wholes = await target.beyond(source), (await forgotten.wholes(self._draft)).values()
+        if len(beyond.live()) < len(contested) and not any(each.manifest.removals for each in wholes):
             own, states, _ = beyond.take(beyond.ours & LIVE != 0)
             own = own[~self._are((await self._facts(own, states))[0], _has_values)]
             searches = [(source, target, revisions), (target, source, own)]
@@ -144,8 +146,8 @@ class Bulk:
                     await lookup.find(side, matches, len(claims.keys)) for side in (source, target)
                 ]
                 meets = (ours.rows | ours.revisions | theirs.revisions) != 0
-                async for _, at, _ in forgotten.revised(self._draft, claims, np.flatnonzero(~meets)):
-                    meets[at] = True
+                async for each in forgotten.revised(self._draft, claims, np.flatnonzero(~meets)):
+                    meets[each.at] = True
                 meets &= among(theirs.rows >> POSITION_BITS, taken)
                 found.append(np.stack([theirs.rows, *(half.view(np.int64) for half in claims[:2])])[:, meets])
         addresses, keys, details = np.concatenate(found, axis=1)

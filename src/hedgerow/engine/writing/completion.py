@@ -18,6 +18,7 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
+from hedgerow.engine.writing import forgotten
 from hedgerow.engine.writing.descent import writers_of
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format import payloads, segment
@@ -34,7 +35,8 @@ async def completed(draft: Draft, given: pa.Table, claims: Claims) -> AsyncItera
     """The whole rows with their claims, in parts that each make a segment."""
     engine, segments = draft.engine, draft.engine.segments
     head = draft.attempt.branch(draft.branch)[0].head
-    starts = await _starting_rows(draft, claims, await _find(engine, head, claims))
+    past = await forgotten.recall(draft, claims, await _find(engine, head, claims), np.ones(len(given), bool))
+    starts = await _starting_rows(draft, claims, past.found)
     entries = await segments.entries(distinct(starts[starts != 0] >> POSITION_BITS).tolist())
     stored = dict(zip(entries, await map_limited(segments.row_columns, entries.values()), strict=True))
     # A segment gives all its rows all its columns, so rows that carry different ones are stored apart.

@@ -20,6 +20,10 @@ _TEXT_CHARACTERS = 200
 _MAX_VALUE_BYTES = 256 << 10
 _MAX_RECORD_BYTES = 1 << 20
 """A refusal is recorded under its op id, so it must fit a value of the ref store."""
+_BEFORE_A_SUBSET = (
+    "before the subset that this branch comes from was made; first merge the subset's source into the branch, "
+    "or take it out of what is merged"
+)
 
 
 class Clash(NamedTuple):
@@ -32,7 +36,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
-    cause: Refusal | Literal["changed", "forgotten"] = "differs"
+    cause: Refusal | Literal["changed", "forgotten", "outdated"] = "differs"
 
 
 class Conflicts:
@@ -89,8 +93,8 @@ class Conflicts:
             "late": "was removed on one side, and written on the other since; `prefer` keeps that side's state",
             "returns": "would get back what both sides keep out; `prefer` keeps that side's state",
             "vanishes": "would go though both sides have it, since each has superseded the other's; `prefer` keeps it",
-            "forgotten": "was removed before the subset that this branch comes from was made; first merge the "
-            "subset's source into the branch, or remove the sample from what is merged",
+            "forgotten": f"was removed {_BEFORE_A_SUBSET}",
+            "outdated": f"was replaced {_BEFORE_A_SUBSET}",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

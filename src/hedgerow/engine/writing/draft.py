@@ -85,9 +85,16 @@ class Moves:
     """These two leave out a row that has taken the place of one with the same payload."""
     carried: dict[int, int] = field(default_factory=dict)
     """For a row that takes over the keys of another, that other."""
+    recalled: list[tuple[Version, list[int]]] = field(default_factory=list)
+    """The anchors whose keys only a subset's source has, with that version."""
 
     def __bool__(self) -> bool:
         return bool(self.left or self.came or self.carried)
+
+    def recalled_anchors(self) -> I64:
+        """Where the draft has them."""
+        heirs = {anchor: row for row, anchor in self.carried.items()}
+        return np.array([heirs.get(each, each) for _, anchors in self.recalled for each in anchors], np.int64)
 
 
 class Draft:
@@ -112,7 +119,8 @@ class Draft:
         """Those of what it adds. None notes a key that only removed rows gain."""
         self.narrowed: dict[str, pa.DataType | None] = {}
         """The types that an undo sets, whatever the columns have now. None frees one."""
-        self.is_merge = False
+        self.source_id: Pointer = ""
+        """What a merge takes in."""
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
         self.supersedes = False
@@ -148,7 +156,7 @@ class Draft:
     def part(self) -> "Draft":
         """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
         part = Draft(self.attempt, self.branch, self.target, self.fence)
-        part.conflicts = self.conflicts
+        part.conflicts, part.source_id = self.conflicts, self.source_id
         return part
 
     def include(self, part: "Draft") -> None:
@@ -451,7 +459,7 @@ class Draft:
             # A merge brings no type that is only declared, so neither does such a type refuse one.
             is_counted = self.target.manifest.is_counted or is_key_column(column)
             keeps_none = self.target.count(column) + change.counts.get(column, 0) == self.gained[column]
-            if keeps_none and (self.lost[column] or (self.is_merge and is_counted)):
+            if keeps_none and (self.lost[column] or (self.source_id and is_counted)):
                 change.types[column], change.retyped[column] = offered[column], self.target.count(column)
                 self.supersedes = True
             else:

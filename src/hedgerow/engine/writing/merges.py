@@ -32,6 +32,7 @@ from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import (
     bulk,
     detach_notes,
+    forgotten,
     keys,
     left_out,
     moves,
@@ -132,7 +133,7 @@ class Merge:
         draft, source = await asyncio.gather(
             Draft.begin(attempt, self._into, fence), engine.commits.version(source_id)
         )
-        draft.is_merge = True
+        draft.source_id = source_id
         await reverted.refuse_repeat(draft, self._action, source_id, source)
         await reverted.note_merge(draft, source)
         detach_notes.note_merge(draft, source)
@@ -172,9 +173,12 @@ class _Planner:
         """Whether no row was refused."""
         self._rows_are_in_place = True
         """Whether the target is known to get each of the source's rows at the same address."""
+        self._wholes: list[Version] = []
+        """The sources of the target's subsets that must be asked about each value."""
 
     async def plan(self, difference: Difference) -> None:
         draft, in_bulk = self._draft, None
+        self._wholes = await forgotten.unseen_wholes(draft, self._source)
         if bulk.is_worthwhile(difference):
             self._parts = {}  # These rest on the bulk, so they are not kept.
             self._rows_are_in_place, in_bulk = False, bulk.Bulk(draft, self._source, difference)
@@ -199,7 +203,7 @@ class _Planner:
         if len(of_rows) < len(segments) or (in_bulk and in_bulk.has_values()):
             self._after = await draft.so_far()
             if in_bulk:
-                segments |= await self._note(await in_bulk.take_values(self._after))
+                segments |= await self._note(await in_bulk.take_values(self._after, bool(self._wholes)))
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
         await old_keys.take_back(draft, self._source)
         await moves.count(draft)
@@ -218,7 +222,7 @@ class _Planner:
         """Returns the segments that had no part from an earlier attempt."""
         lacking, parts = [], {}
         for number, segment in segments.items():
-            is_in_place = segment.producer is None or self._rows_are_in_place
+            is_in_place = segment.producer is None or (self._rows_are_in_place and not self._wholes)
             if is_in_place and not self._is_contested(number) and await self._may_go_unread(segment):
                 await self._hold_whole(self._draft, number, segment)
                 self._see(self._draft, number)
@@ -294,6 +298,8 @@ class _Planner:
         anchors = await row_revisions.translate(
             engine, theirs, source, after, are_joined=self._rows_are_joined
         )
+        if self._wholes and not segment.is_removal:
+            await self._check_forgotten(draft, number, segment, theirs, anchors)
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
         sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
         is_plain = (anchors == theirs) & sight.before & sight.after & is_shown
@@ -301,6 +307,16 @@ class _Planner:
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         await self._compare_values(draft, number, segment, _Placed(claims, theirs, anchors, sight, is_plain))
+
+    async def _check_forgotten(
+        self, draft: Draft, number: int, segment: Segment, theirs: I64, anchors: I64
+    ) -> None:
+        assert segment.producer
+        stored = addresses_of(number, segment)
+        standing = await self._revisions(self._source, segment, theirs, None)
+        ours = await self._revisions(self._after, segment, anchors, None)
+        new = {key: stored * ((standing[key] == stored) & (ours[key] == 0)) for key in segment.keys}
+        await forgotten.check_values(draft, self._wholes, self._source, segment.producer, theirs, new)
 
     async def _compare_values(self, draft: Draft, number: int, segment: Segment, placed: _Placed) -> None:
         engine, source, after = self._engine, self._source, self._after

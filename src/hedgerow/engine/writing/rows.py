@@ -14,12 +14,13 @@ from hedgerow.engine.cells import dating, lookup, old_rows, reruns, row_revision
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.merge_rules import MERGES, Policy, Refusal
 from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevisions
-from hedgerow.engine.cells.rulings import Rulings
+from hedgerow.engine.cells.rulings import Rulings, Step
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import forgotten, known_reverts, mending, overruling, suppressed
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import ROW, Draft
+from hedgerow.engine.writing.forgotten import Past
 from hedgerow.format import payloads as large
 from hedgerow.format.claims import (
     I64,
@@ -68,12 +69,15 @@ async def join(
     """Join the offer, or the part of it at the indexes `among`. `matches` are those of all its claims."""
     ours = await lookup.find(draft.target, matches, len(offer.claims.keys))
     at = np.arange(len(ours.rows)) if among is None else among
-    unknown = at[(offer.present() & ((ours.rows | ours.revisions) == 0))[at]]
+    is_unknown, past = np.zeros(len(ours.rows), bool), Past(ours, [])
+    is_unknown[at] = (offer.present() & ((ours.rows | ours.revisions) == 0))[at]
     if offer.source:
-        await forgotten.check_merge(draft, offer.claims, unknown, offer.source, offer.stored)
-    elif policy == "attach" and offer.table is not None:
-        await forgotten.check_import(draft, offer.claims, unknown, offer.table)
-    is_plain = await _are_plain(draft, offer, ours, policy, matches)
+        await forgotten.check_rows(
+            draft, offer.claims, np.flatnonzero(is_unknown), offer.source, offer.stored
+        )
+    else:
+        past = await forgotten.recall(draft, offer.claims, ours, is_unknown, is_revert=policy == "undo")
+    is_plain = await _are_plain(draft, offer, past.found, policy, matches)
     lost = np.zeros_like(ours.rows)
     if offer.source or policy == "undo":
         lost[at] = await mending.lost(draft.engine, ours.rows[at], offer.stored.rows[at])
@@ -93,7 +97,7 @@ async def join(
         ruled = np.union1d(ruled, differing)
     taken, decision = new, None
     if len(ruled):
-        decision = await _decide(draft, offer.take(ruled), ours.take(ruled), policy)
+        decision = await _decide(draft, offer.take(ruled), past.take(ruled), policy)
         taken = np.union1d(new, ruled[decision.ruled.takes_theirs])
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, "undo"):
@@ -204,7 +208,8 @@ class _Decision(NamedTuple):
     """The name of each offered row's payload."""
 
 
-async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _Decision:
+async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _Decision:
+    ours = past.found
     here = await row_revisions.read(draft.engine, ours)
     known = np.array([min(anchors.values(), default=0) for anchors in here.anchors], np.int64)
     await lookup.confirm(draft.engine, known[known != 0], offer.claims.take(known != 0))
@@ -212,19 +217,18 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
         there = await row_revisions.read(draft.engine, offer.stored)
     else:
         there = row_revisions.offered(arrays(offer.table))
-    sides = [
-        await dating.of_rows(draft.engine, version, side.steps, offer.claims) if version else side.steps
-        for version, side in ((draft.target, here), (offer.source, there))
-    ]
-    offered_rows = offer.stored.rows if offer.table is None else offer.table
-    pairs = (draft.target, ours, offered_rows), (offer.source, offer.stored, ours.rows)
-    for side, (version, found, other) in enumerate(pairs):
-        if version and found.revisions.any() and await known_reverts.goes_back_to(draft.engine, version, 2):
-            sides[side] += await old_rows.typing_steps(
-                draft.engine, version, found.revisions, offer.claims, other
-            )
+    sides, offered_rows = [here.steps, there.steps], offer.stored.rows if offer.table is None else offer.table
+    for version in draft.target, *(whole for whole, _ in past.recalled):
+        sides[0] = await _with_old_facts(draft, version, sides[0], ours, offer.claims, offered_rows)
+    if offer.source:
+        sides[1] = await _with_old_facts(draft, offer.source, sides[1], offer.stored, offer.claims, ours.rows)
     args = *sides, policy, _are_merged(policy, here, there)
     ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
+    for whole, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
+        draft.moves.recalled.append((whole, [row for i in at.tolist() for row in here.anchors[i].values()]))
+        ruled.takes_theirs[at] |= ruled.keeps_ours[at]
+        ruled.keeps_ours[at] = ruled.is_ours[at] = False
+        ruled.supersedes[at] = True  # It brings the source's removals.
     is_refused = np.zeros(len(known), bool)
     for why, at in ruled.refusals.items():
         is_refused[at] = True
@@ -251,6 +255,16 @@ async def _decide(draft: Draft, offer: Offer, ours: Found, policy: Policy) -> _D
         draft.suppress(ROW, offer.stored.rows[news])
     draft.counts.unchanged += int(np.count_nonzero(offered & is_kept & ~ruled.takes_theirs))
     return _Decision(ruled, anchors, is_changed & ~is_refused, there.payloads)
+
+
+async def _with_old_facts(
+    draft: Draft, version: Version, steps: list[Step], found: Found, claims: Claims, other: pa.Table | I64
+) -> list[Step]:
+    """With the times and types that format 2 did not store, as a version knows them."""
+    steps = await dating.of_rows(draft.engine, version, steps, claims)
+    if found.revisions.any() and await known_reverts.goes_back_to(draft.engine, version, 2):
+        return steps + await old_rows.typing_steps(draft.engine, version, found.revisions, claims, other)
+    return steps
 
 
 def _with_mends(draft: Draft, decision: _Decision, ours: I64, lost: I64) -> tuple[I64, _Decision]:

@@ -42,7 +42,7 @@ async def import_rows(
         staged = None
         if policy == "attach" and given.nbytes <= _COMPARE_FIRST_BYTES:
             staged = await draft.stage(None, given.column_names, rows.arrays(given), claims)
-            wholes = await forgotten.wholes(draft) if len(staged.rivals) else []
+            wholes = (await forgotten.wholes(draft)).values() if len(staged.rivals) else []
             was_known = any([(await whole.are_live(staged.rivals)).any() for whole in wholes])
             if not was_known and await _keep_if_new(draft, staged, ""):
                 return
