@@ -115,7 +115,7 @@ class Corpus:
 
     def settle(self) -> Report:
         """Fixes the types, and starts the report."""
-        self._types.settle()
+        self._types.settle(self._again(final=False))
         return Report(
             format=", ".join(dict.fromkeys(source.format for source in self._sources)),
             total=self._total,

@@ -9,9 +9,10 @@ from dataclasses import dataclass, field, replace
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow import values
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.json_values import from_json, to_json
-from hedgerow.corpus.model import Chunk
+from hedgerow.corpus.model import Chunk, Problem
 from hedgerow.corpus.names import SECONDS_COLUMNS, TRANSCRIPT_COLUMNS, is_text_column
 from hedgerow.errors import InvalidInput
 
@@ -53,6 +54,11 @@ def _leaves(kind: pa.DataType, path: tuple[str, ...] = ()) -> Iterator[tuple[tup
         yield path, kind
     for member in map(kind.field, range(kind.num_fields)):
         yield from _leaves(member.type, (*path, member.name if pa.types.is_struct(kind) else ""))
+
+
+def _gains_floats(before: pa.DataType, after: pa.DataType) -> bool:
+    floats = {path for path, kind in _leaves(after) if pa.types.is_floating(kind)}
+    return any(path in floats and pa.types.is_integer(kind) for path, kind in _leaves(before))
 
 
 def _is_text(kind: pa.DataType) -> bool:
@@ -123,6 +129,8 @@ class _Seen:
     cells: dict[str, str]  # each kind of cell among the untyped ones -> where one is
     misfits: dict[pa.DataType, str] = field(default_factory=dict)  # a type -> why a value rules it out
     place: str = ""  # of a value that gave it its `kind`
+    filled: str = ""  # the place of its first value
+    nested: set[pa.DataType] = field(default_factory=set)  # the lists and objects that were widened to `kind`
 
 
 class Types:
@@ -138,6 +146,13 @@ class Types:
     def observe(self, chunk: Chunk) -> None:
         for name, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
             seen = self._seen.setdefault(name, _Seen(pa.null(), {}))
+            if (
+                not seen.filled
+                and (row := pc.index(_conformed(chunk, name, column.type).is_valid(), True).as_py()) >= 0
+            ):
+                seen.filled = f"{chunk.file}:{chunk.lines[row]}"
+            if column.type.num_fields:
+                seen.nested.add(column.type)
             cells = chunk.untyped and column.type == pa.string() and name not in self._forced
             if cells and not is_text_column(name):
                 if "text" not in seen.cells:
@@ -175,8 +190,11 @@ class Types:
                     f"so all of column {name!r} is text; if it holds numbers, use --type {name}=float"
                 )
 
-    def settle(self) -> None:
-        """A column that the branch already has takes the branch's type, if its values fit in that."""
+    def settle(self, chunks: Iterable[Chunk | Problem]) -> None:
+        """A column that the branch already has takes the branch's type, if its values fit in that.
+
+        It reads the chunks only if integers inside a column become floats, which may not hold them.
+        """
         for name, seen in self._seen.items():
             theirs = self._existing.get(name, pa.null())
             kind = seen.kind
@@ -188,9 +206,26 @@ class Types:
                 and name not in {*self._forced, *self._existing, *self.exact}
             ):
                 kind = pa.float64()
-            self.settled[name] = theirs if _fits(kind, theirs) else kind
-            if misfit := seen.misfits.get(self.settled[name]):
+            if _fits(kind, theirs):
+                kind = theirs
+            elif values.unify(theirs, values.logical_type(kind)) is None:
+                if seen.filled:
+                    raise InvalidInput(
+                        f"{seen.filled}: the column {name!r} is {theirs} on the branch, but {kind} here; "
+                        f"give it another name, or choose its type with --type {name}=TYPE"
+                    )
+                kind = theirs
+            self.settled[name] = kind
+            if misfit := seen.misfits.get(kind):
                 raise InvalidInput(misfit)
+        if any(
+            _gains_floats(each, self.settled[name])
+            for name, seen in self._seen.items()
+            for each in seen.nested
+        ):
+            for chunk in chunks:
+                if isinstance(chunk, Chunk):
+                    self.conform(chunk)
 
     def _with_cells(self, name: str, seen: _Seen, theirs: pa.DataType) -> pa.DataType:
         """The type that holds both a column's untyped cells and its typed values."""
