@@ -14,7 +14,7 @@ import pytest
 
 import hedgerow
 from hedgerow import InvalidInput, NotFound, Snapshot
-from hedgerow.client.batching import plan
+from hedgerow.client.batching import overlap, plan
 from hedgerow.ordering.permutations import stratified
 
 torch = pytest.importorskip("torch")
@@ -263,28 +263,40 @@ def test_corpora_that_only_use_the_same_ids_keep_their_order(corpus):
 
 @pytest.fixture
 def seldom_shared(corpus, monkeypatch):
-    """The batches of mixes that were not refused and yet hold a clip twice in 0.5.0's order, with those."""
+    """Sources with so few clips in common that the sampled window may have none twice in a batch."""
     monkeypatch.setattr(plan, "_WINDOW_ROWS", 64)
     monkeypatch.setattr(plan, "_SAMPLED_WINDOWS", 1)
-    sources, found = [(corpus(clips(400)), 10), (corpus(clips(400)[:40]), 1)], []
+    return [(corpus(clips(400)), 10), (corpus(clips(400)[:40]), 1)]
+
+
+@pytest.mark.parametrize("most_rows", [100, 1000], ids=["looked up", "scanned"])
+def test_a_mix_that_shares_few_clips_is_refused_too(seldom_shared, corpus, monkeypatch, most_rows):
+    monkeypatch.setattr(overlap, "_MOST_ROWS", most_rows)
+    monkeypatch.setattr(overlap, "_IDS_AT_ONCE", 16)
+    large, small = (source for source, _ in seldom_shared)
+    unrelated = [(large, 10), (corpus(clips(40) + 0.001), 1), (corpus(clips(40) + 0.002), 1)]
+    last_is_shared = [*unrelated, (corpus([clips(40)[-1] + 0.002], 39), 0.01)]
     for seed in range(8):
-        before = numbers(Batches(sources, ["n"], max_duration=300, shuffle=seed, order=2))
-        if any(len(set(each)) < len(each) for each in before):
-            with suppress(InvalidInput):
-                found.append((Batches(sources, ["n"], max_duration=300, shuffle=seed), before))
-    return found
+        for sources in seldom_shared, last_is_shared:
+            with pytest.raises(InvalidInput, match="order=3"):
+                Batches(sources, ["n"], max_duration=300, shuffle=seed)
+    assert numbers(Batches(unrelated, ["n"], max_duration=300))
+    assert numbers(Batches([(large, 1), (small, 1)], ["n"], max_duration=300, batch_size=1))
 
 
-def test_a_run_under_way_keeps_its_order_when_a_shared_clip_turns_up(seldom_shared):
-    assert seldom_shared
-    for batches, before in seldom_shared:
-        with pytest.warns(UserWarning, match="order=3"):
-            assert numbers(batches) == before
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sample of the windows is looked at")
-def test_a_mix_that_shares_few_clips_is_refused_too(seldom_shared):
-    assert not seldom_shared
+def test_one_too_large_to_compare_is_refused_before_such_a_batch(seldom_shared, monkeypatch):
+    monkeypatch.setattr(overlap, "_MOST_ROWS", 10)
+    under_way = 0
+    for seed in range(8):
+        before = numbers(Batches(seldom_shared, ["n"], max_duration=300, shuffle=seed, order=2))
+        given = []
+        with suppress(InvalidInput):
+            batches = Batches(seldom_shared, ["n"], max_duration=300, shuffle=seed)
+            for batch in pickle.loads(pickle.dumps(batches)):
+                given.append(batch["n"].tolist())
+        assert given == before[: len(given)] and all(len(set(each)) == len(each) for each in given)
+        under_way += 0 < len(given) < len(before)
+    assert under_way
 
 
 def test_one_that_0_5_0_pickled_keeps_its_order(corpus):
@@ -335,7 +347,7 @@ def test_the_sequence_never_changes(corpus):
     assert hashlib.sha256(repr(found).encode()).hexdigest()[:16] == "0d41104623e907e5"
 
 
-@pytest.mark.parametrize(("small", "order"), [(700, None), (15, 1), (15, 2), (15, 3), (3000, 3)])
+@pytest.mark.parametrize(("small", "order"), [(700, 2), (15, 1), (15, 2), (15, 3), (3000, 3)])
 def test_the_store_counts_the_spills_for_all_readers(store, n, small_windows, monkeypatch, small, order):
     monkeypatch.setattr(plan, "_SAMPLED_WINDOWS", 1)
     sources = []

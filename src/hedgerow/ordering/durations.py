@@ -67,13 +67,13 @@ class Windows(NamedTuple):
 
     def seconds(self, found: pa.Table) -> tuple[Seconds, int | None]:
         """From the `columns_of` some clips, with the first of them that fits no batch."""
-        seconds: Seconds = _coalesced(found).to_numpy()
+        seconds: Seconds = coalesced(found).to_numpy()
         unfit = np.flatnonzero(~((seconds >= 0) & (seconds <= self.max_duration)))
         return seconds, int(unfit[0]) if len(unfit) else None
 
     def refusal(self, found: pa.Table, unfit: int, sample: pa.Table) -> InvalidInput:
         return InvalidInput(
-            f"{self.column!r} is {_coalesced(found)[unfit]} for {sample['id'][0].as_py()!r}, but must be from 0 to"
+            f"{self.column!r} is {coalesced(found)[unfit]} for {sample['id'][0].as_py()!r}, but must be from 0 to"
             f" max_duration, {self.max_duration:g}: train on a pin whose filter leaves such rows out"
         )
 
@@ -121,7 +121,8 @@ def _first_copies(ids: list[pa.ChunkedArray], seconds: Seconds) -> I64:
     return found
 
 
-def _coalesced(found: pa.Table) -> pa.ChunkedArray:
+def coalesced(found: pa.Table) -> pa.ChunkedArray:
+    """Each clip's seconds, from its `columns_of`."""
     return pc.coalesce(*map(_as_seconds, found.columns))
 
 

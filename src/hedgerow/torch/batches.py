@@ -7,7 +7,7 @@ from typing import Any
 import pyarrow as pa
 
 from hedgerow.client.batching.mixture import Mixture, Sources, positive, weighted
-from hedgerow.client.batching.plan import SHARED_CLIPS, ByDuration, BySize, Epoch
+from hedgerow.client.batching.plan import ByDuration, BySize, Epoch
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
@@ -38,6 +38,7 @@ class Batches(Resumable):
     """
 
     _derived = "_mixture", "_schema", "_plan"
+    _refuses_shared = False  # as in the pickles of 0.5.0
 
     def __init__(
         self,
@@ -59,12 +60,12 @@ class Batches(Resumable):
         self._seed = None if shuffle is None else whole_number("shuffle, a seed,", shuffle, 0)
         self._size = None if batch_size is None else whole_number("batch_size", batch_size, 1)
         self._max_duration = None if max_duration is None else positive("max_duration", max_duration)
-        self._duration = duration
+        self._duration, self._refuses_shared = duration, order is None
         # These refuse bad arguments here, rather than in a worker.
         self._columns = self._schema.names
         self._mixture.snapshots[0].scan(shard=shard)
-        if isinstance(self._plan, ByDuration) and self._plan.joins_shared:
-            raise InvalidInput(SHARED_CLIPS)
+        if isinstance(self._plan, ByDuration):
+            self._plan.refuse_shared()
 
     @cached_property
     def _mixture(self) -> Mixture:
@@ -78,7 +79,7 @@ class Batches(Resumable):
     def _plan(self) -> BySize | ByDuration:
         if self._max_duration is not None:
             limits = self._size, self._max_duration, self._duration
-            return ByDuration(self._mixture, self._seed, *limits, self._order)
+            return ByDuration(self._mixture, self._seed, *limits, self._order, self._refuses_shared)
         if self._size is None:
             raise InvalidInput("Batches needs batch_size, max_duration or both")
         return BySize(self._mixture, self._seed, self._size)

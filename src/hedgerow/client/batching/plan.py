@@ -13,8 +13,10 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.client.batching.mixture import Mixture
+from hedgerow.client.batching.overlap import share_clips
 from hedgerow.client.reading import questions
 from hedgerow.client.session import Session
+from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.ordering.durations import Seconds, Windows, columns_of
 from hedgerow.ordering.permutations import noise
@@ -26,7 +28,7 @@ _LEAST_QUOTA = 16
 _SAMPLED_WINDOWS = 4
 _FEW_WINDOWS = 4
 SHARED_CLIPS = (
-    "two sources have the same clips, and the default order puts one twice in a batch. Pass order=3 to keep them"
+    "two sources have the same clips, and the default order may put one twice in a batch. Pass order=3 to keep them"
     " apart, or order=2 to resume or repeat a run of hedgerow 0.5.0"
 )
 
@@ -62,7 +64,9 @@ class ByDuration:
         max_duration: float,
         column: str,
         order: int | None,
+        refuses_shared: bool = False,
     ) -> None:
+        self._refuses_shared = refuses_shared
         self._mixture, self._seed, self._most_rows = mixture, seed, batch_size or _WINDOW_ROWS
         self._max_duration, self._column, self._parts_copies = max_duration, column, order != 1
         self._parts_shared = False  # The quota is the same with or without it.
@@ -82,9 +86,17 @@ class ByDuration:
         self.regular = self.quota * windows
         self._parts_shared = order == 3 and len(mixture.snapshots) > 1
 
+    def refuse_shared(self) -> None:
+        """Refuses at the start, where that can be known, what some window of some epoch would."""
+        may_join = self._looks_for_shared and self._most_rows > 1
+        if self.joins_shared or (may_join and share_clips(self._mixture.snapshots, self._column)):
+            raise InvalidInput(SHARED_CLIPS)
+
     def window(self, epoch: int, number: int) -> list[I64]:
         batches, joins_shared = self._deal(epoch, number)
-        if joins_shared:  # A refusal now would end a run that is under way.
+        if joins_shared and self._refuses_shared:
+            raise InvalidInput(SHARED_CLIPS)
+        if joins_shared:  # A pickle of 0.5.0 is a run that is under way, and cannot be given an order.
             warnings.warn(SHARED_CLIPS, stacklevel=1)
         return batches
 
