@@ -12,7 +12,7 @@ Each step leads to a later commit, so branches cannot vouch for each other in a 
 | option | why not, or what it costs |
 | --- | --- |
 | Write no mark for a merge into a fork. | Reasoned only. It mends the one report. A forced delete of the target still loses commits, and a branch whose fork was then merged onward would be refused. |
-| Walk the commit graph at each delete. | Reasoned only. Exact, but it reads every commit since the merge, and a listing would do that for each branch. At 33 cycles a second, a day is 2.9 million merges. |
+| Walk the commit graph at each delete. | Reasoned only. Exact, but it reads every commit since the merge, and a listing would do that for each branch. At 33 cycles a second, a day is 2.9 million merges. A bounded walk is the last resort, below. |
 | Ask whether the holder has seen the branch's segments. | Reasoned only. It needs a holder to ask, and says nothing of a commit that wrote no segment. It is kept as a check on guesses, below. |
 | Leave a record for every deleted line. | Reasoned only. The simplest, but a fifth key for the archive in every cycle. |
 | **Marks that name their holder, and a record only for unusual ends.** | One more guard for the usual delete, and no more reads or writes. |
@@ -34,12 +34,14 @@ and 986 µs in 0.3.0, and 927, 984 and 1,053 µs now. The simulator checks the i
 clean in 200 random histories, half of them with every ref parked. With the guards taken out, each of its four scripted races
 loses a commit.
 
+**Where the records give out.** A fork leaves no record, so paths that end in a deleted line, or in a guess, prove nothing either way.
+Only then does a delete or a listing walk back from the heads of all branches. Those who ask at once share one walk, and a forced delete makes none.
+Each commit names the last 8 lines that it descends from, so a fork of a deleted holder shows at its head, however far it has gone.
+
 **What it refuses needlessly.** It errs towards `NotMerged`, and merging the branch again clears that.
 
-- A mark keeps 8 holders, and a search reads 256 lines.
-- A branch is not counted as held when its holder was deleted by force and only an unmerged fork of that holder is left. Pins do not count.
-- A branch that 0.3.0 merged anywhere but into its origin.
-- A guess fails if the branch's rows reached the holder as duplicates, through a branch in between.
+- The walk reads 10,000 refs, and 4,096 commits within 256 steps of their heads. It stops at a subset, and pins do not count.
+- Beyond that lies only what the records show. A mark keeps 64 holders, and a search reads 256 lines. Those of 0.3.0 show only a merge into the origin.
 
 **A fresh branch.** It is merged, since deleting it loses nothing, but its worker's next write would be `NotFound` under that op
 id for ever. A default age for `prune` would rest on how long jobs take. So `prune` leaves untouched branches unless it is given an

@@ -1,4 +1,4 @@
-# A branch that another holds was not merged (open)
+# A branch that another holds was not merged
 
 **Found by** a model that tested the core.
 
@@ -11,6 +11,6 @@
 
 **Fix.** 1: a merge follows `lineage` beyond those eight, to the nearest 256 lines. It writes a merge record for each. Stages that were merged earlier count once the last is merged again.
 
-**Open.** 2. Only a scan of all refs finds a line's forks, which would make a forced delete cost as much as the store has branches. A record at each fork would make all of a trunk's jobs write one key. Neither was built. Merging the job into the fork, which adds nothing, makes it merged.
+2: [a plain walk](../what-counts-as-merged.md) from every head, where the records end in a deleted line. A record at each fork would have made all of a trunk's jobs write one key.
 
-**Test.** `tests/behaviour/test_what_is_merged.py`, where 2 is an expected failure.
+**Test.** `tests/behaviour/test_what_is_merged.py`.

@@ -1,11 +1,12 @@
-# A branch that only a sibling holds is "not merged" (open)
+# A branch that only a sibling held was "not merged"
 
 **Found by** a model that tested merges.
 
-**It shows** for a branch with no commits of its own, whose origin was deleted by force while another fork of that origin holds the same commit. Its delete is `NotMerged`. Merging it into that fork, or `force`, gets past it.
+**It showed** for a branch with no commits of its own, whose origin was deleted by force while another fork of that origin held the same commit. Its delete was `NotMerged`.
+So was that of a copy of a job which was merged twice and deleted at once, after the job's origin was deleted by force.
 
-**Cause.** Only merges leave a record of who holds a line. A fork leaves none.
+**Cause.** Only merges leave a record of who holds a line. A fork leaves none, and the quick delete of a job drops its record unread.
 
-**Why it is open.** Finding the sibling takes a scan of all refs, or a write to the origin's record for every new branch. No code was tried.
+**Fix.** [A plain walk](../what-counts-as-merged.md) before refusing. The delete is guarded by the holder that it finds, so of two copies only one goes.
 
-**Test.** The last expected failure in `tests/simulation/test_merged_stays_merged.py`.
+**Test.** `tests/simulation/test_merged_stays_merged.py`.

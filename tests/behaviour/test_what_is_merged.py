@@ -65,13 +65,7 @@ def test_a_subset_of_the_last_stage_merges_none(store, n):
     assert [is_merged(store, name) for name in (f"{n.stage}-0", n.fork)] == [False, True]
 
 
-@pytest.mark.parametrize(
-    "is_merged_again",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=NotMerged, reason="a known issue")),
-    ],
-)
+@pytest.mark.parametrize("is_merged_again", [True, False])
 def test_a_job_stays_merged_in_a_fork_of_its_deleted_target(store, n, is_merged_again):
     """No record leads from a deleted branch to its forks."""
     store.create_branch(n.main).import_rows({"id": ["a"]})

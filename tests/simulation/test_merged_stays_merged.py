@@ -1,5 +1,8 @@
 """A merged branch is merged, however many of its forks merge it, and after any round of the collector."""
 
+import asyncio
+from functools import partial
+
 import pytest
 from history import History
 from world import simulate
@@ -7,6 +10,7 @@ from world import simulate
 from hedgerow.api.outcomes import RefOutcome
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.landing import merge_records
+from hedgerow.engine.writing import holdings
 from hedgerow.service import messages
 
 JOBS = [f"job{number}" for number in range(3 * merge_records.MAX_FORKS)]
@@ -109,11 +113,6 @@ def test_a_copy_of_a_deleted_job_keeps_both_its_holders_through_the_rounds(dropp
     simulate(0, story)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the quick delete of a job forgets its holders but for its origin",
-)
 def test_a_copy_of_a_job_that_was_merged_twice_and_deleted_at_once():
     async def story(world):
         history = await copy_of_a_job(world)
@@ -126,7 +125,6 @@ def test_a_copy_of_a_job_that_was_merged_twice_and_deleted_at_once():
     simulate(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line has no record of its forks")
 def test_a_copy_of_a_dropped_job_whose_commits_another_fork_holds():
     async def story(world):
         history = await copy_of_a_job(world)
@@ -136,3 +134,33 @@ def test_a_copy_of_a_dropped_job_whose_commits_another_fork_holds():
         assert await is_merged(history, "copy")
 
     simulate(0, story)
+
+
+def test_of_two_copies_of_a_dropped_job_only_one_goes():
+    async def story(world):
+        history = await copy_of_a_job(world)
+        await history.branch("twin", "job")
+        await history.delete("job")
+        outcomes = await asyncio.gather(*(history.delete(name, force=False) for name in ("copy", "twin")))
+        assert sorted(getattr(each, "error", "") for each in outcomes) == ["", "NotMerged"]
+
+    for seed in range(10):
+        simulate(seed, story)
+
+
+@pytest.mark.parametrize("is_forked_first", [False, True])
+def test_a_fork_of_a_dropped_target_holds_only_what_came_before_it_however_far_it_has_gone(is_forked_first):
+    async def story(world):
+        history = await team(world)
+        await history.branch("job", "main")
+        await history.add("job", {"b": 0})
+        await history.add("team", {"c": 0})
+        steps = [partial(history.merge, "job", "team"), partial(history.branch, "renamed", "team")]
+        for step in reversed(steps) if is_forked_first else steps:
+            await step()
+        for number in range(5):
+            await history.add("renamed", {f"r{number}": 0})
+        await history.delete("team")
+        assert await is_merged(history, "job") != is_forked_first
+
+    simulate(0, story, [(holdings, "MAX_STEPS", 2)])

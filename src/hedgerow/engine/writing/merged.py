@@ -5,6 +5,8 @@ can vouch for each other in a ring. A delete is guarded by its holder's still be
 
 A deleted line leaves its merge record inside an `Ended`. The usual job leaves none: nobody merged into it, and it was
 merged into its *origin*, the line that it forked from. So that is where the path goes from a line without an `Ended`.
+
+A deleted line may also have left forks, which no record names. So where the paths end in one, `holdings` decides.
 """
 
 from contextlib import aclosing
@@ -18,6 +20,7 @@ from hedgerow.engine.landing.batch import MAX_FORKS
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import lineage
+from hedgerow.engine.writing.holdings import holdings
 from hedgerow.format import records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in
@@ -71,7 +74,7 @@ async def is_merged(engine: Engine, ref: Ref) -> bool:
     return head.depth == 0 or await _Search(engine, ref, head).holder() is not None
 
 
-async def ending(attempt: Attempt, ref: Ref) -> Ending:
+async def ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
     engine, record_key = attempt.engine, records.MERGED + ref.line
     head = await engine.commits.get(ref.head)
     changes: dict[str, bytes | None] = {record_key: None}
@@ -82,7 +85,7 @@ async def ending(attempt: Attempt, ref: Ref) -> Ending:
     if not (ref.shared or attempt.is_retry) and engine.merged.get((ref.line, ref.head)) == attempt.fence:
         return Ending(True, {records.DROPPED + origin: 0}, changes)
     search = _Search(engine, ref, head)
-    holder = await search.holder()
+    holder = await (search.recorded_holder() if force else search.holder())
     guards = holder.guard() if holder else {}
     if holder is None:
         changes[records.UNHELD + ref.line] = encode(datetime.now(UTC))
@@ -130,10 +133,26 @@ class _Search:
     ref: Ref
     head: StoredCommit
     lines: dict[str, _Line] = field(default_factory=dict)
+    steps: list[_Step] = field(default_factory=list)
 
     async def holder(self) -> _Line | None:
+        if holder := await self.recorded_holder():
+            return holder
+        if all(
+            not step.is_guess and step.line in self.lines and self.lines[step.line].ref for step in self.steps
+        ):
+            return None
+        depths = [(step.line, step.depth) for step in self.steps if step.depth and not step.is_guess]
+        for other in (await holdings(self.engine)).branches(depths):
+            if await self._counts(other, _Step(other.line, None)):
+                await self._read(other.line)
+                if self.lines[other.line].ref:
+                    return self.lines[other.line]
+        return None
+
+    async def recorded_holder(self) -> _Line | None:
         await self._read(self.head.line, _origin(self.head))
-        steps = [_Step(self.head.line, self.head.depth)]
+        steps = self.steps = [_Step(self.head.line, self.head.depth)]
         for step in steps:
             if step.line not in self.lines:
                 if len(self.lines) >= _MAX_LINES_READ:

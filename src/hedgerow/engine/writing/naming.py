@@ -64,7 +64,7 @@ async def delete(attempt: Attempt, name: str, force: bool, head: str | None) -> 
     ref, revision = attempt.branch(name)
     if head is not None and not await is_id_of(attempt.engine, head, ref.head):
         raise NotFound(f"there is no branch {name!r} at {head!r:.80}: it is at {ref.head}")
-    is_merged, guards, changes = await merged.ending(attempt, ref)
+    is_merged, guards, changes = await merged.ending(attempt, ref, force)
     if not (is_merged or force):
         if (await directory.read(attempt.engine, [name])).entries[name] != attempt.entries[name]:
             await _ask_for_turn(attempt, name)
