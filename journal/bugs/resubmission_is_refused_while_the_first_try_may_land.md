@@ -1,16 +1,20 @@
-# A resubmission is refused while the first try may still land (open)
+# A resubmission was refused while the first try could still land (partly open)
 
 **Found by** a model that read the client.
 
-**It showed** as `Unauthorized` from a new call with the op id of one that had ended in `Unavailable`. The first try may have been let in before its token was revoked, and land later.
+**It showed** as `Unauthorized` or `InvalidInput` from a new call with the op id of one that had ended in `Unavailable`. Once the cause was removed, the first try landed.
 
-**Cause.** Only the tries of one call share their doubt, and `Unauthorized`, `InvalidInput` and `WrongStore` are not recorded.
+**Cause.** Only the tries of one call shared their doubt, and those refusals are not recorded.
 
-**Fix.** Open. Two were weighed.
+**Fix.** Before it reports such a refusal, the client *bars* the op id's tries and sends the request again. Barring writes `barred/OP_ID`, and every transaction of an operation is guarded by that key's revision, its ticket.
+A try with another ticket is told the right one, which only a client that still waits can use. So a try that has not even been read yet is barred too, by no clock, and the op id stays free.
+It does so for any op id that it did not just draw, since another process may have tried it. If it cannot bar, and this process has a try in doubt, it raises `Unavailable`.
 
-- The process remembers op ids in doubt, and answers `Unavailable` until one is recorded. A program that resubmits until it has an answer, as the manual tells it to, would then never end on a protected branch or with bad data. A new process would still know nothing.
-- The store records the refusal of a resubmission. That settles it, but takes an op id that is promised to stay free, and a revoked token may record nothing.
+**Weighed.** Answering `Unavailable` until something is recorded would never end on a protected branch. Recording the refusal would take an op id that is promised to stay free.
 
-What would do is a guard for each try, which a refusal can break without taking the op id. Every transaction would have to check it.
+**Cost.** One more key in each operation's read and guards. A refused call with an op id of its own is sent twice, and leaves one empty key until that op id has an outcome. Its next use is sent twice too, and needs a client of 0.6.0.
 
-**Test.** An expected failure in `tests/client/test_failed_calls.py`.
+**Open.** A token that is revoked, expired or may not write the ref can bar nothing, and a new process knows of no doubt. It gets `Unauthorized`, though an earlier process's try may have landed or may yet.
+Letting it bar would let anyone write to the store. Answering `Unavailable` would do so for every mistyped token.
+
+**Tests.** `tests/client/test_failed_calls.py`, where that is an expected failure, and `tests/simulation/test_barred_tries.py`.

@@ -65,6 +65,16 @@ class Unreached(Unavailable):
     """One try could not connect, and so sent nothing. The client retries it, and never raises this."""
 
 
+class Barred(HedgerowError):
+    """One try lacked its op id's `ticket`, and did nothing. The client sends it again, and never raises this."""
+
+    def __init__(self, ticket: int) -> None:
+        super().__init__(
+            "this op id was refused before, and only a client of 0.6.0 or later can use it again"
+        )
+        self.ticket = ticket
+
+
 @public()
 class EnrichmentFailed(HedgerowError):
     """`total` samples stay missing. `failures` gives the reason for each id, for the first 1,000."""

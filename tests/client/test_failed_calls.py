@@ -19,8 +19,8 @@ from hedgerow.client.http.remote import Remote
 from hedgerow.client.local.embedded import Embedded
 from hedgerow.client.reading import streams
 from hedgerow.client.reading.streams import Source
-from hedgerow.errors import Unreached
-from hedgerow.service.messages import Protect
+from hedgerow.errors import Barred, Unreached
+from hedgerow.service.messages import BarTries, Operation, Protect
 from hedgerow.service.uploads import ImportKeyed, PutPart
 
 
@@ -108,14 +108,70 @@ def test_a_refusal_is_not_final_while_a_try_may_still_land(own, monkeypatch, ref
     assert raised.type is refusal
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Unauthorized, reason="a new call knows nothing of an earlier one's tries"
-)
 def test_that_holds_for_a_resubmission_too(own, monkeypatch):
-    failing(monkeypatch, Unavailable("silent"), Unauthorized("revoked"), Unauthorized("revoked"))
+    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 3)
     for _ in range(2):
+        with pytest.raises(Unavailable, match="revoked") as raised:
+            own.create_branch("new", op_id="op")
+        assert raised.value.op_id == "op"
+    assert own.create_branch("new", op_id="op").name == "new"
+
+
+@pytest.mark.xfail(strict=True, raises=Unauthorized, reason="a token that is not valid can bar no tries")
+def test_that_holds_for_another_process_whose_token_is_not_valid(own, monkeypatch):
+    failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 3)
+    for _ in range(2):
+        monkeypatch.setattr(session, "_in_doubt", set())
         with suppress(Unavailable):
             own.create_branch("new", op_id="op")
+
+
+OPERATIONS = {
+    "import": lambda store: store.branch("main").import_rows({"id": ["new"]}, op_id="op"),
+    "upload": lambda store: store.branch("main").import_rows(
+        {"id": ["long"], "payload": [bytes(range(256)) * 20_000]}, op_id="op"
+    ),
+    "delete": lambda store: store.delete_branch("main", force=True, op_id="op"),
+}
+
+
+@pytest.mark.parametrize("is_new_process", [False, True])
+@pytest.mark.parametrize("kind", OPERATIONS)
+def test_a_try_that_arrives_after_a_final_refusal_never_lands(own, monkeypatch, kind, is_new_process):
+    delayed, send = [], Embedded.send
+
+    def delaying(transport, request, *rest):
+        if isinstance(request, Operation):
+            delayed.append(partial(send, transport, request, *rest))
+            raise Unavailable("silent")
+        return send(transport, request, *rest)
+
+    with monkeypatch.context() as patched, pytest.raises(Unavailable):
+        patched.setattr(Embedded, "send", delaying)
+        OPERATIONS[kind](hedgerow.connect(own.session.target, timeout=0))
+    if is_new_process:
+        monkeypatch.setattr(session, "_in_doubt", set())
+    own.protect("main")
+    with pytest.raises(Unauthorized):
+        OPERATIONS[kind](own)
+    own.unprotect("main")
+    with pytest.raises(Barred):
+        delayed[0]()
+    assert own.result("op") is None
+    assert OPERATIONS[kind](own) == own.result("op") == OPERATIONS[kind](own)
+
+
+def test_a_refusal_of_a_try_that_has_landed_meanwhile_gives_way_to_its_answer(own, monkeypatch):
+    first = OPERATIONS["import"](own)
+    failing(monkeypatch, InvalidInput("the types clash"), kinds=Operation)
+    assert OPERATIONS["import"](own) == first
+
+
+def test_a_refusal_of_an_op_id_that_was_just_drawn_costs_no_other_call(own, monkeypatch):
+    main = own.protect("main")
+    failing(monkeypatch, AssertionError("barred"), kinds=BarTries)
+    with pytest.raises(Unauthorized):
+        main.import_rows({"id": ["new"]})
 
 
 def test_that_holds_from_one_call_of_an_upload_to_the_next(own, monkeypatch):

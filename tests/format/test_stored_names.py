@@ -40,7 +40,7 @@ def test_every_operation_has_stored_names_for_all_its_fields():
     assert set(operations) == set(STORED_NAMES)
     for kind, (_, fields) in STORED_NAMES.items():
         how_sent = {"upload", "promises", "sent_after", "former_digests"} if kind is ImportKeyed else set()
-        unhashed = {"op_id", "author", "is_failover", "message", *how_sent}
+        unhashed = {"op_id", "author", "is_failover", "ticket", "message", *how_sent}
         assert set(fields) == set(kind.__struct_fields__) - unhashed
 
 

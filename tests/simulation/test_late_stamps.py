@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from functools import partial
+from itertools import count, takewhile
 
 import pytest
 from history import History
@@ -9,6 +11,8 @@ from world import simulate
 
 from hedgerow.engine.landing import swaps
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS
+from hedgerow.format import records
+from hedgerow.service.messages import FindCommit
 
 
 def lateness(monkeypatch, step, delays):
@@ -44,7 +48,96 @@ def test_a_store_that_is_always_slow_pays_for_that_once(monkeypatch):
     assert calls == len(late) + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit is stamped before it lands")
-def test_a_short_delay_does_not_date_a_commit_back(monkeypatch):
-    late, _ = lateness(monkeypatch, "stage", iter([MOST_LATE_SECONDS / 2]))
-    assert max(late) < MOST_LATE_SECONDS / 2
+async def now(process):
+    return await process.engine.now()
+
+
+@pytest.mark.parametrize("kind", ["add", "merge"])
+@pytest.mark.parametrize("pause", [0.1, 30])
+def test_an_answer_about_the_past_stays_wherever_a_writer_pauses(kind, pause):
+    async def story(world, stop_at):
+        writer, reader, calls, answers = await world.start(), await world.start(), count(), {}
+        history = await with_main(world, reader)
+        await history.branch("job", "main")
+        await history.add("job", {"j": 0})
+
+        async def ask(*_):
+            if next(calls) == stop_at:
+                await asyncio.sleep(pause)
+                asked = FindCommit("main", await now(reader))
+                answers[asked] = await reader.request(asked)
+
+        writer.before_call = ask
+        write = (
+            partial(history.add, "main", {"a": 0}) if kind == "add" else partial(history.merge, "job", "main")
+        )
+        commit = await write(on=writer)
+        for asked, answer in list(answers.items()):
+            assert await reader.request(asked) == answer
+        assert await reader.request(FindCommit("main", await now(reader))) == commit.id
+        return answers
+
+    assert sum(1 for _ in takewhile(bool, (simulate(at, partial(story, stop_at=at)) for at in count()))) > 2
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
+    async def story(world):
+        processes, answers = [await world.start(is_home=at == 0) for at in range(3)], {}
+        history = await with_main(world, processes[0])
+
+        async def poll():
+            reader = await world.start()
+            reader.latency = 0.001
+            while True:
+                asked = FindCommit("main", await now(reader))
+                answers[asked] = await reader.request(asked)
+
+        async def write(process):
+            for number in range(3):
+                await history.add("main", {f"{id(process)}-{number}": 0}, on=process)
+
+        polling = [asyncio.create_task(poll()) for _ in range(3)]
+        async with asyncio.timeout(20):
+            await asyncio.gather(*map(write, processes))
+        for each in polling:
+            each.cancel()
+        assert len(set(answers.values())) > 1
+        for asked, answer in list(answers.items()):
+            assert await processes[0].request(asked) == answer
+
+    simulate(seed, story)
+
+
+@pytest.mark.parametrize(
+    "pause",
+    [
+        MOST_LATE_SECONDS / 2,
+        pytest.param(
+            30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can only wait")
+        ),
+    ],
+)
+def test_a_reader_that_may_not_write_waits_for_a_writer(pause):
+    async def story(world):
+        writer, reader, stamped = await world.start(), await world.start(), asyncio.Event()
+        history = await with_main(world, reader)
+
+        async def hold(method, *arguments):
+            if method == "commit" and records.REF + "main" in arguments[1]:
+                stamped.set()
+                await asyncio.sleep(pause)
+
+        writer.before_call = hold
+        writing = asyncio.create_task(history.add("main", {"a": 0}, on=writer))
+        await stamped.wait()
+        answer = await reader.request(asked := FindCommit("main", await now(reader), may_seal=False))
+        await writing
+        assert await reader.request(asked) == answer
+
+    simulate(0, story)
+
+
+async def with_main(world, process):
+    await (history := History(world, [process])).branch("main")
+    return history

@@ -13,6 +13,7 @@ RefKind: TypeAlias = Literal["branch", "pin"]
 
 _STORED_ERRORS: dict[str, type[errors.HedgerowError]] = {
     "AlreadyExists": errors.AlreadyExists,
+    "Barred": errors.Barred,
     "Conflict": errors.Conflict,
     "InvalidInput": errors.InvalidInput,
     "NotFound": errors.NotFound,
@@ -68,6 +69,8 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
     @classmethod
     def of(cls, error: errors.HedgerowError) -> "Failure":
         name = next(name for name, kind in _STORED_ERRORS.items() if isinstance(error, kind))
+        if isinstance(error, errors.Barred):
+            return cls(name, str(error), error.ticket)
         if not isinstance(error, errors.Conflict):
             return cls(name, str(error))
         sink = pa.BufferOutputStream()
@@ -78,6 +81,8 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
         return cls(name, str(error), error.total, sink.getvalue().to_pybytes())
 
     def exception(self) -> errors.HedgerowError:
+        if self.error == "Barred":
+            return errors.Barred(self.total)
         if self.error == "Conflict":
             return errors.Conflict(self.message, self.total, pa.ipc.open_stream(self.cells).read_all())
         return _STORED_ERRORS.get(self.error, errors.HedgerowError)(self.message)

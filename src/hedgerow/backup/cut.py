@@ -30,7 +30,7 @@ RESTORED = "restored"
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
-    *(records.UPLOAD, RESERVED),
+    *(records.UPLOAD, records.BARRED, RESERVED),
     *(CHECKED, LACKING, SPARED, GIVEN_UP),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     keys.UNCHANGED,  # It means something only by its revision.

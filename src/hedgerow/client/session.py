@@ -10,18 +10,19 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 import msgspec
 import pyarrow as pa
 
-from hedgerow.api.outcomes import Failure
+from hedgerow.api.outcomes import Failure, Outcome
 from hedgerow.api.request import Request
-from hedgerow.client import keyring, uploads
+from hedgerow.client import keyring, op_ids, uploads
 from hedgerow.client.transport import Cut, Transport
-from hedgerow.errors import HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
-from hedgerow.service.messages import ImportRows, Operation
+from hedgerow.errors import Barred, HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
+from hedgerow.service.messages import BarTries, ImportRows, Operation
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
     from hedgerow.client.local.embedded import Embedded
 
 T = TypeVar("T")
+R = TypeVar("R", bound=Request[Any])
 SCHEME = "hedgerow://"
 
 _FIRST_PAUSE_SECONDS = 0.02
@@ -65,27 +66,64 @@ class Session:
         return self.exchange(request, data)[1]
 
     def operate(self, request: Operation, data: pa.Table | None = None) -> Any:
-        if isinstance(request, ImportRows):
-            outcome = uploads.import_rows(replace(self, token=None, doubted=set()).call, request, data)
-        else:
-            outcome = self.call(request, data)
+        request = _checked(request)
+        try:
+            outcome = self._submit(request, data)
+        except (Unavailable, OpIdReused):
+            raise
+        except HedgerowError as refusal:
+            if op_ids.is_drawn_here(request.op_id) and (self.target, request.op_id) not in _in_doubt:
+                raise
+            outcome = self._submit_alone(request, data, refusal)
         if isinstance(outcome, Failure):
             raise outcome.exception()
         return outcome
 
-    def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
+    def _submit(self, request: Operation, data: pa.Table | None) -> Any:
+        if isinstance(request, ImportRows):
+            return uploads.import_rows(replace(self, token=None, doubted=set()).call, request, data)
+        return self.call(request, data)
+
+    def _submit_alone(self, request: Operation, data: pa.Table | None, refusal: HedgerowError) -> Any:
+        """A refusal that is not recorded is final only once no earlier call's try can land. So bar those first."""
+        key = self.target, request.op_id
         try:
-            request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request))
-        except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
-            raise InvalidInput(f"bad argument: {error}") from None
+            if ticket := self.call(BarTries(request.op_id, request.target)):
+                _in_doubt.discard(key)
+        except Unavailable as error:
+            raise Unavailable(
+                f"{error}, after a refusal that is not final: {refusal}", request.op_id
+            ) from None
+        except HedgerowError:
+            pass
+        else:
+            try:
+                return self._submit(msgspec.structs.replace(request, ticket=ticket or 0), data)
+            except (Unavailable, OpIdReused):
+                raise
+            except HedgerowError as error:
+                refusal = error
+        if key in _in_doubt:
+            raise _refused_in_doubt(refusal, request.op_id) from None
+        raise refusal from None
+
+    def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
+        request = _checked(request)
         deadline = time.monotonic() + self.timeout
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:
             try:
-                return self._transport().send(request, data, deadline)
+                reply = self._transport().send(request, data, deadline)
+                if isinstance(request, Operation) and isinstance(reply[0], Outcome):
+                    _in_doubt.discard((self.target, request.op_id))
+                return reply
+            except Barred as barred:
+                request = msgspec.structs.replace(request, ticket=barred.ticket)
+                continue
             except Unavailable as error:
                 if isinstance(request, Operation) and not isinstance(error, Unreached):
                     doubted.add(request.op_id)
+                    _in_doubt.add((self.target, request.op_id))
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
                     deadline = max(deadline, error.moved_at + self.timeout)
                 if (left := deadline - time.monotonic()) <= pause:
@@ -93,8 +131,7 @@ class Session:
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
             except HedgerowError as error:  # A refusal that is recorded comes as an answer.
                 if doubted and not isinstance(error, OpIdReused):
-                    message = f"one try got no answer, and the next was refused: {error}"
-                    raise Unavailable(message, min(doubted)) from None
+                    raise _refused_in_doubt(error, min(doubted)) from None
                 raise
             request = _failing_over(request)
             time.sleep(min(left, random.uniform(0, pause)))
@@ -119,6 +156,17 @@ class Session:
         return Embedded(self.target)
 
 
+def _checked(request: R) -> R:
+    try:
+        return cast("R", msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request)))
+    except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
+        raise InvalidInput(f"bad argument: {error}") from None
+
+
+def _refused_in_doubt(refusal: HedgerowError, op_id: str) -> Unavailable:
+    return Unavailable(f"one try got no answer, and the next was refused: {refusal}", op_id)
+
+
 def _failing_over(request: Request[Any]) -> Request[Any]:
     return msgspec.structs.replace(request, is_failover=True) if isinstance(request, Operation) else request
 
@@ -136,3 +184,5 @@ def _for_a_child(session: Session) -> tuple[Any, ...]:
 
 ForkingPickler.register(Session, _for_a_child)
 _transports: dict[tuple[int, str, str | None, str | None], Transport] = {}
+_in_doubt: set[tuple[str, str]] = set()
+"""The stores and op ids of this process's tries that got no answer, until they are answered or barred."""

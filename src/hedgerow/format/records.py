@@ -37,6 +37,8 @@ UPLOAD = "upload/"
 """For each upload of parts, the epoch in which it began. It is rewritten for as long as the upload moves."""
 LEASE = "lease/"
 """For each slow operation, the oldest epoch that it wants kept open."""
+BARRED = "barred/"
+"""An empty value for an op id that was refused and has no outcome. See `engine.operations.barring`."""
 UNHELD = "unheld/"
 """For a line that was deleted by force since the last full collection, or a day of uploads, when that was."""
 STOPPED = "enrich/stopped/"
@@ -132,6 +134,8 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     origins: tuple[str, ...] = ()
     """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
     protected: bool = False
+    sealed: datetime | None = None
+    """The next commit must be later than this. See `engine.reading.sealing`."""
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -160,6 +164,12 @@ class LogPart(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
 
 def request_hash(kind: str, arguments: Mapping[str, object], data_digest: str = "") -> bytes:
     return blake3(msgspec.msgpack.encode([kind, arguments, data_digest], order="sorted")).digest(16)
+
+
+def recording(op_id: str, ticket: int, record: OpRecord) -> tuple[dict[str, int], dict[str, bytes | None]]:
+    """The guards and changes that give an op id its outcome."""
+    spent = {BARRED + op_id: None} if ticket else {}
+    return {OP + op_id: 0, BARRED + op_id: ticket}, {OP + op_id: encode(record), **spent}
 
 
 def ref_in(entry: Entry | None) -> Ref | None:

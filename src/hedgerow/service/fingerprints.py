@@ -37,7 +37,9 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
 }
 """For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""
 STORED_NAMES[ImportKeyed] = STORED_NAMES[messages.ImportRows]
-UNHASHED = frozenset({"op_id", "author", "is_failover", "upload", "promises", "sent_after", "former_digests"})
+UNHASHED = frozenset(
+    {"op_id", "author", "is_failover", "ticket", "upload", "promises", "sent_after", "former_digests"}
+)
 EXACT = b"\4"
 """It ends the record's hash of a request with data, so that this never equals format 1's hash of other data."""
 

@@ -18,8 +18,8 @@ Sparse: TypeAlias = tuple[bytes, bytes, bytes]
 """As in `values.sparse`."""
 
 
-class Operation(Request[Outcome], frozen=True, kw_only=True):
-    """A request that changes the store. All but its op id, author and `is_failover` make it the request that it is."""
+class Operation(Request[Outcome], frozen=True, kw_only=True, omit_defaults=True):
+    """A request that changes the store. All but its op id, author and how it is sent make it the request that it is."""
 
     answer = Outcome
     op_id: str
@@ -27,6 +27,8 @@ class Operation(Request[Outcome], frozen=True, kw_only=True):
     message: str = ""
     is_failover: bool = False
     """Whether a node has left it unanswered. The next one then starts at once, without waiting to hear from that."""
+    ticket: Position = 0
+    """See `engine.operations.barring`."""
 
     @property
     def access(self) -> Access:
@@ -201,6 +203,23 @@ class TryMerge(Request[Commit], frozen=True):
         return "may add"
 
 
+class BarTries(Request[int | None], frozen=True):
+    """Keep the tries of an op id that are under way from landing. It gives the next ticket, unless one has landed."""
+
+    answer = int | None
+    cost = Cost("ref", NAMES_BYTES)
+    op_id: str
+    ref: str | None
+
+    @property
+    def access(self) -> Access:
+        return "write"
+
+    @property
+    def target(self) -> str | None:
+        return self.ref
+
+
 class GetResult(Request[Outcome | None], frozen=True):
     answer = Outcome | None
     cost = Cost("ref", NAMES_BYTES)
@@ -235,13 +254,15 @@ class Describe(Request[Description], frozen=True):
     ref: str
 
 
-class FindCommit(Request[str | None], frozen=True):
+class FindCommit(Request[str | None], frozen=True, omit_defaults=True):
     """The newest commit along the ref's first parents that is no later than `at`."""
 
     answer = str | None
     cost = Cost("listing", NAMES_BYTES)
     ref: str
     at: Annotated[datetime, msgspec.Meta(tz=True)]
+    may_seal: bool = True
+    """See `engine.reading.sealing`."""
 
 
 class ListSampleCommits(Request[list[Commit]], frozen=True):

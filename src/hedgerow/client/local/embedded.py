@@ -7,6 +7,7 @@ import weakref
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 
 import hedgerow.service.handlers  # noqa: F401
@@ -16,16 +17,16 @@ from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.local.folder import OpenFolder
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
-from hedgerow.service.messages import AcceptRefs, Collect, DeleteBranches, Operation
+from hedgerow.service.messages import AcceptRefs, BarTries, Collect, DeleteBranches, FindCommit, Operation
 from hedgerow.service.registry import serve
 from hedgerow.service.uploads import HoldUpload, PutPart
-from hedgerow.storage.mounts import may_write
+from hedgerow.storage.mounts import is_local, may_write
 from hedgerow.util.threads import Pool
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
 
-_Write = Operation | DeleteBranches | HoldUpload | PutPart
+_Write = Operation | BarTries | DeleteBranches | HoldUpload | PutPart
 
 
 class Embedded:
@@ -70,6 +71,12 @@ class Embedded:
     async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
+        if isinstance(request, FindCommit) and not (
+            may_write(self._path, self._path / "refs.sqlite") and is_local(self._path)
+        ):
+            request = msgspec.structs.replace(
+                request, may_seal=False
+            )  # Another host may keep the turn to write.
         async with self._opening:
             folder = await self._ready_for(request)
         # A process that only reads leaves the collecting to others, unless it meets a collection left undone.

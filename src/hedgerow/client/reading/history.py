@@ -22,6 +22,7 @@ from hedgerow.service.messages import (
 _FIRST_PAGES = 32, 128, 512
 """Most callers want only the newest commits."""
 _PAGE = 2000
+_END = datetime.max.replace(tzinfo=UTC)
 _STRETCHES_AT_ONCE = 16
 _MOST_AHEAD = 8192
 """The most commits of one stretch that are read before their turn."""
@@ -39,9 +40,11 @@ def log(
     if limit is not None and (not isinstance(limit, int) or limit < 0):
         raise InvalidInput(f"limit must be a whole number, not {limit!r}")
     first = datetime.min.replace(tzinfo=UTC) if since is None else instant("since", since)
-    last = datetime.max.replace(tzinfo=UTC) if until is None else instant("until", until)
+    last = _END if until is None else instant("until", until)
     limit = sys.maxsize if limit is None else min(limit, sys.maxsize)
     commits: Iterable[Commit]
+    if (since and not until) or (until and (merged or sample_id is not None)):
+        session.call(FindCommit(ref, _END))  # From now on, nothing lands with a time that has passed.
     if sample_id is not None:
         commits = session.call(ListSampleCommits(ref, sample_id, merged))
     elif until is None:
@@ -51,7 +54,7 @@ def log(
     else:
         head = session.call(FindCommit(ref, last))
         commits = _walk(session, head, limit, merged) if head else ()
-        last = datetime.max.replace(tzinfo=UTC)  # They were made by then, whatever a fast clock has stamped.
+        last = _END  # They were made by then, whatever a fast clock has stamped.
     commits = dropwhile(lambda commit: commit.time > last, commits)
     return StaysFailed(islice(takewhile(lambda commit: commit.time >= first, commits), limit))
 

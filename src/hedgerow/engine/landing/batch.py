@@ -29,7 +29,7 @@ TICK = timedelta(microseconds=1)
 CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
 MOST_LATE_SECONDS = 2.0
-"""A proposal that has waited longer is stamped anew, or a snapshot of a time that has passed would change."""
+"""A proposal that has waited longer is stamped anew, for the readers who cannot seal a branch."""
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -63,11 +63,15 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     reign: int = 0
     """As in `Attempt`."""
     guesses: dict[str, int] = {}
-    """The keys of the refs that its planner did not read, with the revisions that they must have."""
+    """`Attempt.confirmation`: keys, with the revisions that they must have."""
     clock: datetime | None = None
     """What its planner's clock read, if `time` may have been raised to follow its source's."""
     detached: Detached | None = None
     reverted: str = ""
+
+    @property
+    def ticket(self) -> int:
+        return self.guesses.get(records.BARRED + self.op_id, 0)
 
 
 @dataclass(frozen=True)
@@ -115,7 +119,7 @@ async def build(
     last = described[-1]
     shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
     moved = msgspec.structs.replace(
-        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
+        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False, sealed=None
     )
     by_proposal = dict(zip(map(id, accepted), described, strict=True))
     return Batch(moved, new, accepted, by_proposal, chain[0].depth, {*ref.origins, *chain[0].forks}, now)
@@ -123,19 +127,18 @@ async def build(
 
 async def stage(
     commits: Commits, refs: Refs, batch: Batch, is_first_try: bool
-) -> tuple[dict[str, int], dict[str, bytes]]:
+) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
     merges = [(p.merged, depth) for depth, p in enumerate(batch.proposals, batch.first_depth)]
     are_new = is_first_try and all(proposal.guesses for proposal in batch.proposals)
-    guards, changes = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
-    changes |= await commits.packs.stage(batch.pack.name, batch.pack.data)
+    guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
+    packed = await commits.packs.stage(batch.pack.name, batch.pack.data)
+    changes: dict[str, bytes | None] = {**merged, **packed}
     for proposal in batch.proposals:
-        commit = batch.commits[id(proposal)]
-        guards |= proposal.guesses
-        guards[records.OP + proposal.op_id] = 0
-        changes[records.OP + proposal.op_id] = encode(
-            OpRecord(proposal.request, commit, list(proposal.segments))
-        )
+        record = OpRecord(proposal.request, batch.commits[id(proposal)], list(proposal.segments))
+        is_free, recorded = records.recording(proposal.op_id, proposal.ticket, record)
+        guards |= proposal.guesses | is_free
+        changes |= recorded
     guards |= min(proposal.fence for proposal in batch.proposals).guard()
     guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
     changes[records.REF + batch.proposals[0].name] = encode(batch.moved)
@@ -183,14 +186,16 @@ async def _chain(
             if line in forks or line in ref.origins
         }
         # What has landed since it was planned may be later by a right clock too.
-        follows = max(p.time, parent.time if parent_id == p.ref.head else p.ref.updated)
+        follows = max(
+            p.time, parent.time if parent_id == p.ref.head else p.ref.updated, p.ref.sealed or p.time
+        )
         clock = (p.clock or p.time) + waited.get(id(p), timedelta())
         parent = StoredCommit(
             parents=(parent_id, p.source) if p.source else (parent_id,),
             op_id=p.op_id,
             author=p.author,
             message=p.message,
-            time=max(p.time, clock, parent.time + TICK),
+            time=max(p.time, clock, max(parent.time, ref.sealed or parent.time) + TICK),
             added=counts.added,
             unchanged=counts.unchanged,
             line=ref.line,

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, Batch, Proposal, build, stage
-from hedgerow.engine.landing.notices import RESERVED, Notice, outlast
+from hedgerow.engine.landing.notices import RESERVED, Notice, outlast, post
 from hedgerow.format import records
 from hedgerow.format.records import Ref, decode, encode, ref_in
 from hedgerow.storage.refs import REIGN, Entry, Guard, Refs, satisfies
@@ -84,11 +84,11 @@ class Swaps:
 
     async def _land_again(self, proposals: list[Proposal], flight: Flight) -> Batch | None:
         """Something that a guard names has changed. Only the proposals that it concerns leave the batch."""
-        name, outlasted = proposals[0].name, None
+        name, outlasted, sealed = proposals[0].name, None, None
         while proposals:
             fence = min(proposal.fence for proposal in proposals)
             ops = [records.OP + proposal.op_id for proposal in proposals]
-            guessed = [key for proposal in proposals for key in proposal.guesses]
+            guessed = [key for p in proposals for key in (*p.guesses, records.BARRED + p.op_id)]
             current, posted, is_open, reign, *rest = await self._refs.get(
                 records.REF + name, RESERVED + name, *fence.guard(), REIGN, *ops, *guessed
             )
@@ -103,18 +103,30 @@ class Swaps:
                 p
                 for p, record in zip(proposals, done, strict=True)
                 if not record
+                and satisfies(entries[records.BARRED + p.op_id], p.ticket)
                 and (is_open or p.fence != fence)
                 and (not p.reign or (reign and p.reign == reign.revision))
                 and all(satisfies(entries[key], at) for key, at in p.guesses.items())
             ]
             if not proposals:
                 break
+            if sealed and ref.sealed and ref.sealed != sealed and not posted:
+                await post(self._refs, name, self._notice_to_readers(proposals[0]))
+                sealed = None
+                continue
+            sealed = ref.sealed
             batch = await build(self._commits, ref, current.revision, proposals, flight.came)
             if batch is None or await self._swap(
                 batch, current.revision, posted=posted, is_over=posted == outlasted
             ):
                 return batch
         return None
+
+    def _notice_to_readers(self, proposal: Proposal) -> Notice:
+        """Their seals have failed two swaps. They wait for the next."""
+        return Notice(
+            proposal.op_id, proposal.lease, 2 * max(MOST_LATE_SECONDS, self._took.get(proposal.name) or 0)
+        )
 
     async def _wait_for(self, posted: Entry, proposals: list[Proposal], flight: Flight) -> bool:
         """Wait out another queue's notice. False if its operation is here, where its reservation does as well."""

@@ -22,6 +22,7 @@ from hedgerow.engine.operations.allowance import Allowance, TooSlow
 from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.errors import (
     AlreadyExists,
+    Barred,
     Conflict,
     InvalidInput,
     NotFound,
@@ -33,7 +34,7 @@ from hedgerow.errors import (
 from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer
-from hedgerow.format.records import OpRecord, Ref, decode, encode, ref_in
+from hedgerow.format.records import OpRecord, Ref, decode, ref_in
 from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import REIGN, Entry, reign_guard
 from hedgerow.util.tasks import abandon
@@ -61,6 +62,7 @@ class Intent(msgspec.Struct, frozen=True):
     former_requests: tuple[bytes, ...] = ()
     """What earlier formats recorded for the same request."""
     is_failover: bool = False
+    ticket: int = 0
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -103,12 +105,13 @@ class Attempt(msgspec.Struct, frozen=True):
         return not self.is_guess or name == next(iter(self.entries))
 
     async def confirmation(self, but: str | None = None) -> dict[str, int]:
-        """The guards under which a guess is as good as a read."""
+        """The guards under which its ticket is good, and a guess is as good as a read."""
+        ticket = {records.BARRED + self.intent.op_id: self.intent.ticket} if self.intent.ticket else {}
         if self.archived is None:
-            return {}
+            return ticket
         if await self.archived is not None:
             raise Unread
-        return {records.REF + name: self.ref(name)[1] for name in self.entries if name != but}
+        return ticket | {records.REF + name: self.ref(name)[1] for name in self.entries if name != but}
 
     def ref(self, name: str) -> tuple[Ref | None, int]:
         """A ref, and the revision that guards it."""
@@ -127,13 +130,13 @@ class Attempt(msgspec.Struct, frozen=True):
         self, outcome: Outcome, guards: Mapping[str, int] = {}, changes: Mapping[str, bytes | None] = {}
     ) -> Outcome:
         """Record the outcome under the op id, atomically with these changes."""
-        key = records.OP + self.intent.op_id
-        record = encode(OpRecord(self.intent.request, outcome))
+        intent = self.intent
+        is_free, record = records.recording(intent.op_id, intent.ticket, OpRecord(intent.request, outcome))
         confirmation = await self.confirmation()
         if any(guards.get(guarded, revision) != revision for guarded, revision in confirmation.items()):
             raise Unread
-        guards = {**guards, **confirmation, **self.fence.guard(), **reign_guard(self.reign), key: 0}
-        if not (revision := await self.engine.refs.commit(guards, {**changes, key: record})):
+        guards = {**guards, **confirmation, **self.fence.guard(), **reign_guard(self.reign), **is_free}
+        if not (revision := await self.engine.refs.commit(guards, {**changes, **record})):
             raise Stale
         for name in self.entries:
             if records.REF + name in changes:
@@ -181,10 +184,9 @@ async def _attempts(
             except Unread:
                 pass
         while earlier < _MAX_ATTEMPTS:
-            others = (
-                [op_lease.key] if earlier else [op_lease.key, REIGN, *(records.HEAD_PACK + n for n in names)]
-            )
-            fence, found, (leased, *quick), (stored,) = await directory.read(
+            others = [op_lease.key, records.BARRED + intent.op_id]
+            others += [] if earlier else [REIGN, *(records.HEAD_PACK + n for n in names)]
+            fence, found, (leased, barred, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
             engine.recall.saw(found)
@@ -193,6 +195,8 @@ async def _attempts(
                 if record.request not in (intent.request, *intent.former_requests):
                     raise OpIdReused(f"the op id {intent.op_id!r} was used before for a different request")
                 return record.outcome
+            if (ticket := barred.revision if barred else 0) != intent.ticket:
+                raise Barred(ticket)
             for name, brought in zip(names, quick[1:], strict=False):
                 if quick[0] and (ref := ref_in(found[name])):
                     engine.commits.offer(ref.head, brought and brought.value)

@@ -7,7 +7,7 @@ from hedgerow.api.access import Caller, Permit
 from hedgerow.api.outcomes import Commit, Failure, Outcome
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operations import directory, pooling
+from hedgerow.engine.operations import barring, directory, pooling
 from hedgerow.engine.operations.intake import Intake, take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Stale, outcomes, perform
 from hedgerow.engine.writing import merges, naming, undo, writes
@@ -32,6 +32,7 @@ def intent_of(
         request.message,
         former,
         request.is_failover,
+        request.ticket,
     )
 
 
@@ -177,6 +178,11 @@ async def try_merge(engine: Engine, permit: Permit, request: messages.TryMerge) 
         counts.suppressed,
         request.source,
     )
+
+
+@handler
+async def bar_tries(engine: Engine, request: messages.BarTries) -> int | None:
+    return await barring.bar(engine, request.op_id)
 
 
 @handler

@@ -16,7 +16,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
 from hedgerow.engine.operations.operation import resolve
-from hedgerow.engine.reading import ancestry, reads, search
+from hedgerow.engine.reading import ancestry, reads, sealing, search
 from hedgerow.engine.reading.views import View
 from hedgerow.engine.writing import naming
 from hedgerow.errors import InvalidInput
@@ -66,7 +66,8 @@ async def list_commits(engine: Engine, request: messages.ListCommits) -> message
 
 @handler
 async def find_commit(engine: Engine, request: messages.FindCommit) -> str | None:
-    return await search.commit_as_of(engine, await resolve(engine, request.ref), request.at)
+    head = await sealing.sealed_head(engine, request.ref, request.at, request.may_seal)
+    return await search.commit_as_of(engine, head, request.at)
 
 
 @handler

@@ -1,0 +1,21 @@
+"""Barring the tries of an op id that are under way, so that a refusal is final and the op id stays free.
+
+Every try has a *ticket*, at first 0, and lands only if that is the revision of its op id's `BARRED` key. Any other is
+told the right one. Its client sends it again at once, unless it has given up on that try, which so comes to nothing.
+"""
+
+from hedgerow.api import limits
+from hedgerow.engine.core import Engine
+from hedgerow.format import records
+
+
+async def bar(engine: Engine, op_id: str) -> int | None:
+    """The new ticket, or None if the op id has an outcome."""
+    limits.check_name("the op id", op_id)
+    while True:
+        fence, _, (stored,) = await engine.read([], [records.OP + op_id])
+        if stored is not None:
+            return None
+        guards = {records.OP + op_id: 0, **fence.guard()}
+        if ticket := await engine.refs.commit(guards, {records.BARRED + op_id: b""}):
+            return ticket

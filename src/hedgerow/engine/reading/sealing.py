@@ -1,0 +1,62 @@
+"""Sealing a branch's past, so that an answer about a time that has passed never changes.
+
+A commit is stamped before it lands, and its writer may pause in between for any time. So a reader who finds no commit
+as late as the time in question notes that time in the ref. That fails every swap which is under way, and a commit that
+is built on a sealed ref is stamped later.
+"""
+
+import asyncio
+from datetime import datetime
+
+from msgspec.structs import replace
+
+from hedgerow.api import limits
+from hedgerow.engine.core import Engine
+from hedgerow.engine.landing.batch import CLOCKS_AGREE, MOST_LATE_SECONDS
+from hedgerow.engine.landing.notices import RESERVED, Notice, outlast
+from hedgerow.engine.operations import directory
+from hedgerow.engine.operations.commit_ids import resolve_commit
+from hedgerow.format import VERSION, records
+from hedgerow.format.pack import Pointer
+from hedgerow.format.records import Ref, decode, encode, ref_in
+
+
+async def sealed_head(engine: Engine, name: str, time: datetime, may_write: bool) -> Pointer:
+    """The head, once all that may yet land on it must be later than `time`, or than now if that is sooner.
+
+    A reader that may not write can only wait until a writer that is not paused would have stamped its commit anew.
+    """
+    limits.check_name("the name", name)
+    if 0 < (ahead := (time - await engine.now()).total_seconds()) <= CLOCKS_AGREE.total_seconds():
+        await asyncio.sleep(ahead)  # It may have passed by the caller's clock.
+    time = min(time, now := await engine.now())
+    outlasted = None
+    while True:
+        fence, entries, (posted, store), _ = await directory.read(
+            engine, [name], [RESERVED + name, records.STORE]
+        )
+        if (ref := ref_in(entry := entries[name])) is None:
+            return await resolve_commit(engine, name)
+        assert entry and store
+        # The first writer of this release raises the format, and earlier releases heed no seal.
+        if engine.role or decode(store.value)[0] < VERSION or await _is_settled(engine, ref, time):
+            return ref.head
+        if not may_write:
+            if (left := MOST_LATE_SECONDS - (now - time).total_seconds()) <= 0:
+                return ref.head
+            await asyncio.sleep(left)
+            return (await directory.get(engine, name) or ref).head
+        if posted and posted != outlasted:  # Or readers would keep a writer from ever landing.
+            await outlast(engine.refs, decode(posted.value, type=Notice), lambda: True)
+            outlasted = posted
+            continue
+        key, sealed = records.REF + name, replace(ref, sealed=time, leaving=False)
+        guards = {key: entry.revision, RESERVED + name: posted.revision if posted else 0, **fence.guard()}
+        if await engine.refs.commit(guards, {key: encode(sealed), RESERVED + name: None}):
+            return ref.head
+
+
+async def _is_settled(engine: Engine, ref: Ref, time: datetime) -> bool:
+    if ref.kind != "branch" or (ref.sealed and ref.sealed >= time):
+        return True
+    return (await engine.commits.get(ref.head)).time >= time
