@@ -8,6 +8,4 @@
 
 **Fix.** `client/tables.py` makes a column of any named index, for writes and for results of `enrich`. The importer does so for a Parquet file whose note has the file's length.
 
-**Cost.** Such a frame is now another request, so an op id that an earlier release used for it gives `OpIdReused`.
-
 **Test.** `tests/behaviour/test_callers_data.py` and `tests/cli/test_cli_column_names.py`.

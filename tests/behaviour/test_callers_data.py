@@ -7,10 +7,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from lab import scan
+from msgspec.structs import replace
 
 import hedgerow
 from hedgerow.api import limits
 from hedgerow.client.session import Session
+from hedgerow.engine.graph import commits
 
 
 @pytest.mark.parametrize("index", [range(7, 10), range(9, 6, -1), range(3), [7, 8, 11]], ids=str)
@@ -25,6 +27,33 @@ def test_a_named_index_is_a_column(store, n, index):
     assert scan(store, n.main).to_pydict() == {"id": list("abc"), "speaker": [*index], "p/rank": [*index]}
     with pytest.raises(hedgerow.OpIdReused):
         main.import_rows(frame("session"), op_id=n.op)
+
+
+def test_an_op_id_that_stored_no_index_is_not_answered_as_if_it_had(store, n):
+    (main := store.create_branch(n.main)).import_rows({"id": ["a"]}, op_id=n.op)
+    with pytest.raises(hedgerow.OpIdReused):
+        main.import_rows(pd.DataFrame({"id": ["a"]}, pd.RangeIndex(1, name="row")), op_id=n.op)
+
+
+def test_a_frame_whose_index_an_earlier_release_dropped_is_replayed(tmp_path, monkeypatch):
+    main, describe = hedgerow.connect(tmp_path).create_branch("main"), commits._describe
+    frame = pd.DataFrame({"id": ["a"]}, pd.RangeIndex(1, name="row"))
+    with monkeypatch.context() as before_format_4:
+        before_format_4.setattr(commits, "_describe", lambda *given: replace(describe(*given), reverted=None))
+        first = main.import_rows(pa.table(frame), op_id="op")
+    assert main.import_rows(frame, op_id="op") == first
+
+
+@pytest.mark.parametrize("name", ["row", "k"])
+@pytest.mark.parametrize("index", [range(3), [7, 8, 11]], ids=str)
+def test_the_index_of_a_result_of_enrich_counts_only_if_it_is_a_key(store, n, name, index):
+    def compute(rows):
+        frame = pd.DataFrame({"id": sorted(rows["id"].to_pylist())}, pd.Index(index, name=name))
+        return frame if name == "k" else frame.assign(k=list(index))
+
+    store.create_branch(n.main).import_rows({"id": list("abc")})
+    store.enrich(n.main, "p", ["k"], compute)
+    assert scan(store, n.main).to_pydict() == {"id": list("abc"), "p/k": [*index]}
 
 
 def test_an_index_with_no_name_of_its_own_is_none(store, n):

@@ -19,14 +19,19 @@ _VIEWS = types.is_string_view, types.is_binary_view, types.is_list_view, types.i
 
 def as_table(data: Any) -> pa.Table:
     try:
-        # Another thread may be in the middle of importing pandas.
-        frame: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
-        if isinstance(data, frame) and data.index.name is not None:
+        if index_name(data) is not None:
             data = pa.Table.from_pandas(data, preserve_index=True)  # By default a range is no column.
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
         raise InvalidInput(f"the data is not Arrow data: {error}") from None
     return _decoded(_joined(table))
+
+
+def index_name(data: Any) -> object:
+    """That of a DataFrame's index, or None."""
+    # Another thread may be in the middle of importing pandas.
+    frame: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
+    return data.index.name if isinstance(data, frame) else None
 
 
 def in_order(items: Any) -> Any:
