@@ -81,6 +81,7 @@ def reads(node):
         (messages.MissingAmong(head, "p", "k"), ids),
         (questions.ListRemoved(head), ids),
         (questions.OnlyAdd([head]), None),
+        (questions.MadeRemoval(head, "a", "p", "k"), None),
         (questions.NamePayloads(head), ids),
         (questions.Tally(passes, [0]), None),
         (questions.GetParts(passes, [0]), None),

@@ -85,6 +85,17 @@ class OnlyAdd(Request[list[bool]], frozen=True):
     commits: Annotated[list[str], msgspec.Meta(max_length=MAX_COMMITS_ASKED)]
 
 
+class MadeRemoval(Request[bool], frozen=True):
+    """Whether the commit made a removal in this row or value, as a revert does in each that it changes."""
+
+    answer = bool
+    cost = Cost("lookup", LISTS_BYTES)
+    commit: str
+    id: str
+    producer: str | None = None
+    key: str | None = None
+
+
 class NamePayloads(Request[None], frozen=True):
     """Each "id" in the data that has a payload in the commit, with its value "name". No large payload is read."""
 

@@ -9,7 +9,7 @@ from hedgerow import values
 from hedgerow.api.column_names import key_column
 from hedgerow.engine.coordination.answers import MAX_PARTS, Part
 from hedgerow.engine.core import Engine
-from hedgerow.engine.reading import payload_names, removed
+from hedgerow.engine.reading import payload_names, removed, undoings
 from hedgerow.engine.reading.passing import Passing, locate, sift
 from hedgerow.errors import InvalidInput
 from hedgerow.service import questions
@@ -77,6 +77,15 @@ async def only_add(engine: Engine, request: questions.OnlyAdd) -> list[bool]:
         return after.manifest.removals == before.manifest.removals and grown == commit.added
 
     return await map_eagerly(ask, request.commits, _PARTS_AT_ONCE)
+
+
+@handler
+async def made_removal(engine: Engine, request: questions.MadeRemoval) -> bool:
+    after, commit = await version_at(engine, request.commit), await engine.commits.get(request.commit)
+    if len(commit.parents) != 1:
+        return False
+    before = await engine.commits.version(commit.parents[0])
+    return await undoings.made_removal(engine, before, after, request.id, request.producer, request.key or "")
 
 
 async def _ids(data: pa.Table) -> pa.Array:

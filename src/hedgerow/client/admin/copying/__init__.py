@@ -95,7 +95,7 @@ class _Job:
 
     def past_subsets(self, route: Route, copied: Snapshot) -> Snapshot:
         """A subset's copy made the same removals under other names. The pin has seen those, so its copy must too."""
-        has_removals = any(commit.removed or commit.reverted for commit in route.taken)
+        has_removals = any(commit.removed or commit.id in route.reverts for commit in route.taken)
         for twin, ids in route.sent_subsets() if has_removals else ():
             with suppress(Conflict):
                 candidates = self._reordered(route, self._scratch.subset(twin, ids), copied.id, "source")

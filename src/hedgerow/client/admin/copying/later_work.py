@@ -11,7 +11,7 @@ from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.differences import DIFF_SCHEMA, Origin
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import Place, joined, places
-from hedgerow.client.admin.copying.route import Route, reverted_by
+from hedgerow.client.admin.copying.route import Route
 from hedgerow.client.admin.copying.writing import STEP
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
@@ -21,7 +21,7 @@ from hedgerow.service import messages
 
 def require_no_later_work(route: Route, target: Store) -> None:
     """Raises if a branch of the target holds what the route removes, and wrote it after that removal."""
-    removals = {commit: cells for commit, cells in route.taken.items() if commit.removed or _may_undo(commit)}
+    removals = {commit: cells for commit, cells in route.taken.items() if commit.removed or commit.id in route.reverts}
     if not removals:
         return
     ids = joined(removals.values())["id"].unique()
@@ -54,11 +54,6 @@ def require_no_later_work(route: Route, target: Store) -> None:
                     )
 
 
-def _may_undo(commit: Commit) -> bool:
-    """In earlier formats, any write with a message may be a revert."""
-    return bool(commit.message if commit.reverted is None else commit.reverted)
-
-
 def _was_copied(commit: Commit, until: datetime) -> bool:
     """Whether an earlier copy made it. Its work is then older than its time."""
     return commit.time <= until and bool(STEP.fullmatch(commit.message))
@@ -70,7 +65,7 @@ def _is_later(
     writes = (each for each in _writes(target, head, place) if each.commit.time > removal.time)
     own = (each for each in writes if not _was_copied(each.commit, copied))
     later = [each for each in own if not _was_no_news(route, removal, each.commit, place)]
-    if not (later and _removes(route.source, removal, place)):
+    if not (later and _removes(route, removal, place)):
         return False
     if place[1]:  # A value may be hidden on either side, and then only its history has it.
         had, has = (
@@ -108,12 +103,10 @@ def _values(store: Store, id: str, writes: Iterable[Origin]) -> set[tuple[str, s
     return {(repr(each.value), _text(store.snapshot(each.commit.id), id, ["payload"])) for each in writes}
 
 
-def _removes(source: Store, commit: Commit, place: Place) -> bool:
-    """A change back that may be a revert counts as one."""
-    origins = list(_origins(source, commit.id, place))
-    if reverted_by(commit) or (_may_undo(commit) and any(each.state == "equal" for each in origins)):
-        return True
-    return any(each.is_removal and each.commit.id == commit.id for each in origins)
+def _removes(route: Route, commit: Commit, place: Place) -> bool:
+    return commit.id in route.reverts or any(
+        each.is_removal and each.commit.id == commit.id for each in _origins(route.source, commit.id, place)
+    )
 
 
 def _origins(store: Store, commit: str, place: Place) -> Iterator[Origin]:

@@ -49,7 +49,7 @@ def entangled(route: Route, target: Store) -> pa.Array:
     once = counts.field("values").filter(pc.equal(counts.field("counts"), 1))
     net = joined(route.overall.cells(~IS_ADDED))
     is_told = pc.and_(pc.is_in(changes, once), pc.is_in(changes, labels(net, "change")))
-    undone = [cells for commit, cells in route.taken.items() if reverted_by(commit)]
+    undone = [cells for commit, cells in route.taken.items() if commit.id in route.reverts]
     merged_in = net.filter(pc.invert(pc.is_in(labels(net, "change"), changes)))
     withdrawn = taken.filter(IS_ROW)["id"].unique()
     hidden = route.given_way.filter(~IS_ROW & pc.field("id").isin(withdrawn))
@@ -157,7 +157,7 @@ class Replay:
             return parent
         line = self._line(commit, parent)
         if not (reverted in self._made and line.revert(number, self._made[reverted])):
-            line.write(number, stage, hidden, undoes=bool(reverted))
+            line.write(number, stage, hidden, undoes=commit.id in self.route.reverts)
         return self._finish(number, commit, line, parent)
 
     def _merge(self, number: int, commit: Commit, into: _Image, source: _Image) -> _Image:

@@ -15,6 +15,7 @@ from hedgerow.api.differences import DIFF_SCHEMA
 from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying.cells import (
     IS_ADDED,
+    IS_CHANGED,
     IS_DETACHED,
     IS_REMOVED,
     IS_ROW,
@@ -23,6 +24,7 @@ from hedgerow.client.admin.copying.cells import (
     ids_of,
     joined,
     labels,
+    places,
     within,
 )
 from hedgerow.client.admin.copying.ids import held, known, removed, without
@@ -31,7 +33,7 @@ from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import HedgerowError, NotFound
-from hedgerow.service.questions import MAX_COMMITS_ASKED, OnlyAdd
+from hedgerow.service.questions import MAX_COMMITS_ASKED, MadeRemoval, OnlyAdd
 
 _KEPT_MESSAGE_CHARACTERS = 800
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
@@ -144,6 +146,20 @@ class Route:
             detached = changes.diff(self.source.session, commit.parents[0], commit.id, detached=True)
             cells = joined([cells, detached.read_all()])
         return within(cells, self._among[commit.id])
+
+    @cached_property
+    def reverts(self) -> set[str]:
+        """Those that took something away. One of an earlier format, with a message of its own, shows in its cells."""
+        commits = list(self.taken)
+        return {each.id for each in compress(commits, prefetch(self._is_revert, commits))}
+
+    def _is_revert(self, commit: Commit) -> bool:
+        if reverted_by(commit) or commit.reverted is not None or not commit.message:
+            return bool(reverted_by(commit))
+        changed = self.taken[commit].filter(IS_CHANGED)
+        rows = changed.filter(IS_ROW)  # A value may have changed just with its row's payload.
+        asked = places((rows if len(rows) else changed)[:1])
+        return any(self.source.session.call(MadeRemoval(commit.id, *place)) for place in asked)
 
     @cached_property
     def bases(self) -> set[str]:
