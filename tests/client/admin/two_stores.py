@@ -5,15 +5,20 @@ import random
 import hedgerow
 
 IDS = "abc"
+FILTERS = ["lang == 'en'", "id == 'a'", "id != 'a'"]
+REASONS = ["wrote later", "brings back what", "cannot be made on the earlier copy"]
+"""Those of the manual for which two stores may refuse a copy."""
 
 
 class Refused(Exception):
-    """The two stores refused what one store does. That is safe, and ends the comparison."""
+    """The two stores refused what one store does. That has changed nothing, and ends the comparison."""
 
 
 class Story:
-    def __init__(self, folder, seed):
-        self.rng, self.told = random.Random(seed), []
+    def __init__(self, folder, seed, first=(None,), sends=0.1):
+        """`first` has the filter of each pin that the laptop starts with, and `sends` is the share of steps that copy."""
+        self.rng, self.told, self.sends = random.Random(seed), [], sends
+        self.pins = {"lab": [], "laptop": [f"run-{number}" for number in range(len(first))]}
         self.one, self.lab, self.laptop = (
             hedgerow.connect(folder / name) for name in ("one", "lab", "laptop")
         )
@@ -21,23 +26,28 @@ class Story:
             main = store.create_branch("lab-0")
             main.import_rows({"id": ["a", "b", "z"], "payload": [b"1"] * 3, "lang": ["en"] * 3})
             main.attach("p", {"id": ["a", "b", "z"], "k": [1, 1, 1]})
-            store.pin("lab-0", "run")
-        self.lab.copy("run", self.laptop)
+            for name, where in zip(self.pins["laptop"], first, strict=True):
+                store.pin("lab-0", name, where=where)
+        for name in self.pins["laptop"]:
+            self.lab.copy(name, self.laptop)
         # Nothing is sent of a sample that was withdrawn, unless the laptop has its id.
         self.laptop.create_branch("own").import_rows({"id": ["c"]})
         self.stores = {"lab": self.lab, "laptop": self.laptop}
         self.refs = {"lab": ["lab-0"], "laptop": []}
         self.commits = {"lab": [], "laptop": []}
-        self.fork("laptop", "run")
+        for name in self.pins["laptop"]:
+            self.fork("laptop", name)
 
     def both(self, side, act, *said):
         """Does it in one store and on that side, which must then agree."""
         self.told.append((side, *said))
         results, cause = [], ""
         for at, store in enumerate((self.one, self.stores[side])):
+            before = heads(store)
             try:
                 results.append(act(store, at))
             except (hedgerow.Conflict, hedgerow.NotFound) as error:
+                assert heads(store) == before
                 results.append(None)
                 cause = str(error)
         if results[0] is not None and results[1] is None:
@@ -90,12 +100,16 @@ class Story:
 
     def send(self, side, ref):
         other, name = "lab" if side == "laptop" else "laptop", f"pin-{len(self.told)}"
-        where = "lang == 'en'" if self.rng.random() < 0.15 else None
+        where = self.rng.choice(FILTERS) if self.rng.random() < 1.5 * self.sends else None
         self.both(side, lambda store, _: store.pin(ref, name, where=where), "send", ref, name, where)
+        before = heads(self.stores[other])
         try:
             self.stores[side].copy(name, self.stores[other])
         except hedgerow.HedgerowError as error:
+            assert heads(self.stores[other]) == before, "a refused copy has left something"
+            assert any(reason in str(error) for reason in REASONS), error
             raise Refused(f"copy: {str(error)[:30]}") from error
+        self.pins[other].append(name)
         if self.rng.random() < 0.3:
             self.write(other, self.rng.choice(self.refs[other]))
         self.merge(other, name, self.rng.choice(self.refs[other]))
@@ -108,13 +122,15 @@ class Story:
                 self.rng.choice(self.refs[side]),
                 self.rng.random(),
             )
-            if lot < 0.1 or step == steps - 1:
+            if self.pins[side] and self.rng.random() < self.sends:
+                other = self.rng.choice(self.pins[side])
+            if self.rng.random() < self.sends or step == steps - 1:
                 self.send(side, ref)
-            elif lot < 0.2:
-                self.fork(side, ref)
-            elif lot < 0.4 and ref != other:
+            elif lot < 0.15:
+                self.fork(side, other)
+            elif lot < 0.35 and ref != other:
                 self.merge(side, other, ref)
-            elif lot > 0.88:
+            elif lot > 0.87:
                 self.revert(side, ref)
             else:
                 self.write(side, ref)
@@ -128,6 +144,12 @@ class Story:
             self.both(
                 side, lambda store, _, r=rows: store.branch(ref).import_rows(r, replace=True), "show", ref
             )
+
+
+def heads(store):
+    """No pin can be deleted, so those by which a copy makes its subsets stay."""
+    refs = store.refs()
+    return {ref.name: ref.head for ref in refs if ref.kind == "branch" or not ref.name.startswith("copy/")}
 
 
 def content(store, ref):

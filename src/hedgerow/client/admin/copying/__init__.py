@@ -83,12 +83,10 @@ class _Job:
                 if copied := self._matching(candidate):
                     return copied
         if route.takes_away():
-            whole = self.whole().id
-            self._scratch.discard(sparing=whole)
+            self._scratch.discard()
             raise HedgerowError(
                 f"the pin's corrections and removals cannot be made on the earlier copy, {route.twin}, since "
-                f"{cause}. Nothing was pinned. The commit {whole} has the pin's content "
-                "without that history: pin it to read it, but a merge of it would correct and remove nothing"
+                f"{cause}. Nothing was copied. Make them in that store. To read the pin, copy it to a new store"
             )
         self._scratch.discard(sparing=ordered.id)
         return ordered
