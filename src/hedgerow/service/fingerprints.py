@@ -59,6 +59,6 @@ def fingerprint(request: messages.Operation, data_digest: str) -> bytes:
 def _layout(kind: type[messages.Operation]) -> tuple[str, list[tuple[str, str, object]]]:
     """An attribute without a stored name raises here, so that none is left out of the hash unnoticed."""
     name, own = STORED_NAMES[kind]
-    stored = {"message": "message", **own}
+    stored = {"message": "message", "repeats": "repeats", **own}
     fields = (field for field in msgspec.structs.fields(kind) if field.name not in UNHASHED)
     return name, [(field.name, stored[field.name], field.default) for field in fields]

@@ -29,6 +29,8 @@ class Operation(Request[Outcome], frozen=True, kw_only=True, omit_defaults=True)
     """Whether a node has left it unanswered. The next one then starts at once, without waiting to hear from that."""
     ticket: Position = 0
     """See `engine.operations.barring`."""
+    repeats: str = ""
+    """The commit of another store that a copy repeats. Every repeat of it gives its removals the same names."""
 
     @property
     def access(self) -> Access:

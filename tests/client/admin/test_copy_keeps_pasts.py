@@ -112,7 +112,7 @@ def test_a_sample_that_was_withdrawn_between_two_pins_is_not_sent(stores):
 def test_any_work_in_two_stores_means_what_it_does_in_one(tmp_path, seed):
     story = Story(tmp_path, seed)
     with suppress(Refused):
-        story.run(20)
+        story.run(range(20))
     assert len(story.told) > 10
 
 
@@ -222,17 +222,29 @@ def test_a_removal_that_went_with_a_subset_is_undone_by_a_later_pin(stores, is_u
     assert keys(receiver) == keys(sender)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each branch's pin makes the removal anew")
-@pytest.mark.parametrize("stores", ["from the lab"], indirect=True)
-def test_a_removal_that_two_branches_share_is_made_once(stores):
-    lab, laptop = stores
-    removal = lab.branch("main").remove(["a"])
-    lab.pin("main", "older")
-    lab.revert(removal.id, "main")
-    send(lab, laptop)
-    lab.copy("older", laptop)
-    laptop.merge("older", "main")
-    assert "a" in keys(laptop)
+REMOVALS = {
+    "remove": lambda store: store.branch("main").remove(["a"]),
+    "detach": lambda store: store.branch("main").detach("p", ids=["a"]),
+    "revert": lambda store: store.revert(put(store.branch("main"), "a", 2).id, "main"),
+}
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
+def test_a_removal_that_two_branches_share_is_made_once(stores, removal, order):
+    sender, receiver = stores
+    commit = removal(sender)
+    put(sender.create_branch("other", "main"), "b", 2)
+    sender.pin("other", "removed")
+    sender.revert(commit.id, "main")
+    sender.pin("main", "restored")
+    for name in ["removed", "restored"][::order]:
+        copy_with_stops(sender, name, receiver)
+    for store in stores:
+        store.merge("restored", "main")
+        store.merge("removed", "main")
+    assert keys(receiver) == keys(sender)
+    assert keys(receiver)["a"]
 
 
 HIDINGS = {

@@ -16,8 +16,8 @@ class Refused(Exception):
 
 class Story:
     def __init__(self, folder, seed, first=(None,), sends=0.1):
-        """`first` has the filter of each pin that the laptop starts with, and `sends` is the share of steps that copy."""
-        self.rng, self.told, self.sends = random.Random(seed), [], sends
+        """`first` has the filter of each pin that the laptop starts with. `sends` is the share of steps that copy."""
+        self.seed, self.told, self.sends = seed, [], sends
         self.pins = {"lab": [], "laptop": [f"run-{number}" for number in range(len(first))]}
         self.one, self.lab, self.laptop = (
             hedgerow.connect(folder / name) for name in ("one", "lab", "laptop")
@@ -115,7 +115,9 @@ class Story:
         self.merge(other, name, self.rng.choice(self.refs[other]))
 
     def run(self, steps):
-        for step in range(steps):
+        """Each step has its own chance, so a failure can be shortened by leaving steps out."""
+        for step in steps:
+            self.rng = random.Random(f"{self.seed} {step}")
             side = self.rng.choice(list(self.stores))
             ref, other, lot = (
                 self.rng.choice(self.refs[side]),
@@ -124,7 +126,7 @@ class Story:
             )
             if self.pins[side] and self.rng.random() < self.sends:
                 other = self.rng.choice(self.pins[side])
-            if self.rng.random() < self.sends or step == steps - 1:
+            if self.rng.random() < self.sends or step == steps[-1]:
                 self.send(side, ref)
             elif lot < 0.15:
                 self.fork(side, other)

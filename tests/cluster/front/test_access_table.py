@@ -206,6 +206,7 @@ READS = [
     messages.MissingAmong("x", "p", "k"),
     questions.ListRemoved("x"),
     questions.OnlyAdd(["x"]),
+    questions.MadeRemoval("x", "a"),
     questions.NamePayloads("x"),
     questions.Tally(questions.Passes("x", b""), []),
     questions.GetParts(questions.Passes("x", b""), []),

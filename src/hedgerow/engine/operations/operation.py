@@ -63,6 +63,7 @@ class Intent(msgspec.Struct, frozen=True):
     """What earlier formats recorded for the same request."""
     is_failover: bool = False
     ticket: int = 0
+    repeats: str = ""
 
 
 class Attempt(msgspec.Struct, frozen=True):

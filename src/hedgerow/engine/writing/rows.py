@@ -222,7 +222,7 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         sides[0] = await _with_old_facts(draft, version, sides[0], ours, offer.claims, offered_rows)
     if offer.source:
         sides[1] = await _with_old_facts(draft, offer.source, sides[1], offer.stored, offer.claims, ours.rows)
-    args = *sides, policy, _are_merged(policy, here, there)
+    args = *sides, policy, _are_merged(policy, here, there), False, draft.attempt.intent.repeats
     ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
     for whole, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         draft.moves.recalled.append((whole, [row for i in at.tolist() for row in here.anchors[i].values()]))

@@ -33,6 +33,7 @@ def intent_of(
         former,
         request.is_failover,
         request.ticket,
+        repeats=request.repeats,
     )
 
 

@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow.api import limits
 from hedgerow.api.outcomes import RefInfo
-from hedgerow.client.admin.copying.cells import IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined
+from hedgerow.client.admin.copying.cells import IS_ADDED, IS_REMOVED, Stage, joined, own_cells
 from hedgerow.client.admin.copying.later_work import require_no_later_work
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
@@ -43,7 +43,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     if route:
         require_no_later_work(route, target)
     job = _Job(Writer(source, pin, snapshot, progress, route), Scratch(target, name, snapshot.id))
-    copied = job.after_removals(route, job.past_subsets(route, job.along(route))) if route else job.whole()
+    copied = job.after_removals(route, job.along(route)) if route else job.whole()
     progress(snapshot.count())
     return target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route))
 
@@ -91,15 +91,6 @@ class _Job:
         self._scratch.discard(sparing=ordered.id)
         return ordered
 
-    def past_subsets(self, route: Route, copied: Snapshot) -> Snapshot:
-        """A subset's copy made the same removals under other names. The pin has seen those, so its copy must too."""
-        has_removals = any(commit.removed or commit.id in route.reverts for commit in route.taken)
-        for twin, ids in route.sent_subsets() if has_removals else ():
-            with suppress(Conflict):
-                candidates = self._reordered(route, self._scratch.subset(twin, ids), copied.id, "source")
-                copied = next(filter(None, map(self._matching, candidates)), copied)
-        return copied
-
     def after_removals(self, route: Route, copied: Snapshot) -> Snapshot:
         """A branch refuses what was removed before a subset among its first parents. An empty one will do."""
         if not len(ids := route.forgotten()):
@@ -127,7 +118,7 @@ class _Job:
         """The net difference, but for the removals of these ids."""
         purpose = f"{route.twin} net of {sha256(repr(spared.to_pylist()).encode()).hexdigest()}"
         line = Line(self._writer, self._scratch.branch(self._start(route), purpose))
-        line.write(0, replace(route.overall, which=~(IS_REMOVED & pc.field("id").isin(spared))))
+        line.write_net(route, replace(route.overall, which=~(IS_REMOVED & pc.field("id").isin(spared))))
         if not len(spared):
             line.detach_returned(1)
         return line.branch.name
@@ -150,8 +141,7 @@ class _Job:
     def _mended(self, route: Route, carried: str, wanted: str) -> str | None:
         """A repeated merge or revert may settle a cell otherwise. The source's outcome wins over what it has seen."""
         stage = Stage(self._target, self._scratch.head(carried), wanted)
-        cells = joined(stage.cells(~IS_ADDED))
-        cells = cells.filter(IS_ROW | ~pc.field("id").isin(cells.filter(IS_ROW)["id"].combine_chunks()))
+        cells = own_cells(joined(stage.cells(~IS_ADDED)))
         is_unseen = any(len(cells.filter(pc.field("id").isin(route.unseen(each)))) for each in route.bases)
         if is_unseen or len(self._writer.unexplained(cells)):
             return None

@@ -71,6 +71,11 @@ def joined(tables: Iterable[pa.Table]) -> pa.Table:
     return pa.concat_tables([DIFF_SCHEMA.empty_table(), *tables])
 
 
+def own_cells(cells: pa.Table) -> pa.Table:
+    """Without the values beside a row, which may only have been hidden with it."""
+    return cells.filter(IS_ROW | ~pc.field("id").isin(cells.filter(IS_ROW)["id"].combine_chunks()))
+
+
 def places(cells: pa.Table) -> Iterator[Place]:
     return zip(cells["id"].to_pylist(), cells["producer"].to_pylist(), cells["key"].to_pylist(), strict=True)
 

@@ -21,7 +21,9 @@ from hedgerow.service import messages
 
 def require_no_later_work(route: Route, target: Store) -> None:
     """Raises if a branch of the target holds what the route removes, and wrote it after that removal."""
-    removals = {commit: cells for commit, cells in route.taken.items() if commit.removed or commit.id in route.reverts}
+    removals = {
+        commit: cells for commit, cells in route.taken.items() if commit.removed or commit.id in route.reverts
+    }
     if not removals:
         return
     ids = joined(removals.values())["id"].unique()

@@ -156,7 +156,7 @@ class Replay:
         if self.among is not None and not (len(hidden) or reverted in self._made or any(stage.cells())):
             return parent
         line = self._line(commit, parent)
-        if not (reverted in self._made and line.revert(number, self._made[reverted])):
+        if not (reverted in self._made and line.revert(number, commit.id, self._made[reverted])):
             line.write(number, stage, hidden, undoes=commit.id in self.route.reverts)
         return self._finish(number, commit, line, parent)
 
@@ -175,7 +175,7 @@ class Replay:
         if not source.commit or (both.work == into.work and self.among is not None and not stages):
             return both
         line = self._line(commit, into)
-        line.merge(number, source.commit, lambda conflict: self._preferred(commit, conflict))
+        line.merge(number, commit.id, source.commit, lambda conflict: self._preferred(commit, conflict))
         for part, stage in enumerate(stages, 1):
             line.write(number, stage, part=part)
         return self._finish(number, commit, line, both)

@@ -11,7 +11,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow.api import limits
-from hedgerow.api.differences import DIFF_SCHEMA
 from hedgerow.api.outcomes import Commit, RefInfo
 from hedgerow.client.admin.copying.cells import (
     IS_ADDED,
@@ -24,6 +23,7 @@ from hedgerow.client.admin.copying.cells import (
     ids_of,
     joined,
     labels,
+    own_cells,
     places,
     within,
 )
@@ -187,14 +187,6 @@ class Route:
         whole, subset = map(self.source.snapshot, (self.whole, self.start))
         return without(held(whole, ids), held(subset, ids))
 
-    def sent_subsets(self) -> Iterator[tuple[str, pa.Array | None]]:
-        """The twins of subsets that were taken on the way, each with the ids on which the pin has all its work."""
-        on_the_way = {commit.id for commit in self.commits}
-        for head, twin in sorted(self.twins.items()):
-            commit = next(self.source.log(head, limit=1))
-            if commit.is_subset and commit.parents[0] in on_the_way:
-                yield twin, self.passing[commit.parents[0]]
-
     def forgotten(self) -> pa.Array:
         """The twin's rows that were removed before a subset among the pin's first parents, and so leave no trace."""
         commits, at, wholes = {each.id: each for each in self.commits}, self.pin, list[Snapshot]()
@@ -231,12 +223,8 @@ class Route:
 
     @cached_property
     def given_way(self) -> pa.Table:
-        """Rows and values that were surely removed or replaced. A value beside its row may only have been hidden."""
-        found = [DIFF_SCHEMA.empty_table()]
-        for cells in self.taken.values():
-            rows = cells.filter(IS_ROW)["id"].combine_chunks()
-            found.append(cells.filter(IS_ROW | ~pc.field("id").isin(rows)))
-        return pa.concat_tables(found)
+        """Rows and values that were surely removed or replaced."""
+        return joined(map(own_cells, self.taken.values()))
 
     @cached_property
     def places_given_way(self) -> Among:

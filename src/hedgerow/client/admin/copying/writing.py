@@ -17,7 +17,17 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
-from hedgerow.client.admin.copying.cells import IS_CHANGED, IS_REMOVED, IS_ROW, Stage, labels, places
+from hedgerow.client.admin.copying.cells import (
+    IS_CHANGED,
+    IS_REMOVED,
+    IS_ROW,
+    Among,
+    Stage,
+    joined,
+    labels,
+    own_cells,
+    places,
+)
 from hedgerow.client.admin.copying.ids import known
 from hedgerow.client.admin.copying.route import Route
 from hedgerow.client.op_ids import signed
@@ -55,6 +65,7 @@ class Writer:
 
     def take_away(self, branch: Branch, route: Route) -> None:
         """Removes what the route removes or replaces, and adds nothing."""
+        self.repeat_removals(branch, route, route.overall)
         writes = self.step(branch, self.snapshot, 0)
         cells = route.overall.cells
         for rows in cells(IS_ROW & IS_REMOVED):
@@ -63,6 +74,17 @@ class Writer:
             writes.detach(producer, key, ids)
         for rows in cells(IS_ROW & IS_CHANGED):
             writes.remove(rows["id"])
+
+    def repeat_removals(self, branch: Branch, route: Route, net: Stage, stage: int | None = None) -> None:
+        """Makes those of a net difference commit by commit, so that each has the name that other copies give it."""
+        lost = Among(labels(joined(net.cells(IS_REMOVED) if route.taken else ())))
+        for commit, cells in route.taken.items():
+            cells = own_cells(cells).filter(IS_REMOVED)
+            cells = cells.filter(lost.has(labels(cells)))
+            writes = self.step(branch, self.snapshot, 0, stage, commit.id)
+            writes.remove(cells.filter(IS_ROW)["id"])
+            for producer, key, _, ids in _grouped([cells.filter(~IS_ROW)]):
+                writes.detach(producer, key, ids)
 
     def unexplained(self, cells: pa.Table) -> pa.Table:
         """Those in whose place the source never removed or replaced anything. The diffs spare most of the asking."""
@@ -78,11 +100,13 @@ class Writer:
             for each in self.source.history(self.snapshot.id, id)
         )
 
-    def step(self, branch: Branch, wanted: Snapshot, step: int, stage: int | None = None) -> "_Step":
+    def step(
+        self, branch: Branch, wanted: Snapshot, step: int, stage: int | None = None, repeats: str = ""
+    ) -> "_Step":
         message = f"Copied from the pin {self.pin}, step {step}"
         if stage is not None:
             message += f" of stage {stage} on {_tag(branch)}"
-        return _Step(self, branch, wanted, message, min(step, self.snapshot.count()))
+        return _Step(self, branch, wanted, message, min(step, self.snapshot.count()), repeats)
 
 
 class Line:
@@ -103,7 +127,7 @@ class Line:
         reached, step = self._resumed
         if reached > writing:
             return
-        at = partial(self._writer.step, self.branch, stage.source.snapshot(stage.new))
+        at = partial(self._writer.step, self.branch, stage.source.snapshot(stage.new), repeats=stage.new)
         if reached <= undoing:
             for producer, key, _, ids in _grouped([] if hidden is None else [hidden]):
                 at(0, undoing).detach_hidden(producer, key, ids)
@@ -111,27 +135,30 @@ class Line:
                 _undo(stage, at(0, undoing))
         _replay_stage(stage.cells, partial(at, stage=writing), step if reached == writing else 0)
 
+    def write_net(self, route: Route, net: Stage) -> None:
+        if self._resumed[0] <= 1:
+            self._writer.repeat_removals(self.branch, route, net, 1)
+        self.write(0, net)
+
     def merge(
-        self, number: int, source: str, settle: Callable[[Conflict], Literal["into", "source"]]
+        self, number: int, repeats: str, source: str, settle: Callable[[Conflict], Literal["into", "source"]]
     ) -> None:
         if self._resumed[0] > _PHASES * number or self._own.get(number):
             return
-        merge = partial(self.branch.store.merge, source, self.branch.name, message=self._announce(number, 0))
+        writes = self._step(number, 0, repeats)
         try:
-            merge()
+            writes.send(messages.Merge, source, self.branch.name, "merge")
         except Conflict as conflict:
-            merge(prefer=settle(conflict))
+            writes.send(messages.Merge, source, self.branch.name, settle(conflict))
 
-    def revert(self, number: int, commits: list[str]) -> bool:
+    def revert(self, number: int, repeats: str, commits: list[str]) -> bool:
         """False if the commits are in conflict here, as rows that a later subset leaves out may be."""
         reached, step = self._resumed
         if reached > _PHASES * number:
             return reached // _PHASES > number
         for at in range(step if reached == _PHASES * number else 0, len(commits)):
             try:
-                self.branch.store.revert(
-                    commits[-1 - at], self.branch.name, message=self._announce(number, at + 1)
-                )
+                self._step(number, at + 1, repeats).send(messages.Revert, commits[-1 - at], self.branch.name)
             except Conflict:
                 return False
         return True
@@ -146,10 +173,9 @@ class Line:
         earlier = [each for each in self._own if each <= number] if number not in self._own else [number]
         return self._own.get(number, []), self._own[max(earlier)][-1] if earlier else self._start
 
-    def _announce(self, number: int, step: int) -> str:
-        writes = self._writer.step(self.branch, self._writer.snapshot, step, _PHASES * number)
+    def _step(self, number: int, step: int, repeats: str) -> "_Step":
         self._writer.progress(0)
-        return writes.message
+        return self._writer.step(self.branch, self._writer.snapshot, step, _PHASES * number, repeats)
 
     def _read(self) -> None:
         """Takes in the commits that are new since the last call."""
@@ -219,6 +245,12 @@ class _Step:
     wanted: Snapshot
     message: str
     done: int
+    repeats: str
+    """The source's commit, after which its removals are named."""
+
+    def send(self, kind: type[messages.Operation], *arguments: object, data: pa.Table | None = None) -> None:
+        request = kind(*arguments, repeats=self.repeats, **signed(None, self.message))
+        self.branch.store.session.operate(request, data)
 
     def read(self, ids: pa.ChunkedArray, columns: list[str]) -> Iterator[pa.Table]:
         if len(ids):
@@ -227,11 +259,11 @@ class _Step:
 
     def remove(self, ids: pa.ChunkedArray) -> None:
         """The branch may never have had a row that left the source before the first copy."""
-        if (route := self.writer.route) and route.bases:
+        if len(ids) and (route := self.writer.route) and route.bases:
             ids = known(self._held(), ids.combine_chunks())
         if len(ids):
             self.writer.progress(self.done)
-            self.branch.remove(ids, message=self.message)
+            self.send(messages.Remove, self.branch.name, data=pa.table({"id": ids}))
 
     def detach(self, producer: str, key: str, ids: pa.ChunkedArray) -> None:
         """Only values that show. Those that left with their row or its payload are in the diff too, but just hidden."""
@@ -242,14 +274,17 @@ class _Step:
         absent = held.missing(producer, key, ids).read_all()["id"]
         if len(ids := ids.filter(pc.invert(pc.is_in(ids, absent)))):
             self.writer.progress(self.done)
-            self.branch.detach(producer, [key], ids, message=self.message)
+            self._detach(producer, key, ids)
 
     def detach_hidden(self, producer: str, key: str, ids: pa.ChunkedArray) -> None:
         """The branch may never have had some of these ids, or the key."""
         if len(ids := known(self._held(), ids.combine_chunks())):
             self.writer.progress(self.done)
             with suppress(NotFound):
-                self.branch.detach(producer, [key], ids, message=self.message)
+                self._detach(producer, key, ids)
+
+    def _detach(self, producer: str, key: str, ids: pa.Array | pa.ChunkedArray) -> None:
+        self.send(messages.Detach, self.branch.name, producer, [key], False, data=pa.table({"id": ids}))
 
     def detach_returned(self) -> None:
         """Values that returned with their row, though the source took them away while they were hidden."""
@@ -317,8 +352,7 @@ class _Step:
         if producer:
             self.branch.attach(producer, data, replace=replace, message=self.message)
         else:
-            request = messages.ImportRows(self.branch.name, replace, True, **signed(None, self.message))
-            self.branch.store.session.operate(request, data)
+            self.send(messages.ImportRows, self.branch.name, replace, True, data=data)
 
     def _held(self) -> Snapshot:
         return self.branch.store.snapshot(self.branch.name)
