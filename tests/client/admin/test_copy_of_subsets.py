@@ -72,19 +72,31 @@ def test_a_later_pin_corrects_the_copy_of_an_earlier_subset(stores, later):
     deliver("removed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy builds on one subset only")
-def test_a_later_pin_corrects_the_copies_of_two_subsets(stores):
+CORRECTIONS = {
+    "detach": lambda main: main.detach("p", ids=["a"]),
+    "replace": lambda main: main.attach("p", {"id": ["a"], "k": [2]}, replace=True),
+    "remove": lambda main: main.remove(["a"]),
+}
+
+
+@pytest.mark.parametrize("later", ["lang != 'fr'", None])
+@pytest.mark.parametrize("correct", CORRECTIONS.values(), ids=CORRECTIONS)
+@pytest.mark.parametrize("has_returned", [False, True])
+def test_a_later_pin_corrects_the_copies_of_two_subsets(stores, later, correct, has_returned):
     lab, laptop = stores
     for lang in "de", "en":
         send(lab, lang, laptop, f"lang == '{lang}'")
-    lab.branch("main").detach("p", ids=["a"])
-    send(lab, "both", laptop, "lang != 'fr'")
-    laptop.create_branch("work", "de")
-    laptop.merge("both", "work")
-    assert keys(laptop, "work")["a"] is None
+    if has_returned:
+        laptop.create_branch("review", "en").attach("p", {"id": ["b"], "k": [5]}, replace=True)
+        send(laptop, "reviewed", lab, ref="review")
+        lab.merge("reviewed", "main")
+    correct(lab.branch("main"))
+    send(lab, "both", laptop, later)
+    for store in stores:
+        store.merge("both", store.create_branch("work", "de").name)
+    assert keys(laptop, "work") == keys(lab, "work")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy builds on the latest subset only")
 def test_a_whole_pin_brings_a_removal_made_between_two_subsets(stores):
     lab, laptop = stores
     send(lab, "first", laptop, "lang == 'en'")

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
-from typing import Literal
+from typing import Literal, NoReturn
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -20,12 +20,15 @@ from hedgerow.client.admin.copying.later_work import require_no_later_work
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
 from hedgerow.client.admin.copying.scratch import Scratch
+from hedgerow.client.admin.copying.subsets import side_routes
 from hedgerow.client.admin.copying.writing import Line, Writer
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import AlreadyExists, Conflict, HedgerowError, InvalidInput, NotFound
 from hedgerow.service import messages
 from hedgerow.util.threads import Pool
+
+_DIFFERS = "it has values or columns there that the pin lacks"
 
 
 def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[int], object]) -> Snapshot:
@@ -40,10 +43,11 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
     route = find_route(source, snapshot, ours.values(), theirs.values())
-    if route:
-        require_no_later_work(route, target)
+    sides = list(side_routes(route, target)) if route else []
+    for each, ids in [(route, None), *sides] if route else ():
+        require_no_later_work(each, ids, target)
     job = _Job(Writer(source, pin, snapshot, progress, route), Scratch(target, name, snapshot.id))
-    copied = job.after_removals(route, job.along(route)) if route else job.whole()
+    copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
     progress(snapshot.count())
     return target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route))
 
@@ -61,7 +65,7 @@ class _Job:
         )
 
     def along(self, route: Route) -> Snapshot:
-        cause = "it has values or columns there that the pin lacks"
+        cause = _DIFFERS
         prefer: Literal["source"] | None = "source"
         try:
             carried = self._back(route) if route.is_return else self._onward(route)
@@ -83,13 +87,33 @@ class _Job:
                 if copied := self._matching(candidate):
                     return copied
         if route.takes_away():
-            self._scratch.discard()
-            raise HedgerowError(
-                f"the pin's corrections and removals cannot be made on the earlier copy, {route.twin}, since "
-                f"{cause}. Nothing was copied. Make them in that store. To read the pin, copy it to a new store"
-            )
+            self._refuse(route, cause)
         self._scratch.discard(sparing=ordered.id)
         return ordered
+
+    def with_sides(self, sides: list[tuple[Route, pa.Array]], copied: Snapshot) -> Snapshot:
+        """Their commits are repeated on the subsets that brought them, and merged in."""
+        for side, ids in sides:
+            start = self._scratch.subset(side.twin, ids, f"{side.twin} for its own")
+            narrow = replace(side, twins=side.twins | {side.start: start})
+            job = _Job(replace(self._writer, route=narrow), self._scratch)
+            try:
+                past = Replay(job._writer, self._scratch, narrow, ids).run()
+                candidates = job._reordered(narrow, past, copied.id, "source")
+                found = next(filter(None, map(self._matching, candidates)), None)
+            except (Conflict, InvalidInput, NotFound) as error:
+                self._refuse(side, str(error))
+            if found is None:
+                self._refuse(side, _DIFFERS)
+            copied = found
+        return copied
+
+    def _refuse(self, route: Route, cause: str) -> NoReturn:
+        self._scratch.discard()
+        raise HedgerowError(
+            f"the pin's corrections and removals cannot be made on the earlier copy, {route.twin}, since "
+            f"{cause}. Nothing was copied. Make them in that store. To read the pin, copy it to a new store"
+        )
 
     def after_removals(self, route: Route, copied: Snapshot) -> Snapshot:
         """A branch refuses what was removed before a subset among its first parents. An empty one will do."""

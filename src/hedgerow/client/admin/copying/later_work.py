@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.differences import DIFF_SCHEMA, Origin
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.admin.copying.cells import Place, joined, places
+from hedgerow.client.admin.copying.cells import Among, Place, joined, places, within
 from hedgerow.client.admin.copying.route import Route
 from hedgerow.client.admin.copying.writing import STEP
 from hedgerow.client.snapshot import Snapshot
@@ -19,11 +19,14 @@ from hedgerow.errors import Conflict, NotFound
 from hedgerow.service import messages
 
 
-def require_no_later_work(route: Route, target: Store) -> None:
+def require_no_later_work(route: Route, among: pa.Array | None, target: Store) -> None:
     """Raises if a branch of the target holds what the route removes, and wrote it after that removal."""
     removals = {
         commit: cells for commit, cells in route.taken.items() if commit.removed or commit.id in route.reverts
     }
+    if among is not None:
+        only = [Among(among)]
+        removals = {commit: own for commit, cells in removals.items() if len(own := within(cells, only))}
     if not removals:
         return
     ids = joined(removals.values())["id"].unique()

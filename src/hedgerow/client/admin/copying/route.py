@@ -289,16 +289,27 @@ def _route(
 
 def _from_a_subset(source: Store, snapshot: Snapshot, sent: dict[str, str]) -> Route | None:
     """The latest subset of an ancestor that shares rows with it stands in for that ancestor."""
-    subsets = (commit for head in sent if (commit := next(source.log(head, limit=1))).is_subset)
-    for subset in sorted(subsets, key=lambda commit: commit.time, reverse=True):
-        whole = subset.parents[0]
-        if route := _route(source, snapshot, {whole: sent[subset.id]}):
-            covered = dict.fromkeys([*route.covered, whole], subset.id)
-            route = replace(route, start=subset.id, twins=sent, covered=covered, whole=whole)
+    for subset in subsets_among(source, sent):
+        if route := from_subset(source, snapshot, sent, subset):
             rows = source.snapshot(subset.id)
             if len(rows) if route.kept is None else len(held(rows, route.kept)):
                 return route
     return None
+
+
+def subsets_among(source: Store, twins: Collection[str]) -> list[Commit]:
+    """The latest first."""
+    subsets = (commit for head in twins if (commit := next(source.log(head, limit=1))).is_subset)
+    return sorted(subsets, key=lambda commit: commit.time, reverse=True)
+
+
+def from_subset(source: Store, snapshot: Snapshot, twins: dict[str, str], subset: Commit) -> Route | None:
+    """None, unless it was taken from an ancestor of the snapshot."""
+    whole = subset.parents[0]
+    if not (route := _route(source, snapshot, {whole: twins[subset.id]})):
+        return None
+    covered = dict.fromkeys([*route.covered, whole], subset.id)
+    return replace(route, start=subset.id, twins=twins, covered=covered, whole=whole)
 
 
 def _until_covered(
