@@ -8,8 +8,6 @@
 
 **Fix.** A commit records which commit it reverted, and the copy reverts that one's image. If it has none, the revert is repeated as a removal and a write. No client can date a removal, so returning work is refused if a branch of the target shows what it removed, and wrote that later by the two stores' clocks. That costs a diff of each commit that the target's branches have had since the first removal. It looks at every branch, since it cannot know which will be merged into.
 
-A first attempt knew a revert by `Commit.removed`, which is 0 for the revert of a replacement. A second knew it by its default message, so one with a message of its own won over the same work done between the copy and the merge. Commits of earlier releases have only the message, so there the refusal takes any change back that has a message for a revert.
+A first attempt knew a revert by `Commit.removed`, which is 0 for the revert of a replacement. A second knew it by its default message, so one with a message of its own won over the same work done between the copy and the merge. A third could not tell an earlier release's revert with a message from a change back, and it still won. The source is now asked whether such a commit made a removal in one of the cells that it changed, which only a revert does. That takes one request, and was also tried on stores written by 0.4.0 and 0.5.0.
 
-**Open.** Such a revert of an earlier release still wins over the same work done between the copy and the merge. The expected failure is the last test of `tests/client/admin/test_copy_keeps_pasts.py`.
-
-**Test.** `test_a_revert_that_would_take_later_work_is_refused_until_it_is_settled`, the two after it, and `test_a_removal_is_refused_if_the_lab_wrote_that_very_value_later`, in `tests/client/admin/test_copy_loses_nothing.py`.
+**Test.** `test_a_revert_that_would_take_later_work_is_refused_until_it_is_settled`, the two after it, and `test_a_removal_is_refused_if_the_lab_wrote_that_very_value_later`, in `tests/client/admin/test_copy_loses_nothing.py`. `test_an_earlier_releases_revert_with_a_message_spares_work_after_the_copy` in `test_copy_keeps_pasts.py`.

@@ -1,4 +1,4 @@
-# A whole pin that is copied after two subsets does not carry a removal (open)
+# A whole pin that was copied after two subsets did not carry a removal
 
 **Found by** a model that tested [the fix for a second subset](second_subset_is_copied_without_its_corrections.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The copy builds on the latest subset, and the removal lies before that.
 
-**Open,** with no fix tried, for lack of time.
+**Fix.** The row counts as one that only the first subset brought, so its commits are [repeated on that](second_subset_is_copied_without_its_corrections.md).
 
-**Test.** An expected failure in `tests/client/admin/test_copy_of_subsets.py`.
+**Test.** `test_a_whole_pin_brings_a_removal_made_between_two_subsets` in `tests/client/admin/test_copy_of_subsets.py`.

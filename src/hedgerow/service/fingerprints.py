@@ -36,6 +36,8 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.Merge: ("Merge", {"source": "source", "into": "into", "policy": "policy"}),
 }
 """For each operation its stored name, and that of each attribute. Add to these freely, but never change one."""
+for _, _names in STORED_NAMES.values():
+    _names["repeats"] = "repeats"
 STORED_NAMES[ImportKeyed] = STORED_NAMES[messages.ImportRows]
 UNHASHED = frozenset(
     {"op_id", "author", "is_failover", "ticket", "upload", "promises", "sent_after", "former_digests"}
@@ -59,6 +61,6 @@ def fingerprint(request: messages.Operation, data_digest: str) -> bytes:
 def _layout(kind: type[messages.Operation]) -> tuple[str, list[tuple[str, str, object]]]:
     """An attribute without a stored name raises here, so that none is left out of the hash unnoticed."""
     name, own = STORED_NAMES[kind]
-    stored = {"message": "message", "repeats": "repeats", **own}
+    stored = {"message": "message", **own}
     fields = (field for field in msgspec.structs.fields(kind) if field.name not in UNHASHED)
     return name, [(field.name, stored[field.name], field.default) for field in fields]
