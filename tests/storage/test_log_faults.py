@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import io
 import itertools
 import os
 from types import SimpleNamespace
@@ -146,3 +147,35 @@ def test_a_bad_block_hides_no_record_that_lies_outside_it(tmp_path, monkeypatch,
         patched.setattr(os, "preadv", lambda *_: 0)
         assert served(LoggedObjects(tmp_path), stored) == outside
     assert served(LoggedObjects(tmp_path), stored) == set(stored)
+
+
+@pytest.mark.parametrize("is_repair", [False, True])
+def test_a_failed_append_that_leaves_a_record_with_a_hole_is_wanted_at_once(tmp_path, monkeypatch, is_repair):
+    disk, write = Disk(SimpleNamespace(data=tmp_path)), writes.write_and_close
+    store(disk.objects, b"kept")
+    path, [data] = disk.objects.log_file(1), noise(1, 20_000)
+    start, name = os.path.getsize(path), object_name(1, data)
+
+    def evict(*_):
+        with open(path, "r+b") as file:
+            os.pwrite(file.fileno(), bytes(4096), start + 8192)
+
+    class Failing(io.FileIO):
+        def write(self, data):
+            super().write(data)
+            raise OSError(errno.EIO, "Input/output error")
+
+    def opening(file, *rest):
+        return Failing(file, "wb") if rest == ("wb", 0) else open(file, *rest)
+
+    monkeypatch.setattr(os, "posix_fadvise", evict)
+    monkeypatch.setattr("hedgerow.storage.object_logs.objects.open", opening, raising=False)
+    monkeypatch.setattr(
+        writes, "write_and_close", lambda file, parts, done: write(file, parts, lambda _: done(-errno.EIO))
+    )
+
+    with pytest.raises(Unavailable):
+        asyncio.run(disk.objects.put_new({name: data}) if is_repair else disk.objects.put(name, data))
+
+    assert disk.objects.holds(name)
+    assert disk.wanted() == [name]

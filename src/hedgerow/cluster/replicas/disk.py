@@ -47,7 +47,7 @@ MOST_VANISHED = 1000
 
 class Disk:
     def __init__(self, node: Node) -> None:
-        self.objects = LoggedObjects(Path(node.data, "objects"))
+        self.objects = LoggedObjects(Path(node.data, "objects"), self.want)
         self.notes = Path(node.data, "repair")
         self.catalog = self.notes / "catalog.sqlite"
         self.losses = Losses(self.notes / "lost")

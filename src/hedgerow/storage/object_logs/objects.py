@@ -63,8 +63,10 @@ class _Put(NamedTuple):
 class LoggedObjects(FolderObjects):
     """Put from one event loop. An object that has a file is read from there, and put there again."""
 
-    def __init__(self, path: str | Path) -> None:
+    def __init__(self, path: str | Path, on_doubt: Callable[[str], None] = lambda _: None) -> None:
+        """`on_doubt` hears of each copy that a failed append has left in a log, since it may have holes."""
         super().__init__(path)
+        self._on_doubt = on_doubt
         self.changes = Changes(self.path)
         self._waiting: list[_Put] = []
         self._is_appending = False
@@ -227,7 +229,7 @@ class LoggedObjects(FolderObjects):
                     if file.write(data) != len(data):
                         raise OSError(errno.ENOSPC, _TORN)
                 except OSError:
-                    self._forget_cached(epoch)
+                    self._doubt(objects, epoch)
                     raise
             self.changes.note(epoch)
 
@@ -235,7 +237,7 @@ class LoggedObjects(FolderObjects):
         if written != size:
             cause = os.strerror(-written) if written < 0 else _TORN
             error = Unavailable(f"cannot write objects in {self.path}: {cause}")
-            spawn(self._answer_after(self._forget_cached, batch, error))
+            spawn(self._answer_after(partial(self._doubt, [put.name for put in batch]), batch, error))
         elif self.changes.is_noted(batch[0].kind[0]):
             self._answer(batch, None)
         else:
@@ -250,10 +252,12 @@ class LoggedObjects(FolderObjects):
             error = error or failure
         self._answer(batch, error)
 
-    def _forget_cached(self, epoch: int) -> None:
+    def _doubt(self, names: Iterable[str], epoch: int) -> None:
         """What a failed write left in the cache would pass for a copy."""
         with open(self.log_file(epoch), "rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        for name in self.holding(names):
+            self._on_doubt(name)
 
     def _write(self, name: str, data: Bytes) -> None:
         super()._write(name, data)
