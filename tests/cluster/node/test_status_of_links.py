@@ -5,11 +5,13 @@ import os
 import signal
 import subprocess
 import sys
+import tomllib
 from contextlib import AsyncExitStack, contextmanager
 from pathlib import Path
 from urllib.request import urlopen
 
 import msgspec
+import psutil
 import pytest
 from operator_rig import eventually
 from test_status import answer, shown
@@ -22,11 +24,12 @@ from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.reach import REACH, Prober
 from hedgerow.cluster.node.status import NodeReport, Survey, spare_failures
+from hedgerow.cluster.replicas.store import open_bucket
 from hedgerow.cluster.settings import config, ports, setup
 from hedgerow.errors import Unavailable
 
 sys.path.append(str(Path(__file__).parents[2] / "storage"))
-from garage_server import GARAGE, garage
+from garage_server import GARAGE, _run, garage
 
 
 def create(folder, names):
@@ -156,3 +159,57 @@ def test_a_node_that_loses_the_bucket_has_failed_and_lets_its_clients_go(tmp_pat
         os.kill(pid, signal.SIGCONT)
         eventually(store.status, lambda it: it["spare_failures"] == 1)
         assert store.create_branch("main").import_rows({"id": ["a"], "payload": [bytes(100_000)]})
+
+
+def restart(cluster_file, text, cluster):
+    """Starts the last node with another file, in place of the one that runs."""
+    os.kill(pid := cluster["nodes"][-1]["pid"], signal.SIGTERM)
+    eventually(lambda: not psutil.pid_exists(pid) or psutil.Process(pid).status() == "zombie")
+    cluster_file.write_text(text)
+    return [sys.executable, "-m", "hedgerow", "node", cluster_file, "c"]
+
+
+@pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
+def test_a_key_that_can_only_read_is_no_bucket(tmp_path):
+    with garage(tmp_path) as ([table], _):
+        key = tomllib.loads(Path(table.credentials).read_text())["access_key_id"]
+        cluster = msgspec.structs.replace(create(tmp_path, "a"), s3=table)
+
+        async def failure():
+            handler = Prober(cluster, cluster.nodes[0], None, open_bucket(cluster)).handlers()[REACH.name]
+            return REACH.answer_in(await handler(msgspec.msgpack.encode([]))).bucket
+
+        assert asyncio.run(failure()) == ""
+        _run(tmp_path / "garage0.toml", "bucket", "deny", "--write", "--key", key, "samples")
+        assert "403" in asyncio.run(failure())
+
+
+@pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
+def test_a_node_with_another_prefix_is_refused_and_one_with_another_endpoint_is_named(tmp_path):
+    with (
+        garage(tmp_path) as ([table], _),
+        running(tmp_path, "s3", msgspec.to_builtins(table)) as (cluster, store),
+    ):
+        text, other = (tmp_path / setup.CLUSTER_FILE).read_text(), tmp_path / "other.toml"
+        command = restart(other, text.replace('prefix = "hedgerow"', 'prefix = "copy"'), cluster)
+        refusal = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert refusal.returncode and "a keeps the objects in samples/hedgerow" in refusal.stderr
+
+        other.write_text(text.replace(table.endpoint, table.endpoint + "/"))
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+            try:
+                found = eventually(store.status, lambda it: {_state(each) for each in it["nodes"]} == {"up"})
+            finally:
+                node.terminate()
+        assert [it["same_file"] for it in found["nodes"]] == [True, True, False]
+        assert found["spare_failures"] == 0
+
+
+def test_files_that_name_other_etcds_differ(tmp_path):
+    def digest(*endpoints):
+        etcd = config.ExistingEtcd(list(endpoints)) if endpoints else None
+        return msgspec.structs.replace(cluster, etcd=etcd).whole_digest()
+
+    cluster = create(tmp_path, "abc")
+    assert digest("http://x", "http://y") == digest("http://y", "http://x")
+    assert len({digest(), digest("http://x"), digest("http://y")}) == 3

@@ -62,6 +62,7 @@ class Changes:
     async def admit(self, supervisors: Supervisors) -> bool:
         """Raise `InvalidInput` unless the node may start with this file. Returns whether it has had an earlier one."""
         members, digest = self._cluster.members(), self._cluster.digest()
+        await self._check_bucket(supervisors)
         noted = self._read() if Folder(self._cluster, self._me).has_joined() else None
         if not self._me.storage and await self._holds_objects():
             if noted and noted.has_storage:
@@ -139,6 +140,16 @@ class Changes:
 
         objects = Disk(self._me).objects
         return await asyncio.to_thread(lambda: any(map(objects.list_binary, objects.list_epochs())))
+
+    async def _check_bucket(self, supervisors: Supervisors) -> None:
+        """A copy of the bucket has its marks, and would pass for it."""
+        if ours := self._cluster.bucket():
+            for status in await supervisors.statuses([it for it in self._cluster.nodes if it != self._me]):
+                if status and status.bucket not in (None, ours):
+                    raise InvalidInput(
+                        f"{status.name} keeps the objects in {status.bucket}, but this file says {ours}. "
+                        "To move them, stop every node first"
+                    )
 
     async def _check_lone_journal(self, before: _Machines, supervisors: Supervisors) -> None:
         me, (member,) = self._me, self._cluster.members()

@@ -84,7 +84,10 @@ class Status(msgspec.Struct):
     etcd_serving: bool | None = None
     """None if it runs no etcd."""
     file: str | None = None
-    """The digest of its cluster file."""
+    """The digest of its cluster file's machines."""
+    whole_file: str | None = None
+    bucket: str | None = None
+    """Where it keeps the objects, once it has been allowed to start."""
     has_compared: bool = False
     """Whether it has found the change from an earlier file to be safe."""
     disk_seconds: float = 0

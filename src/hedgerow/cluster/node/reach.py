@@ -29,6 +29,8 @@ _TRIES = 3
 _TRY_SECONDS = 1.5
 _LIMIT_SECONDS = 5
 _FRESH_SECONDS = 1
+_WRITABLE = "writable"
+"""An empty key among the marks. It is not named like one, so it says nothing."""
 
 
 class Reached(msgspec.Struct):
@@ -66,7 +68,11 @@ class Prober:
         return await self._failure("etcd", self._arbiter.rehearse) if is_needed else None
 
     async def _bucket(self) -> str | None:
-        return await self._failure("bucket", partial(probe, self._objects)) if self._cluster.s3 else None
+        return await self._failure("bucket", self._read_and_write) if self._cluster.s3 else None
+
+    async def _read_and_write(self) -> None:
+        await probe(self._objects)
+        await self._objects.put_mark(_WRITABLE)
 
     @cached_property
     def _arbiter(self) -> Arbiter:

@@ -40,7 +40,7 @@ class NodeReport(msgspec.Struct):
     stopped: list[str] = []
     """The roles that it should have, and whose processes are missing, paused or silent."""
     same_file: bool | None = None
-    """Whether its cluster file has the same machines and roles as that of the node which asks."""
+    """Whether its cluster file has the same machines, roles, etcd and bucket as that of the node which asks."""
     refs_serving: bool | None = None
     refs_leading: bool | None = None
     refs_revision: int | None = None
@@ -116,7 +116,7 @@ class Survey:
         report = NodeReport(node.name, node.zone, up=bool(status or usage), index_position=position)
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
-            report.same_file = status.file == self._cluster.digest()
+            report.same_file = status.whole_file == self._cluster.whole_digest()
             report.refs_serving, report.etcd_serving = status.is_voter, status.etcd_serving
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role

@@ -133,6 +133,16 @@ class Cluster(msgspec.Struct, frozen=True):
         )
         return hashlib.sha256(msgspec.json.encode(roles)).hexdigest()[:16]
 
+    def whole_digest(self) -> str:
+        """Equal if they also name the same existing etcd and bucket."""
+        etcd, server = self.etcd and sorted(self.etcd.endpoints), self.s3 and self.s3.endpoint
+        named = self.digest(), etcd, server, self.bucket()
+        return hashlib.sha256(msgspec.json.encode(named)).hexdigest()[:16]
+
+    def bucket(self) -> str | None:
+        """With the prefix."""
+        return f"{self.s3.bucket}/{self.s3.prefix.strip('/')}" if self.s3 else None
+
     def survives(self) -> str:
         """The failures that lose nothing and stop nothing, and what that takes."""
         zones = self.zones()
