@@ -4,16 +4,19 @@ import asyncio
 import errno
 import os
 import stat
+from contextlib import suppress
 from itertools import starmap
 
 import pytest
 from click.testing import CliRunner
+from msgspec import DecodeError
 from test_backup import cycle, objects, state, store  # noqa: F401
 
 import hedgerow
 from hedgerow.backup import checked, passes
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.cli import main
+from hedgerow.format import pack
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import object_name
 
@@ -105,11 +108,18 @@ def test_only_verify_reads_more_than_packs(store, tmp_path, monkeypatch):  # noq
         return read
 
     def packs():
-        return {name for name, path in objects(folder).items() if not path.read_bytes().startswith(b"hedge")}
+        found = {name: it.read_bytes() for name, it in objects(folder).items()}
+        return {name for name, data in found.items() if is_pack(name, data)}
+
+    def is_pack(name, data):
+        with suppress(DecodeError, hedgerow.HedgerowError):
+            return bool(pack.decode(name, data))
 
     read, get, folder = set(), CheckedObjects.get, tmp_path / "backup"
     monkeypatch.setattr(CheckedObjects, "get", noting)
     assert run() == (first := packs())
+    assert not run()
+    assert not run()
     cycle(store, "b")
     assert run() == packs() - first
     store.delete_branch("open", force=True)

@@ -192,7 +192,7 @@ async def _read_in_pages(refs):
         pytest.param([(cut, "read_all", _read_in_pages)], id="many scans"),
         pytest.param(
             [
-                (cut.Cut, "has_same_collections", lambda *_: True),
+                (Story, "collect_fully", lambda _: asyncio.sleep(0)),  # Alone, this passes: see above.
                 (cut.Cut, "collected_before", lambda self: self.epoch.number + 1),
                 (passes._Pass, "is_new", lambda *_: False),
             ],

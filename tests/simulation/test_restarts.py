@@ -11,7 +11,7 @@ from replica_world import simulate, stamp_of_contents
 from hedgerow.cluster.replicas import catalog, feed, following, keeper
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs.changes import Changes
-from hedgerow.storage.objects import Absent, object_name
+from hedgerow.storage.objects import Absent, Lost, object_name
 
 SHORT_PATROL = [(catalog, "PATROLLED_AT_ONCE", 2), (catalog, "NOTES_LEFT", 1)]
 NO_PATROL = [(catalog.Catalog, "_patrol", lambda _: None), (catalog, "NOTES_LEFT", 1)]
@@ -74,19 +74,25 @@ def test_a_restart_looks_at_no_more_of_an_older_store(layout):
     assert cost(80) <= 1.5 * cost(10) < 80
 
 
-def test_a_copy_of_an_old_epoch_that_goes_while_its_node_is_down_is_never_denied_and_comes_back():
+@pytest.mark.parametrize("scrubs", [False, True])
+def test_a_copy_of_an_old_epoch_that_goes_while_its_node_is_down_is_never_denied_and_comes_back(scrubs):
     async def story(world):
         first, *_ = names = await age(world, 40)
         a = world.machines["a"]
         await restart(a, lambda: shutil.rmtree(a.disk.objects.epoch_folder(1)))
-        assert first not in a.held()
-        assert not isinstance(a.disk.explain_miss(first, world.placement.layout), Absent)
-        await world.until(lambda: a.held() == set(names) and a.is_whole())
+        assert scrubs or first not in a.held()
 
-    simulate(0, "a b c", story, [*SHORT_PATROL, NO_SCRUB])
+        def is_back():
+            assert not isinstance(a.disk.explain_miss(first, world.placement.layout), Absent)
+            return a.held() == set(names) and a.is_whole()
+
+        await world.until(is_back)
+
+    simulate(0, "a b c", story, SHORT_PATROL + [NO_SCRUB] * (not scrubs))
 
 
-def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one():
+@pytest.mark.parametrize("scrubs", [False, True])
+def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one(scrubs):
     async def story(world):
         await world.start()
         a, b, c, d, _ = world.machines.values()
@@ -96,13 +102,16 @@ def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one():
         await restart(b, lambda: shutil.rmtree(b.disk.objects.epoch_folder(1)))
         await c.crash()
         await restart(a, lambda: a.lose_disk(to_old=False))
-        with pytest.raises(Unavailable) as raised:
+        try:
             await d.objects.get(name)
-        assert not isinstance(raised.value, Absent)
+        except Unavailable as error:
+            assert not isinstance(error, Lost)
+        else:
+            assert scrubs  # It was fetched while its last holder was up.
         c.start()
         await world.until(lambda: name in a.held() & b.held())
 
-    simulate(0, "a b c d e", story, [*NO_PATROL, NO_SCRUB])
+    simulate(0, "a b c d e", story, NO_PATROL + [NO_SCRUB] * (not scrubs))
 
 
 def test_a_loss_in_a_new_epoch_has_all_of_them_checked_before_the_node_is_whole():

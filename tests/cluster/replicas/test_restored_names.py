@@ -6,6 +6,7 @@ import shutil
 from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.replicas import keeper
+from hedgerow.errors import Unavailable
 from hedgerow.format.marks import Mark
 
 BEFORE, RESTORED = (Mark("0" * 16, digit * 16, 1, "0" * 16).name for digit in "01")
@@ -33,16 +34,21 @@ async def test_a_retiring_machine_keeps_them_until_its_heir_has_them(rig, monkey
     rig.describe("a1 a2 b c")
     stored = await delete_and_restore(rig)
     await eventually(lambda: asyncio.to_thread(lambda: rig.held("a1") | rig.held("a2") == set(stored)))
-    rounds, hand_over = [], keeper.Keeper._hand_over
+    rounds, refused, hand_over = [], [], keeper.Keeper._hand_over
+
+    async def refuse(_):
+        refused.append(1)
+        raise Unavailable("too much work is waiting")
 
     async def counting(self):
         await hand_over(self)
         rounds.extend([self] * (self._me.name == "a1"))
 
     monkeypatch.setattr(keeper.Keeper, "_hand_over", counting)
-    monkeypatch.setattr(keeper.Keeper, "_give", lambda *_: asyncio.sleep(0))  # As if those puts were lost.
     rig.describe("a1 a2 b c", retire=["a1"])
-    await rig.start()
+    await rig.start(put=refuse)
+    await eventually(lambda: asyncio.to_thread(lambda: refused))
+    rounds.clear()
     await eventually(lambda: asyncio.to_thread(lambda: len(rounds) > 3))
     assert rig.held("a1") | rig.held("a2") == set(stored) != rig.held("a2")
 
