@@ -9,7 +9,7 @@
 **Fix.** Before a catalog is given up, the copies that it lists and the disk lacks are wanted, up to 1,000. One that no node can give, and that none has deleted, gets a note in `repair/lost/`, and counts as beyond repair.
 The note goes when the object is back or deleted, or when its epoch's ledger shows that it was never published. It is no `wanted` note, since that would keep a majority from saying that the object is absent.
 
-`check` has the last word: it adds the notes that are missing, as after the loss of whole disks, and drops those of garbage. It also marks the parts that are gone and that no ref shows. Those are still reported, but hold back no failure.
+`check` has the last word: it adds the notes that are missing, as after the loss of whole disks, and drops those of garbage. It also marks the parts and segments that are gone and that no ref shows. Those are still reported, but hold back no failure.
 
 **Cost.** Garbage that vanishes on every node counts until the next `check`. A ref that is made to show a marked part again counts from the next `check`. A bucket has no keepers, so only `check` finds its losses.
 

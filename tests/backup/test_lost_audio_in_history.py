@@ -111,3 +111,29 @@ def test_a_backup_that_has_itself_lost_audio_of_a_ref_is_not_restored(store, tmp
 
     with pytest.raises(hedgerow.WrongStore):
         hedgerow.connect(tmp_path / "new").snapshot("main").digest()
+
+
+@pytest.mark.parametrize("how, is_pinned", [("gone", False), ("damaged", False), ("gone", True)])
+def test_small_payloads_that_are_lost_stop_a_backup_only_if_a_ref_shows_them(store, tmp_path, how, is_pinned):
+    (main := store.branch("main")).import_rows({"id": ["s"], "payload": [small := b"small clip" * 50]})
+    [path] = [it for it in objects(tmp_path / "store").values() if small in it.read_bytes()]
+    if is_pinned:
+        store.pin("main", "before")
+    main.remove(["s"])
+    path.unlink() if how == "gone" else path.write_bytes(path.read_bytes().replace(small, bytes(500)))
+    if is_pinned:
+        with pytest.raises(hedgerow.HedgerowError, match="missing or damaged"):
+            store.backup(tmp_path / "backup")
+        return
+
+    for name in "cd":
+        write(main, name)
+        store.backup(tmp_path / "backup")
+    hedgerow.restore(tmp_path / "backup", tmp_path / "new")
+
+    new = hedgerow.connect(tmp_path / "new", timeout=5)
+    assert new.snapshot("main").digest() == store.snapshot("main").digest()
+    assert audio(new, "main", "b") == b"b" * 9000
+    assert write(new.branch("main"), "e").added == 1
+    assert write(new.branch("main"), "c").unchanged == 1
+    assert new.check().missing == 1

@@ -1,6 +1,6 @@
-"""Doing without lost audio that history names. The copy keeps those commits, and lacks the audio as the store does."""
+"""Doing without lost audio and segments that history names. The copy keeps those commits, and lacks them too."""
 
-from collections.abc import Container
+from collections.abc import AsyncIterator, Container
 from typing import cast
 
 from hedgerow.backup import contents
@@ -11,6 +11,7 @@ from hedgerow.engine.data.segment_log import Log
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.graph.version import Version
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode
 from hedgerow.storage.objects import Objects
@@ -27,17 +28,27 @@ async def find(lost: Container[str], cut: Cut, copy: Copy) -> LostAudio:
     return found
 
 
+async def holds_segments(lost: LostAudio, cut: Cut, copy: Copy) -> bool:
+    """Whether a branch or pin has rows or values in a segment that is lost."""
+    if lost.segments:
+        async for _, version in _refs(cut, copy):
+            if (await version.are_live(lost.segments)).any():
+                return True
+    return False
+
+
 async def refs_showing(lost: LostAudio, cut: Cut, copy: Copy) -> list[str]:
     """The branches and pins that have a row with such audio now. The copy must have all else."""
     objects = cast(Objects, copy)
     rows, _ = await lost.rows(Segments(cast(Log, None), objects, 0))  # It is given the entries.
-    packs = Packs(cast(Refs, None), objects)
+    if not len(rows):
+        return []
+    return sorted([name async for name, version in _refs(cut, copy) if (await version.holds(rows)).any()])
+
+
+async def _refs(cut: Cut, copy: Copy) -> AsyncIterator[tuple[str, Version]]:
+    packs = Packs(cast(Refs, None), cast(Objects, copy))
     packs.may_ride = False
     commits = Commits(packs, _CACHE_BYTES)
-    return sorted(
-        [
-            name
-            async for name, head in contents.heads(cut, copy, cut.under(records.REF), cut.epoch.parked)
-            if len(rows) and (await (await commits.version(head)).holds(rows)).any()
-        ]
-    )
+    async for name, head in contents.heads(cut, copy, cut.under(records.REF), cut.epoch.parked):
+        yield name, await commits.version(head)

@@ -130,6 +130,8 @@ class Copier:
         with suppress(Lost):
             audio = await lost_audio.find(lost, cut, _Pass(self, cut))
             excused = set(audio.parts.values())
+            if not await lost_audio.holds_segments(audio, cut, _Pass(self, cut)):
+                excused.update(audio.segments.values())
             rest = await _Pass(self, cut, excused).without_lost() if excused else None
             if rest and not await (last := _Pass(self, rest, excused)).run(None):
                 self.lacks_audio = True

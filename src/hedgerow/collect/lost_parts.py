@@ -23,11 +23,15 @@ class LostAudio:
         """The objects, by their segments' numbers."""
         self.naming: dict[int, Segment] = {}
         """The segments that have rows in them."""
+        self.segments: dict[int, str] = {}
+        """Those of rows or values that are lost themselves, with any small payloads."""
 
     def meet(self, number: int, segment: Segment | None) -> None:
         """Give it the log's entries in order."""
         if segment and segment.producer == records.PART_PRODUCER and segment.object in self._lost:
             self.parts[number] = segment.object
+        elif segment and segment.producer != records.ARCHIVE_PRODUCER and segment.object in self._lost:
+            self.segments[number] = segment.object
         elif segment and not self.parts.keys().isdisjoint(segment.parts):
             self.naming[number] = segment
 
@@ -48,7 +52,7 @@ class LostAudio:
 
 
 async def only_in_history(engine: Engine, lost: Container[str]) -> set[str]:
-    """The parts among these objects whose rows no branch or pin shows."""
+    """The parts and segments among these objects of which no branch or pin shows anything."""
     audio = LostAudio(lost)
     async for number, segment in logparts.entries(engine, 1):
         audio.meet(number, segment)
@@ -56,7 +60,9 @@ async def only_in_history(engine: Engine, lost: Container[str]) -> set[str]:
     is_shown = np.zeros(len(addresses), bool)
     async for page in keys.pages(directory.Listing(engine), records.REF):
         for head in {decode(entry.value, type=Ref).head for _, entry in page}:
-            if is_shown.all():
-                break
-            is_shown |= await (await engine.commits.version(head)).holds(addresses)
-    return set(audio.parts.values()) - {audio.parts[number] for number in parts[is_shown].tolist()}
+            version = await engine.commits.version(head)
+            if (await version.are_live(audio.segments)).any():
+                return set()  # It may name any of the parts.
+            is_shown |= await version.holds(addresses)
+    shown = {audio.parts[number] for number in parts[is_shown].tolist()}
+    return {*audio.parts.values(), *audio.segments.values()} - shown

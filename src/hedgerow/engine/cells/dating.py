@@ -34,7 +34,7 @@ async def of_rows(engine: Engine, version: Version, steps: list[Step], claims: C
     """The steps of a version's cells for the ids with these claims, and one that dates them if any needs it."""
     if not len(at := _undated(steps)):
         return steps
-    numbers = lookup.met(await lookup.probe(engine, version, claims.take(at)))
+    numbers = lookup.met(await lookup.probe_past(engine, version, claims.take(at)))
     return [*steps, await _step(engine, version, at, numbers, ROW_PRODUCER, ["names", "removals"])]
 
 

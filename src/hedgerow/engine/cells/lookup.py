@@ -44,6 +44,11 @@ async def probe(engine: Engine, version: Version, claims: Claims) -> Matches:
     return await complete_for(await engine.index.probe(claims, version.manifest.last), version)
 
 
+async def probe_past(engine: Engine, version: Version, claims: Claims) -> Matches:
+    """As `probe`, for a caller who also needs those that the version has superseded."""
+    return await complete_for(await probe(engine, version, claims), version, with_past=True)
+
+
 async def probe_live(engine: Engine, claims: Claims, *versions: Version, upto: int = 0) -> Matches:
     """As `probe`, for several versions. Of a crowd of reruns, it only names the segments that are live in none."""
 
@@ -57,10 +62,14 @@ async def probe_live(engine: Engine, claims: Claims, *versions: Version, upto: i
     return await complete_for(await engine.index.probe(claims, upto, matter), *versions)
 
 
-async def complete_for(matches: Matches, *versions: Version) -> Matches:
-    """Refuse if a version has held a segment that the index lacks. To any other, that is as if it were collected."""
+async def complete_for(matches: Matches, *versions: Version, with_past: bool = False) -> Matches:
+    """Refuse if a version holds a segment that the index lacks. To any other, that is as if it were collected.
+
+    Whoever looks among the matches for what a version has superseded must ask `with_past`.
+    """
+    flags = LIVE | SEEN * with_past
     for version in versions if len(matches.lacking) else ():
-        if len(held := matches.lacking[await version.states(matches.lacking) & (LIVE | SEEN) != 0]):
+        if len(held := matches.lacking[await version.states(matches.lacking) & flags != 0]):
             raise Unavailable(f"segment {held[0]}, which this needs, is lost: run `hedgerow check`")
     return matches
 
@@ -158,11 +167,11 @@ async def segments_of_values(
     """
     before = before or version.manifest.last + 1
     ids = claim_ids(engine.store.secret, await ids_at(engine, rows))
-    found = await complete_for(await engine.index.probe(ids, before - 1), version)
+    found = await complete_for(await engine.index.probe(ids, before - 1), version, with_past=True)
     lost = await engine.log.get(found.lacking.tolist()) if len(found.lacking) else {}
     addresses = distinct(np.concatenate([found.spread().addresses, *starmap(addresses_of, lost.items())]))
     claims = claim_addresses(producer, addresses[addresses >> POSITION_BITS < before])
-    return met(await complete_for(await engine.index.probe(claims, before - 1), version))
+    return met(await complete_for(await engine.index.probe(claims, before - 1), version, with_past=True))
 
 
 async def require_rows(engine: Engine, version: Version, ids: pa.Array, claims: Claims) -> I64:

@@ -32,7 +32,7 @@ async def typing_steps(
 ) -> list[Step]:
     """What must follow the steps of a version's cells, before they meet a write's rows or those at some addresses."""
     segments, at = engine.segments, np.flatnonzero(revisions)
-    matches = (await lookup.probe(engine, version, claims.take(at))).spread()
+    matches = (await lookup.probe_past(engine, version, claims.take(at))).spread()
     matches = matches.take(await version.states(matches.numbers()) & SEEN != 0)
     kept = await engine.log.get(distinct(matches.numbers()).tolist())
     headers = dict(zip(kept, await segments.headers(kept.values()), strict=True))

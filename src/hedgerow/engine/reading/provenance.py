@@ -189,9 +189,9 @@ async def _probe(engine: Engine, head: Pointer, claims: Claims, upto: int) -> Ma
     """It refuses if a segment that the index lacks is in the sample's past, which goes back beyond subsets."""
     matches = (await engine.index.probe(claims, upto)).spread()
     if len(matches.lacking):
-        await lookup.complete_for(matches, await engine.commits.version(head))
+        await lookup.complete_for(matches, await engine.commits.version(head), with_past=True)
         async for each in _earlier(engine.commits, head, matches.addresses):
-            await lookup.complete_for(matches, await engine.commits.version(each))
+            await lookup.complete_for(matches, await engine.commits.version(each), with_past=True)
     return matches
 
 

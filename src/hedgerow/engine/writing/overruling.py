@@ -28,7 +28,7 @@ async def check_rows(
     draft: Draft, source: Version, claims: Claims, sides: Sequence[list[Step]], policy: Policy, changed: Mask
 ) -> None:
     async def first_writes(at: I64) -> list[int]:
-        met = lookup.met(await lookup.probe(draft.engine, source, claims.take(at)))
+        met = lookup.met(await lookup.probe_past(draft.engine, source, claims.take(at)))
         return [number for number, each in (await _brought(draft, source, met)).items() if not each.producer]
 
     await _check(draft, sides, policy, changed, first_writes)
