@@ -10,4 +10,4 @@
 
 **Cost.** As for lost parts. A segment that a ref still holds, even in part, stops the backup as before, since the restored branch could answer no look-up.
 
-**Test.** The last in `tests/backup/test_lost_audio_in_history.py`.
+**Test.** `test_small_payloads_that_are_lost_stop_a_backup_only_if_a_ref_shows_them` in `tests/backup/test_lost_audio_in_history.py`.

@@ -1,9 +1,11 @@
 """Backups of a store whose commits name audio that is lost."""
 
 import pytest
+from click.testing import CliRunner
 from test_backup import objects
 
 import hedgerow
+from hedgerow.cli import main as command
 
 
 def write(branch, name, **options):
@@ -137,3 +139,19 @@ def test_small_payloads_that_are_lost_stop_a_backup_only_if_a_ref_shows_them(sto
     assert write(new.branch("main"), "e").added == 1
     assert write(new.branch("main"), "c").unchanged == 1
     assert new.check().missing == 1
+
+
+@pytest.mark.parametrize("lost", [None, "history", "garbage"])
+def test_only_a_backup_that_lacks_nothing_is_called_whole(store, tmp_path, lost):
+    write(store.create_branch("dropped"), "x")
+    store.delete_branch("dropped", force=True)
+    store.branch("main").remove(["b", "twin"])
+    if lost:
+        lose(tmp_path / "store", "b" if lost == "history" else "x")
+
+    for _ in range(2):
+        result = CliRunner().invoke(
+            command, ["backup", "--store", f"{tmp_path}/store", "--to", f"{tmp_path}/to"]
+        )
+        assert result.exit_code == 0
+        assert ("is whole" in result.output, "lacks 1 " in result.output) == (not lost, bool(lost))

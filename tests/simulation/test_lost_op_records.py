@@ -6,6 +6,7 @@ from history import History
 from world import simulate
 
 from hedgerow.api.outcomes import Commit, Failure
+from hedgerow.collect import check
 from hedgerow.format import records
 from hedgerow.service import messages
 
@@ -53,5 +54,20 @@ def test_a_revert_still_refuses_its_source_and_counts_what_it_keeps_out():
         assert revert.id in repr(refusal)
         assert isinstance(merge, Commit)
         assert merge.suppressed == 1
+
+    simulate(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing makes a lost record again")
+def test_a_store_that_lost_a_record_can_pass_check_again():
+    async def story(world):
+        history = History(world, [await world.start()])
+        await history.branch("main")
+        await forget(history, await history.do(messages.ImportRows, "main", False, data=A))
+        [process] = history.processes
+        if not (await check.check(process.engine)).missing:
+            pytest.fail("the first check must report it")
+        await process.request(messages.AcceptRefs())
+        assert not (await check.check(process.engine)).missing
 
     simulate(0, story)

@@ -125,6 +125,8 @@ class Copied(msgspec.Struct, frozen=True):
 
     objects: int = 0
     bytes: int = 0
+    lost: int = 0
+    """The objects that its source has lost, and that it went without, since no branch or pin shows them."""
 
 
 @public()

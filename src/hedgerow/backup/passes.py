@@ -87,6 +87,7 @@ class Copier:
     passes: int = 0
     needed: Names = field(default_factory=Names)
     """By the last pass."""
+    lost: int = 0
     lacks_audio: bool = False
     harm: str = ""
     """Which refs lack audio in the copy, and why, if any do."""
@@ -120,9 +121,10 @@ class Copier:
         """Call it last."""
         if self.harm:
             raise HedgerowError(f"the copy is made, but lacks {self.harm}: run `hedgerow check` on it")
-        return Copied(len(self.brought), self.size_bytes)
+        return Copied(len(self.brought), self.size_bytes, self.lost)
 
     async def _do_without(self, cut: Cut, lost: set[str]) -> Cut:
+        self.lost = len(lost)
         what = f"{len(lost):,} objects, such as {min(lost)}, are missing or damaged in the store to be copied"
         if (rest := await _Pass(self, cut).without_lost()) and not await _Pass(self, rest).run(None):
             logger.warning("%s. No branch or pin holds them, so the copy goes without their commits", what)

@@ -29,7 +29,8 @@ def backup(store: tuple[str, str | None, float], folder: str, verify: bool, as_j
     with making_store(folder), _progress() as progress:
         copied = hedgerow.connect(*store).backup(folder, verify=verify, progress=progress)
     checked = "Every object was read." if verify else "Files that have not changed were not read again."
-    _report(copied, as_json, f"The backup in {safe(folder)} is whole. {checked}")
+    state = f"has all that its branches and pins show, {_lack(copied)}" if copied.lost else "is whole"
+    _report(copied, as_json, f"The backup in {safe(folder)} {state}. {checked}")
 
 
 @click.command()
@@ -43,7 +44,11 @@ def restore(store: tuple[str, str | None, float], folder: str, as_json: bool) ->
     """
     with making_store(store[0]), _progress() as progress:
         copied = hedgerow.restore(folder, *store, progress=progress)
-    _report(copied, as_json, "The store is restored.")
+    _report(copied, as_json, f"The store is restored{f', {_lack(copied)}' if copied.lost else ''}.")
+
+
+def _lack(copied: Copied) -> str:
+    return f"but lacks {copied.lost:,} lost object{'s' * (copied.lost != 1)}"
 
 
 @contextmanager
