@@ -126,6 +126,28 @@ def test_a_declared_type_refuses_a_merge_in_neither_direction(store, n, main, fo
     assert prefix + "x" not in store.snapshot(n.declared).schema.names
 
 
+@PREFIXES
+@pytest.mark.parametrize("least_in_bulk", [1, bulk.LEAST_SEGMENTS])
+def test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_direction(
+    tmp_path, monkeypatch, prefix, least_in_bulk
+):
+    monkeypatch.setattr(bulk, "LEAST_SEGMENTS", least_in_bulk)
+    store = hedgerow.connect(tmp_path)
+    nulls, text = store.create_branch("nulls"), store.create_branch("text")
+    write(nulls, prefix, "a", [1])
+    write(nulls, prefix, "b", pa.nulls(1))
+    write(text, prefix, "c", ["text"])
+    for sides in ("text", "nulls"), ("nulls", "text"):
+        assert "clash of types" in str(refused(store, *sides))
+
+    nulls.detach("p", ids=["a"]) if prefix else nulls.remove(["a"])
+    store.merge("nulls", "text", dry_run=True)
+    merge = store.merge("text", "nulls")
+    assert column(store, "nulls", prefix + "x").items() >= {"b": None, "c": "text"}.items()
+    store.revert(merge.id, "nulls")
+    assert type_of(store, "nulls", prefix + "x") == pa.int64()
+
+
 def test_a_clash_of_types_is_listed_with_the_other_conflicts(store, n, main, fork):
     fork(n.job).attach("p", table("ab", k=[1, 2]))
     store.branch(n.job).attach("q", table("a", k=[1]))

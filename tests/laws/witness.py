@@ -301,7 +301,7 @@ class Witness:
         results = {(i, j): self.merge(points[i], points[j]) for i, j in permutations(range(3), 2)}
         for i, j, k in permutations(range(3)):
             one, other = results[i, j], results[j, i]
-            if not any(self._named_reverts(p) or self._meets_an_empty_column(p) for p in (one, other)):
+            if not any(self._named_reverts(p) for p in (one, other)):
                 agree = one.outcome == other.outcome
                 if only_forgotten(one) or only_forgotten(other):
                     agree = all(p or only_forgotten(p) for p in (one, other))
@@ -393,16 +393,6 @@ class Witness:
         if point or point.named != {(None, None, None)}:
             return []
         return [p for p in point.causes() if p and p.undone and p.id[:12] in str(point.answer)]
-
-    def _meets_an_empty_column(self, point):
-        """A merge brings only the types of what it adds, but a target keeps those of a subset, and of null columns."""
-        if point:
-            return False
-        cells = point.parents[0].state.shown
-        used = {place.column for place in cells} | {
-            name for p in cells if not p.column for name, _ in cells[p]
-        }
-        return all(not name[0] and "/".join(filter(None, name)) not in used for name in point.named)
 
     def _check_refusal(self, point, prefer):
         """Law 8."""

@@ -118,7 +118,7 @@ class Draft:
         self.types: dict[str, pa.DataType | None] = {}
         """Those of what it adds. None notes a key that only removed rows gain."""
         self.narrowed: dict[str, pa.DataType | None] = {}
-        """The types that an undo sets, whatever the columns have now. None frees one."""
+        """The types that an undo or a merge sets, whatever the columns have now. None frees one."""
         self.source_id: Pointer = ""
         """What a merge takes in."""
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
@@ -325,6 +325,7 @@ class Draft:
         """The plan, or else the refusal. `origin` is the commit that the offer comes from."""
         change = await self._holdings()
         await self._count_columns(change)
+        await self._give_up_types()
         self._settle_types(change)
         if self.clashes:
             others = await self.conflicts.refusal(self.engine, action) if self.conflicts.total else None
@@ -451,11 +452,24 @@ class Draft:
                 counts.update(dict.fromkeys(names, rows[number]))
         return counts
 
+    def _offered_types(self) -> dict[str, bytes]:
+        return {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
+
+    async def _give_up_types(self) -> None:
+        """Untyped nulls keep a column in the type of values that are gone. That must not refuse a merge."""
+        for column in self.target.widened(self._offered_types())[1] if self.source_id else ():
+            if self.target.count(column) > self.lost[column]:
+                needed = await column_types.needed(
+                    self.engine, await self.so_far(), column, self.types[column]
+                )
+                if needed is not None:
+                    self.narrow(column, needed)
+
     def _settle_types(self, change: Change) -> None:
-        offered = {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
+        offered = self._offered_types()
         change.types, clashes = self.target.widened(offered)
         self.supersedes |= self.target.reads_otherwise(change.types)
-        for column in clashes:
+        for column in (each for each in clashes if each not in self.narrowed):
             # A merge brings no type that is only declared, so neither does such a type refuse one.
             is_counted = self.target.manifest.is_counted or is_key_column(column)
             keeps_none = self.target.count(column) + change.counts.get(column, 0) == self.gained[column]

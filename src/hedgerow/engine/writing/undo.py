@@ -190,7 +190,7 @@ class _Revert:
             else:
                 least = pa.null() if old is None else old
                 type = await column_types.needed(self._engine, await draft.so_far(), column, least)
-                if type is not None and type != given and values.unify(type, given) == given:
+                if type is not None and type != given and values.unify(type, given) in (given, None):
                     draft.narrow(column, type)
 
     async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
