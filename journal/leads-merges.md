@@ -19,13 +19,6 @@ A model that reviewed those allowances found two wider than needed. A subset's f
 The allowance for a rerun that loses is needed, and has its own test, but now covers only the content that the source shows.
 A longer search drew a seventh complaint, and again the store was right: work that a subset of a reverted merge left out, and got later by another way, did not come through that merge.
 
-## `suppressed` after a mend
+## Replacements that 0.3.0 made twice
 
-A model that tested the mending of lost audio ran the same histories with and without a lost part. A few differed by one in `suppressed`, and none in what they held.
-In each, two branches had imported an equal row, a merge had joined them, and the row then met a removal of one of the two copies.
-Equal rows are kept once. A merge keeps the target's copy, and a mend stands for the later one. The row counts as a rerun only if the copy that was kept is news to the branch that removed it.
-The audit's model allows either count there, and this was left as it is.
-
-## Not tried
-
-- Raced merges may count `unchanged` or `removed` otherwise than serial ones.
+These [are fixed](bugs/same_replacement_by_030_conflicts_with_a_later_one.md), where each side's past is one line of replacements. The lead was older than the fix.

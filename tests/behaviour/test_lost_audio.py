@@ -207,6 +207,20 @@ def test_reverting_the_merge_keeps_the_row_and_its_intact_audio(own, tmp_path, l
     assert audio_of(tmp_path, "main") == lost_clip.to_pylist()[0]
 
 
+@pytest.mark.parametrize("into", ["main", "job"])
+@pytest.mark.parametrize("remover", ["main", "job"])
+def test_a_mend_does_not_change_what_a_later_merge_suppresses(own, tmp_path, lost_clip, into, remover):
+    """As for a sound row, the target keeps its own copy, which is news to a fork of the other branch."""
+    own.create_branch("job", source=None).import_rows(lost_clip)
+    for name in "main", "job":
+        own.branch(name).import_rows(table(["sound"]))
+    own.create_branch("removal", remover)
+    own.merge("job" if into == "main" else "main", into)
+    own.branch("removal").remove(["c0", "sound"])
+
+    assert own.merge(into, "removal").suppressed == 2 * (into != remover)
+
+
 def test_two_merges_replace_a_lost_clip(own, lost_clip):
     own.create_branch("removal", "main").remove(["c0"])
     own.merge("removal", "main")

@@ -78,9 +78,11 @@ async def join(
     else:
         past = await forgotten.recall(draft, offer.claims, ours, is_unknown, is_revert=policy == "undo")
     is_plain = await _are_plain(draft, offer, past.found, policy, matches)
-    lost = np.zeros_like(ours.rows)
+    lost, is_twin = np.zeros_like(ours.rows), np.zeros_like(is_plain)
     if offer.source or policy == "undo":
         lost[at] = await mending.lost(draft.engine, ours.rows[at], offer.stored.rows[at])
+        if len(twins := np.flatnonzero(is_plain & (lost != 0))):
+            is_twin[twins] = await _compare(draft, offer, ours.rows, twins, False)
         is_plain &= lost == 0
     plain, ruled = at[is_plain[at]], at[~is_plain[at]]
     new, known = plain[ours.rows[plain] == 0], plain[ours.rows[plain] != 0]
@@ -97,7 +99,9 @@ async def join(
         ruled = np.union1d(ruled, differing)
     taken, decision = new, None
     if len(ruled):
-        decision = await _decide(draft, offer.take(ruled), past.take(ruled), policy)
+        # But for its audio, a twin is left out as if nothing were lost, so that later merges count the same.
+        stored = offer.stored._replace(rows=np.where(is_twin, ours.rows, offer.stored.rows))
+        decision = await _decide(draft, offer._replace(stored=stored).take(ruled), past.take(ruled), policy)
         taken = np.union1d(new, ruled[decision.ruled.takes_theirs])
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, "undo"):
