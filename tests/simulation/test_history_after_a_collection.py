@@ -1,4 +1,4 @@
-"""A sample's history is the same after the branch that wrote it has been collected."""
+"""A sample's history, and what may be merged, are the same after a branch has been collected."""
 
 import pyarrow as pa
 import pytest
@@ -42,6 +42,26 @@ def test_a_row_that_a_revert_brought_from_another_branch(on):
         with pytest.raises(NotFound, match="collected"):
             await process.request(messages.Describe(written.id))
         assert await ask(world, "main") == before
+
+    simulate(0, story)
+
+
+def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected():
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.branch("job", "main")
+        await history.add("job", {"a": 1, "b": 2})
+        await history.branch("side", "main")
+        await history.branch("fork", "job")
+        await history.do(messages.Revert, (await history.merge("job", "side")).id, "fork")
+        await history.add("job", {"c": 3})
+        await history.delete("side")
+        before = await history.merge("job", "fork")
+        await collect(process)
+        after = await history.merge("job", "fork", on=await world.start())
+        assert after == before
+        assert "revert that commit" in str(after)
 
     simulate(0, story)
 

@@ -60,6 +60,8 @@ class _Epoch:
         """How many commits each pack is known to have."""
         self._tree_packs: set[str] = set()
         """Those of this epoch and all before it."""
+        self._reverted: defaultdict[str, set[str]] = defaultdict(set)
+        """The packs of the commits that each pack's have reverted."""
         self._unrecorded: set[int] = set()
         """The segments that no record names. Earlier releases could lose a record."""
 
@@ -78,7 +80,7 @@ class _Epoch:
         if name in self._tree_packs:
             return []
         found = [self._commits.get(pack.pointer(name, at)) for at in range(max(1, self._lengths[name]))]
-        packs = set(self._tree_packs)
+        packs = self._tree_packs | self._reverted[name]
         if None in found:
             async for published in ledger.read(self._engine, range(1, self.number + 1)):
                 packs |= published.packs()
@@ -95,10 +97,12 @@ class _Epoch:
                     self._tree_packs.add(pack.split(head)[0])
             case RefOutcome(head=head):
                 named = (head,)
-            case Commit(id=commit_id, parents=parents):
+            case Commit(id=commit_id, parents=parents, reverted=reverted):
                 named = (commit_id, *parents)
                 if epoch_of(commit_id) == self.number:
                     self._commits[commit_id] = Trace(parents, (), record.segments)
+                    if reverted:
+                        self._reverted[pack.split(commit_id)[0]].add(pack.split(reverted)[0])
         for name, position in map(pack.split, named):
             if epoch_of(name) == self.number:
                 self._lengths[name] = max(self._lengths[name], position + 1)

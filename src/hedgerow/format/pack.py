@@ -104,7 +104,7 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     """The name that a merge was given as its source."""
     token: str = ""
     packs: list[str] = []
-    """Those without commits that it wrote, for a tree too large for its own."""
+    """Others that it keeps: those of a tree too large for its own, and that of a merge that it reverted."""
     taken: dict[str, int] = {}
     """For each line that its branch descends from and has merged since, the depth that it took in."""
     clock: datetime | None = None
@@ -114,7 +114,7 @@ class StoredCommit(msgspec.Struct, frozen=True, array_like=True):
     last_detach: Pointer | None = None
     """The nearest earlier commit of its line that has `detached`."""
     reverted: str | None = None
-    """For a write or a merge, the commit that it reverted, or empty text. Nothing keeps that commit for it."""
+    """For a write or a merge, the commit that it reverted, or empty text. Only `packs` keeps that commit for it."""
 
 
 class _Lazy(Sequence[T]):

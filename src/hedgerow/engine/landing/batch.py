@@ -69,6 +69,10 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     detached: Detached | None = None
     reverted: str = ""
 
+    def kept_packs(self) -> list[str]:
+        """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
+        return [pack.split(self.reverted)[0]] if self.reverted and self.plan.change.reverts else []
+
     @property
     def ticket(self) -> int:
         return self.guesses.get(records.BARRED + self.op_id, 0)
@@ -113,7 +117,10 @@ async def build(
     accepted, chain, nodes = await _chain(commits, ref, _agreeing(proposals, revision), waited)
     if not accepted:
         return None
-    epoch = max(epoch_of(ref.head), *(max(p.fence.epoch, epoch_of(p.source or ref.head)) for p in accepted))
+    epoch = max(
+        epoch_of(ref.head),
+        *(max(p.fence.epoch, epoch_of(p.source or p.reverted or ref.head)) for p in accepted),
+    )
     new = commits.prepare(epoch, chain, nodes)
     described = describe_all(new.name, chain)
     last = described[-1]
@@ -211,7 +218,7 @@ async def _chain(
             suppressed=counts.suppressed,
             source=p.source_name,
             token=p.token,
-            packs=prepared.packs if prepared else [],
+            packs=[*(prepared.packs if prepared else ()), *p.kept_packs()],
             taken=taken,
             clock=clock_after(parent, clock, follows),
             detached=p.detached,

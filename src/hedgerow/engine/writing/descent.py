@@ -23,7 +23,7 @@ from hedgerow.storage.objects import Absent
 
 @asynccontextmanager
 async def unless_collected(engine: Engine, commit_id: Pointer) -> AsyncIterator[None]:
-    """A branch can revert a merge that is not in its history, and so does not keep it from being collected."""
+    """A branch can revert a merge that is not in its history, and earlier releases let that be collected."""
     try:
         yield
     except Absent:

@@ -1,0 +1,15 @@
+# A collection changed how a reverted merge was judged
+
+**Found by** a model that tested merges, and reduced by another. 0.5.0 has it too.
+
+**How it showed.** A branch reverted a merge that another branch had made, and that other was deleted. The merge's source was a `Conflict` before `gc()`, and merged with `suppressed=2` after it. Some merges went the other way.
+
+**Cause.** Whether a source is refused depends on the reverted merge's commit, and nothing kept that commit. The rules had a second answer for when it was gone.
+
+**A wrong guess.** A search that collected between the steps found nothing in 250 histories, because the process still had the commit in its cache. With the caches emptied, it found the fault within 50.
+
+**Fix.** A revert that changes what may be merged lists the reverted commit's pack in its `packs`, which marks and backups already follow. The second answer stays for reverts by earlier releases, whose merge may be gone. It refuses or counts, so nothing is left out unseen.
+
+**Cost.** A deleted branch's history is kept up to a merge that a living branch has reverted.
+
+**Test.** `test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected` in `tests/simulation/test_history_after_a_collection.py`.
