@@ -29,6 +29,35 @@ def test_a_named_index_is_a_column(store, n, index):
         main.import_rows(frame("session"), op_id=n.op)
 
 
+def test_a_level_that_is_a_range_is_a_column_too(store, n):
+    def frame(name):
+        return pd.DataFrame({"id": list("abc")}, pd.RangeIndex(7, 10, name=name)).set_index("id", append=True)
+
+    main = store.create_branch(n.main)
+    main.import_rows(frame("speaker"))
+    main.attach("p", frame("rank"))
+    store.enrich(n.main, "q", ["k"], lambda rows: frame("row").assign(k=1))
+
+    expected = {"id": list("abc"), "speaker": [7, 8, 9], "p/rank": [7, 8, 9], "q/k": [1, 1, 1]}
+    assert scan(store, n.main).to_pydict() == expected
+
+
+def test_text_in_the_place_of_a_flag_is_refused(store, n):
+    (main := store.create_branch(n.main)).import_rows({"id": ["a"]})
+    head = main.attach("p", {"id": ["a"], "k": [1]}).id
+    for call in (
+        lambda: store.delete_branch(n.main, n.op),
+        lambda: store.create_branch(n.main, None, n.op),
+        lambda: main.attach("p", {"id": ["a"], "k": [2]}, n.op),
+        lambda: main.import_rows({"id": ["a"], "n": [2]}, replace="False"),
+        lambda: store.merge(n.main, n.main, dry_run="no"),
+    ):
+        with pytest.raises(hedgerow.InvalidInput, match="must be True or False"):
+            call()
+    assert store.snapshot(n.main).id == head
+    assert main.import_rows({"id": ["a"], "n": [2]}, replace=np.True_).added
+
+
 def test_an_op_id_that_stored_no_index_is_not_answered_as_if_it_had(store, n):
     (main := store.create_branch(n.main)).import_rows({"id": ["a"]}, op_id=n.op)
     with pytest.raises(hedgerow.OpIdReused):

@@ -108,3 +108,20 @@ def test_one_write_cannot_give_its_extension_to_values_that_came_since_its_fork(
     with pytest.raises(Unauthorized):
         plain.merge(n.mine, n.main)
     assert store.merge(n.mine, n.main).added == 1
+
+
+def test_enrich_cannot_give_its_extension_to_others_values(store, n, fork, plain):
+    fork(n.team).attach("p", table("a", k=pa.array([5], pa.int8())))
+    plain.merge(n.team, n.main)
+
+    def ones(kind):
+        return lambda rows: {"id": rows["id"], "k": pa.array([1] * len(rows), pa.int8()).cast(kind)}
+
+    with pytest.raises(Unauthorized):
+        plain.enrich(n.main, "p", ["k"], ones(pa.bool8()))
+    assert store.snapshot(n.main).get(["a"])["p/k"].to_pylist() == [5]
+    assert plain.enrich(n.main, "p", ["k"], ones(pa.int8())).committed
+
+    fork(n.undo).detach("p", ids=["b"])
+    store.merge(n.undo, n.main)
+    assert plain.enrich(n.main, "p", ["k"], ones(pa.int8())).committed == 1

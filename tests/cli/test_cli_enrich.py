@@ -49,3 +49,18 @@ def test_it_speaks_of_a_filter_only_if_there_is_one(tmp_path):
 
     assert enrich("--where", "id=='a'") == "Enriched 1 samples. Nothing is missing where the filter passes.\n"
     assert enrich() == "Enriched 2 samples. Nothing is missing.\n"
+
+
+def test_it_counts_what_came_during_the_run_and_passes_the_filter(tmp_path):
+    hedgerow.connect(tmp_path / "store").create_branch("main").import_rows({"id": ["a"], "n": [1]})
+    (tmp_path / "adding.py").write_text(
+        "import hedgerow\n"
+        "def fn(rows):\n"
+        "    hedgerow.connect('store').branch('main').import_rows({'id': list('bcd'), 'n': [1, 1, 2]})\n"
+        "    return {'id': rows['id'], 'y': rows['id']}\n"
+    )
+    arguments = "enrich main --store store --producer p --keys y --fn adding:fn --where n==1"
+    said = subprocess.check_output(
+        [sys.executable, "-m", "hedgerow", *arguments.split()], cwd=tmp_path, text=True
+    )
+    assert "2 were added or detached during the run, and are missing where the filter passes" in said

@@ -80,6 +80,15 @@ def enrich(
         snapshot = snapshot or store.snapshot(trunk)
         return min(snapshot.count(key_column(producer, key)) for key in keys)
 
+    def lacking(snapshot: Snapshot) -> int:
+        in_all = snapshot.count() - covered(snapshot)
+        if where is None or not in_all:
+            return in_all
+        return sum(
+            max(len(snapshot.missing(producer, key, batch["id"]).read_all()) for key in keys)
+            for batch in snapshot.scan(["id"], where=where)
+        )
+
     run = partial(
         store.enrich,
         trunk,
@@ -111,7 +120,7 @@ def enrich(
         rest, end = "Nothing is missing", store.snapshot(trunk)
         if skipped:
             rest = f"{skipped:,} lack a key in --columns or changed during the run, and stay missing"
-        elif where is None and (later := end.count() - covered(end)):
+        elif later := lacking(end):
             rest = f"{later:,} were added or detached during the run, and are missing"
         click.echo(f"Enriched {covered(end) - before:,} samples. {rest}{scope}.")
 

@@ -21,7 +21,7 @@ from hedgerow.client.reading import changes
 from hedgerow.client.reading import history as logs
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.tables import as_table, id_table, in_order, index_name
+from hedgerow.client.tables import as_table, id_table, in_order, index_names
 from hedgerow.enrich.protocol import ListRuns, RunInfo
 from hedgerow.errors import HedgerowError, InvalidInput, NotFound, OpIdReused
 from hedgerow.filters import Where, parse
@@ -126,7 +126,9 @@ class Store:
         self, name: str, source: str | None = None, exist_ok: bool = False, op_id: str | None = None
     ) -> "Branch":
         """Make a branch at `source`, or an empty one."""
-        self.session.operate(messages.CreateRef("branch", name, source, bool(exist_ok), **signed(op_id)))
+        self.session.operate(
+            messages.CreateRef("branch", name, source, _flag("exist_ok", exist_ok), **signed(op_id))
+        )
         return Branch(self, name)
 
     def branch(self, name: str) -> "Branch":
@@ -152,7 +154,7 @@ class Store:
         With `head`, a branch that is at any other commit is `NotFound`.
         """
         deleted: RefOutcome = self.session.operate(
-            messages.DeleteBranch(name, bool(force), head, **signed(op_id))
+            messages.DeleteBranch(name, _flag("force", force), head, **signed(op_id))
         )
         return deleted.head
 
@@ -178,7 +180,7 @@ class Store:
         """Merge, or raise `Conflict` and change nothing. A dry run gives the counts, in a commit with no id."""
         if prefer not in (None, "into", "source"):
             raise InvalidInput(f"prefer must be 'into' or 'source', not {prefer!r}")
-        if dry_run:
+        if _flag("dry_run", dry_run):
             return self.session.call(messages.TryMerge(source, into, prefer or "merge"))
         commit: Commit = self.session.operate(
             messages.Merge(source, into, prefer or "merge", **signed(op_id, message))
@@ -229,7 +231,7 @@ class Store:
 
         With `id`, only those that wrote, removed or merged in that sample's row or one of its values.
         """
-        return logs.log(self.session, ref, limit, bool(merged), since, until, id)
+        return logs.log(self.session, ref, limit, _flag("merged", merged), since, until, id)
 
     def diff(self, old: str, new: str) -> pa.RecordBatchReader:
         """Stream what differs: `id`, `producer` and `key` (null for a row), and `change`."""
@@ -268,7 +270,7 @@ class Store:
         """
         from hedgerow.client.admin import backups
 
-        return backups.back_up(self.session, _folder(to), bool(verify), progress)
+        return backups.back_up(self.session, _folder(to), _flag("verify", verify), progress)
 
     def result(self, op_id: str) -> "Commit | Branch | Snapshot | str | HedgerowError | None":
         """What an operation returned, or the error that it raised, or None if the op id is unused."""
@@ -352,7 +354,9 @@ class Branch:
         With `replace`, the given columns correct the row that is there, or restore the one that was removed. A null
         clears a column. The row keeps its keys if its payload stays the same.
         """
-        return self._write(messages.ImportRows(self.name, replace, **signed(op_id, message)), data)
+        return self._write(
+            messages.ImportRows(self.name, _flag("replace", replace), **signed(op_id, message)), data
+        )
 
     def attach(
         self,
@@ -364,7 +368,7 @@ class Branch:
         message: str | None = None,
     ) -> Commit:
         """Attach each column but `id` as a key. With `replace`, a different value supersedes the old one."""
-        policy: Literal["attach", "replace"] = "replace" if replace else "attach"
+        policy: Literal["attach", "replace"] = "replace" if _flag("replace", replace) else "attach"
         return self._write(messages.Attach(self.name, producer, policy, **signed(op_id, message)), data)
 
     def remove(self, ids: Iterable[str], op_id: str | None = None, *, message: str | None = None) -> Commit:
@@ -394,10 +398,17 @@ class Branch:
         try:
             commit: Commit = self.store.session.operate(request, table)
         except OpIdReused:
-            if index_name(data) is None:
+            if not index_names(data):
                 raise
             # Releases before format 4 sent no index that was a range. The op id is taken, so this writes nothing.
             commit = self.store.session.operate(request, as_table(pa.table(data)))
             if commit.reverted is not None:
                 raise
         return commit
+
+
+def _flag(name: str, value: object) -> bool:
+    """Any text is true, so an op id in the wrong place would force or replace."""
+    if isinstance(value, str | bytes):
+        raise InvalidInput(f"{name} must be True or False, not {value!r:.80}")
+    return bool(value)

@@ -19,7 +19,7 @@ _VIEWS = types.is_string_view, types.is_binary_view, types.is_list_view, types.i
 
 def as_table(data: Any) -> pa.Table:
     try:
-        if index_name(data) is not None:
+        if index_names(data):
             data = pa.Table.from_pandas(data, preserve_index=True)  # By default a range is no column.
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
@@ -27,11 +27,11 @@ def as_table(data: Any) -> pa.Table:
     return _decoded(_joined(table))
 
 
-def index_name(data: Any) -> object:
-    """That of a DataFrame's index, or None."""
+def index_names(data: Any) -> list[object]:
+    """Those that the levels of a DataFrame's index have."""
     # Another thread may be in the middle of importing pandas.
     frame: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
-    return data.index.name if isinstance(data, frame) else None
+    return [name for name in data.index.names if name is not None] if isinstance(data, frame) else []
 
 
 def in_order(items: Any) -> Any:

@@ -130,8 +130,7 @@ class Attach(Operation, frozen=True):
 
     @property
     def if_protected(self) -> IfProtected:
-        """`enrich` fills, which takes no value away, even where it restores one that was detached."""
-        return "allowed" if self.policy == "fill" else "refused"
+        return "may add" if self.policy == "fill" else "refused"
 
 
 class Merge(Operation, frozen=True):

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.client.tables import as_table, index_name
+from hedgerow.client.tables import as_table, index_names
 from hedgerow.enrich.protocol import MAX_ERROR_NAME
 from hedgerow.errors import InvalidInput
 
@@ -137,8 +137,8 @@ class Computer:
 
 def checked(result: Any, ids: pa.ChunkedArray, keys: Sequence[str]) -> pa.Table:
     """A result with exactly these ids, in any order, and these keys. It is a copy, since `fn` may reuse its buffers."""
-    if index_name(result) not in (None, "id", *keys):
-        result = result.reset_index(drop=True)
+    if others := [name for name in index_names(result) if name not in ("id", *keys)]:
+        result = result.reset_index(others, drop=True)
     try:
         table = as_table(result)
     except InvalidInput:

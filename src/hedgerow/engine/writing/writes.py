@@ -107,6 +107,10 @@ async def attach(
         await keys.join(draft, offer, ours, policy)
 
     await map_limited(add, await _cut(table), _PARTS_AT_ONCE)
+    if (
+        policy == "fill"
+    ):  # It takes no value away, even where it restores one. Its types are yet to be judged.
+        draft.supersedes = False
     return await _land(draft, intake, f"the attach to {branch!r}")
 
 
