@@ -42,6 +42,23 @@ def test_a_level_that_is_a_range_is_a_column_too(store, n):
     assert scan(store, n.main).to_pydict() == expected
 
 
+def test_numpy_strings_are_not_cut_at_a_nul(store, n):
+    ids, payloads = ["a", "a\0b"], [b"RIFF\0\1", b"\0x"]
+    main = store.create_branch(n.main)
+    main.import_rows({"id": np.array(ids), "payload": np.array(payloads)})
+    main.attach("p", {"id": ids, "k": np.ma.array(np.array(["x\0y", "z"]), mask=[False, True])})
+
+    assert scan(store, n.main).to_pydict() == {"id": ids, "payload": payloads, "p/k": ["x\0y", None]}
+    assert store.snapshot(n.main).get(np.array(ids[1:]))["id"].to_pylist() == ids[1:]
+
+
+def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):
+    main, objects = store.create_branch(n.main), pl.Series("o", [object()], dtype=pl.Object)
+    for data in pl.DataFrame({"id": ["a"], "o": objects}), {"id": ["a"], "o": objects}:
+        with pytest.raises(hedgerow.InvalidInput, match="'o' holds Python objects"):
+            main.import_rows(data)
+
+
 def test_text_in_the_place_of_a_flag_is_refused(store, n):
     (main := store.create_branch(n.main)).import_rows({"id": ["a"]})
     head = main.attach("p", {"id": ["a"], "k": [1]}).id

@@ -4,6 +4,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
@@ -21,6 +22,11 @@ def as_table(data: Any) -> pa.Table:
     try:
         if index_names(data):
             data = pa.Table.from_pandas(data, preserve_index=True)  # By default a range is no column.
+        elif isinstance(data, _loaded("polars", "DataFrame")):
+            for series in data:
+                _column(series)
+        elif isinstance(data, dict):
+            data = {name: _column(column) for name, column in data.items()}
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
         raise InvalidInput(f"the data is not Arrow data: {error}") from None
@@ -29,9 +35,8 @@ def as_table(data: Any) -> pa.Table:
 
 def index_names(data: Any) -> list[object]:
     """Those that the levels of a DataFrame's index have."""
-    # Another thread may be in the middle of importing pandas.
-    frame: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
-    return [name for name in data.index.names if name is not None] if isinstance(data, frame) else []
+    is_frame = isinstance(data, _loaded("pandas", "DataFrame"))
+    return [name for name in data.index.names if name is not None] if is_frame else []
 
 
 def in_order(items: Any) -> Any:
@@ -43,10 +48,25 @@ def id_table(ids: Any) -> pa.Table:
     if isinstance(ids, str | bytes):
         raise InvalidInput(f"ids must be a list of text, not the single value {ids!r:.80}")
     try:
+        ids = _column(ids)
         table = pa.table({"id": ids if isinstance(ids, pa.Array | pa.ChunkedArray) else pa.array(ids)})
     except _NOT_ARROW as error:
         raise InvalidInput(f"ids must be a list of text: {error}") from None
     return _decoded(_joined(table))
+
+
+def _loaded(module: str, name: str) -> Any:
+    """A class for `isinstance`, if its module is in use. Another thread may be in the middle of importing it."""
+    return getattr(sys.modules.get(module), name, ())
+
+
+def _column(column: Any) -> Any:
+    """Arrow would cut NumPy's strings at their first NUL, and take the addresses of Polars' objects."""
+    if isinstance(column, np.ndarray) and column.dtype.kind in "SU":
+        return pa.array(column.astype(object), pa.binary() if column.dtype.kind == "S" else pa.string())
+    if isinstance(column, _loaded("polars", "Series")) and column.dtype.is_object():
+        raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
+    return column
 
 
 def _joined(table: pa.Table) -> pa.Table:
