@@ -245,8 +245,12 @@ class _Join:
         draft, ours, theirs = self.draft, self.ours, self.theirs
         here, there = ours.origins() >> POSITION_BITS, theirs.origins() >> POSITION_BITS
         # A copy of what the target has seen is no news.
-        is_old = (theirs.links < 0) & (ours.stored != 0)
-        is_old[is_old] = await draft.target.states(there[is_old]) & SEEN != 0
+        is_copy = (theirs.links < 0) & (ours.stored != 0)
+        is_old = is_copy.copy()
+        is_old[is_copy] = await draft.target.states(there[is_copy]) & SEEN != 0
+        await draft.watch(
+            distinct(there[self.is_offered & is_copy & ~is_old])
+        )  # Another merge may bring it first.
         self.is_theirs |= self.is_offered & is_old & (ours.origins() == theirs.origins())
         left = self.is_offered = self.is_offered & ~is_old
         # Equal work done twice is one put. Which was done later matters only if a removal was made between them.
