@@ -323,7 +323,7 @@ def counts(cluster, connect, sources):
 
     def count():
         weighted = [(connect().snapshot("source"), random.uniform(1, 2))] * sources  # No answer is cached.
-        Batches(weighted, ["id"], max_duration=600).count()
+        Batches(weighted, ["id"], max_duration=600, order=2).count()
 
     return beside(cluster, lambda: partial(cycle, connect(), 100), partial(in_background, [count]))
 

@@ -7,5 +7,6 @@
 **Cause.** `corpus/id_columns.py` turned an absent column into the text `None` on both sides, so the rows counted as the same clips.
 
 **Fix.** An absent, null or empty value matches nothing. So a row without the column stops the import, and one without a value is reported, whatever the branch holds.
+NeMo, WebDataset and exports had reported each row of such a file, and imported the other files. They now stop too, if no row of a file has the column.
 
-**Tests.** `test_a_mistyped_id_column_replaces_nothing` and `test_an_empty_id_column_matches_no_row` in `tests/corpus/test_corpus_upgraded_commands.py`.
+**Tests.** `test_a_mistyped_id_column_replaces_nothing` and the two after it in `tests/corpus/test_corpus_upgraded_commands.py`.

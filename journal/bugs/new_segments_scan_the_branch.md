@@ -6,6 +6,6 @@
 
 **Cause.** The branch may have that part as `NAME@START+DURATION` under any duration. The index finds whole ids by their hashes, so it cannot list those that start alike, and `KnownClips._likely` scans.
 
-**Not fixed.** Asking only for the durations that the row suggests would miss a corrected end, and add the clip twice. It needs a look-up by the start of an id.
+**Not fixed.** Asking only for the durations that the row suggests would miss a corrected end, and add the clip twice. A filter on the start of the ids would only move the scan to the store. It needs an index of those.
 
 **Test.** `test_a_new_part_of_a_recording_reads_few_ids` in `tests/corpus/test_corpus_costs.py`, a strict expected failure.

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 import pytest
-from corpora import jsonl, wav, write
+from corpora import jsonl, tar, wav, write
 
 from hedgerow import InvalidInput, Store
 from hedgerow.corpus import attach_file
@@ -147,6 +147,21 @@ def test_a_mistyped_id_column_replaces_nothing(lab, lost):
     before = lab.rows()
     with pytest.raises(InvalidInput, match=r"'recordng_id'.* no such column"):
         lab.load(supervisions("s"), audio=False, id_column="recordng_id", replace=True)
+    assert lab.rows() == before
+
+
+@pytest.mark.parametrize("format", ["nemo", "webdataset"])
+def test_a_file_that_lacks_the_id_column_stops_the_import(lab, format):
+    def file(name, *records):
+        if format == "nemo":
+            return {f"{name}.jsonl": jsonl(*({"audio_filepath": "x.wav"} | each for each in records))}
+        return {f"{name}.tar": tar(*((f"{at}.json", jsonl(each)) for at, each in enumerate(records)))}
+
+    options = {"format": format, "audio": False, "id_column": "name"}
+    before = lab.load(file("a", {"n": 1}, {"name": "one"}), **options)
+    assert list(before) == ["one"] and lab.report.left_out == 1
+    with pytest.raises(InvalidInput, match="names 'name'"):
+        lab.load(file("a", {"name": "two"}) | file("b", {"n": 1}), **options)
     assert lab.rows() == before
 
 

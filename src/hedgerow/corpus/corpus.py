@@ -187,6 +187,8 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
         items = kind.read(path, reading)
         if id_columns.applies(source, reading):
             items = id_columns.renamed(items, path, reading)
+        if reading.options.id_column:
+            items = id_columns.required(items, path, reading.options.id_column)
         yield from chunks(items, path, reading, kind.untyped, kind.types)
 
 

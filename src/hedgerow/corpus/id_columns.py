@@ -1,4 +1,4 @@
-"""`--id-column` for the formats that have ids of their own."""
+"""`--id-column`, above all for the formats that have ids of their own."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ from hedgerow.corpus.chunks import CHUNK_ROWS
 from hedgerow.corpus.detect import Source
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
-from hedgerow.corpus.model import BadRow, Item, Problem, Reading, Row, as_id
+from hedgerow.corpus.model import NO_ID_COLUMN, BadRow, Item, Problem, Reading, Row, as_id
 from hedgerow.corpus.names import find_column
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.errors import InvalidInput
@@ -40,6 +40,17 @@ def renamed(items: Iterable[Item], path: Path, reading: Reading) -> Iterator[Ite
                 yield Problem(str(path), item.line, str(error), item.id)
                 continue
         yield item
+
+
+def required(items: Iterable[Item], path: Path, column: str) -> Iterator[Item]:
+    """Stops at the end of a file whose rows all lack the column. Where only some do, those are reported."""
+    is_lacking = has_rows = False
+    for item in items:
+        has_rows = has_rows or not isinstance(item, Problem)
+        is_lacking = is_lacking or (isinstance(item, Problem) and item.message == NO_ID_COLUMN)
+        yield item
+    if is_lacking and not has_rows:
+        raise InvalidInput(f"{path}: --id-column names {column!r}, and no readable row has such a column")
 
 
 def keep_those_held(source: Source, reading: Reading, held: Held) -> None:

@@ -71,6 +71,15 @@ def as_id(value: object) -> str:
     raise BadRow("it has no id" if value is None else f"its id is not text: {value!r:.80}")
 
 
+NO_ID_COLUMN = "it has no id, since it lacks the column that --id-column names"
+
+
+def take_id(record: dict[str, Any], column: str) -> str:
+    if column not in record:
+        raise BadRow(NO_ID_COLUMN)
+    return as_id(record.pop(column))
+
+
 class NotManifest(InvalidInput):
     """A file can be read, but does not list samples. In a folder, it may be about something else."""
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 import xxhash
 
 from hedgerow.corpus import text
-from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id
+from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id, take_id
 
 
 class _Stored(msgspec.Struct):
@@ -78,7 +78,7 @@ class Stamp:
                 except ValueError as error:
                     raise BadRow(f"its {name} is not JSON: {error}") from None
         if reading.options.id_column not in (None, "id"):
-            sample = fields.pop(str(reading.options.id_column), None)
+            sample = take_id(fields, str(reading.options.id_column))
         return Row(as_id(sample), fields, audio, line)
 
 

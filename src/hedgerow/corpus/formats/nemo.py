@@ -26,7 +26,7 @@ from hedgerow.corpus.model import (
     Segment,
     Span,
     Unreadable,
-    as_id,
+    take_id,
 )
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.corpus.times import as_seconds, start_column
@@ -69,7 +69,7 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             if record["_skipme"]:
                 reading.note("rows that NeMo would skip were kept, and have a value in the column _skipme")
         if reading.options.id_column:
-            sample = as_id(record.pop(reading.options.id_column, None))
+            sample = take_id(record, reading.options.id_column)
         return Row(sample, record, audio, line)
 
     with Lookup() as members:

@@ -10,7 +10,7 @@ from typing import Any
 from hedgerow.corpus import text
 from hedgerow.corpus.formats.tars import Member, Tar
 from hedgerow.corpus.lookup import Lookup
-from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Unreadable, as_id
+from hedgerow.corpus.model import Audio, BadRow, Item, Problem, Reading, Row, Unreadable, take_id
 from hedgerow.corpus.names import is_audio_file
 from hedgerow.corpus.stamp import Stamp
 
@@ -90,7 +90,7 @@ def _row(
     for field, member in fields.items():
         add_field(record, field, tar.read(member))
     if reading.options.id_column:
-        key = as_id(record.pop(reading.options.id_column, None))
+        key = take_id(record, reading.options.id_column)
     elif record.get("id") == key:
         del record["id"]
     size = sum(member.size for member in fields.values()) + (len(audio) if isinstance(audio, bytes) else 0)
