@@ -28,7 +28,7 @@ def surveyed(monkeypatch, positions, logged=900):
         return msgpack.encode(position)
 
     async def supervisor(node):
-        return protocol.Status(node.name, 1, True, {}, PROTOCOL, file="same")
+        return protocol.Status(node.name, 1, True, {}, PROTOCOL, whole_file="same")
 
     async def usage(_):
         return SimpleNamespace(
@@ -42,7 +42,7 @@ def surveyed(monkeypatch, positions, logged=900):
     monkeypatch.setattr(status, "Secrets", lambda _: SimpleNamespace(client_context=lambda: None))
     monkeypatch.setattr(status, "Supervisors", lambda _: SimpleNamespace(status=supervisor, usage=usage))
     cluster = SimpleNamespace(
-        nodes=nodes, secrets="", zones=lambda: answers, digest=lambda: "same", survives=str
+        nodes=nodes, secrets="", zones=lambda: answers, whole_digest=lambda: "same", survives=str
     )
     found = asyncio.run(status.Survey(cluster, SimpleNamespace(call=call)).status())
     return [_state(asdict(node)) for node in found["nodes"]], found["spare_failures"]
