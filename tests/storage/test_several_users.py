@@ -2,6 +2,7 @@
 
 import errno
 import os
+import struct
 import subprocess
 import sys
 import tempfile
@@ -10,12 +11,15 @@ from pathlib import Path
 
 import pytest
 
+import hedgerow
+
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to become other users")
 
-TEAM, ADA, BOB, ROOT = 5000, 5001, 5002, 0
+TEAM, STAFF, ADA, BOB, ROOT = 5000, 5100, 5001, 5002, 0
 USER = """
 import os, sys, tempfile
 import hedgerow
+from hedgerow.backup import checked
 folder, user, umask, team = sys.argv[1], *map(int, sys.argv[2:])
 
 def work(folder):
@@ -25,7 +29,12 @@ def work(folder):
     main = store.snapshot("main")
     return len(main.get(main.scan(["id"]).read_all()["id"].to_pylist())), store.check().findings
 
-work(f"{tempfile.gettempdir()}/warm-{os.getpid()}")  # Only root may be able to read the modules.
+def back_up(to, synced_puts=512):
+    checked.SYNCED_PUTS = synced_puts
+    return bool(hedgerow.connect(folder).backup(to))
+
+work(warm := f"{tempfile.gettempdir()}/warm-{os.getpid()}")  # Only root may be able to read the modules.
+hedgerow.connect(warm).backup(warm + "-backup"), hedgerow.restore(warm + "-backup", warm + "-restored")
 os.setgroups([team]), os.setgid(user), os.setuid(user), os.umask(umask)
 for line in sys.stdin:
     try:
@@ -114,3 +123,61 @@ def test_a_refusal_names_the_file_that_may_not_be_written(machine):
     machine.once(ADA, 0o000, WORK)
     (machine.store / "refs.sqlite").chmod(0o644)
     assert f"no right to write to {machine.store}/refs.sqlite" in machine.once(BOB, 0o000, WORK)
+
+
+@pytest.mark.parametrize("runner", [BOB, ROOT])
+def test_a_long_backup_by_another_user_does_not_shut_the_team_out(machine, runner):
+    for folder in machine.store, (backup := machine.top / "backup"):
+        make(folder, 0o2770, TEAM)
+    ada = machine.login(ADA, 0o002)
+    assert ask(ada, f"{WORK}, back_up('{backup}'), {WORK}") == "((1, []), True, (2, []))"
+    assert machine.once(runner, 0o077, f"back_up('{backup}', synced_puts=0)") == "True"
+    assert ask(ada, f"hedgerow.connect('{backup}', timeout=0).check().findings") == "[]"
+    assert ask(ada, f"{WORK}, back_up('{backup}')") == "((3, []), True)"
+
+
+def make(folder, mode, group, listed_group=None):
+    """A listed group takes the rights of the folder's own."""
+    folder.mkdir(exist_ok=True)
+    os.chown(folder, ROOT, group)
+    folder.chmod(mode)
+    if listed_group:
+        entries = (1, 7, -1), (4, 0, -1), (8, 7, listed_group), (16, 7, -1), (32, 0, -1)
+        packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+        try:
+            os.setxattr(folder, "system.posix_acl_access", packed)
+        except OSError:
+            pytest.skip("needs a file system with access control lists")
+
+
+OPEN, TEAMS, STAFFS, LISTED = (0o755, STAFF), (0o770, TEAM), (0o770, STAFF), (0o770, STAFF, TEAM)
+
+
+@pytest.mark.parametrize(
+    ("above_store", "store", "above_copy", "copy", "left"),
+    [
+        (OPEN, TEAMS, OPEN, OPEN, 0o700),
+        (OPEN, TEAMS, OPEN, (0o775, TEAM), 0o770),
+        ((0o700, TEAM), OPEN, OPEN, OPEN, 0o700),
+        (TEAMS, OPEN, OPEN, (0o755, TEAM), 0o750),
+        (TEAMS, OPEN, STAFFS, OPEN, 0o700),
+        (TEAMS, OPEN, TEAMS, OPEN, 0o755),
+        (OPEN, (0o755, TEAM), OPEN, OPEN, 0o755),
+        (OPEN, LISTED, OPEN, STAFFS, 0o700),
+        (OPEN, STAFFS, OPEN, LISTED, 0o700),
+        (OPEN, LISTED, OPEN, LISTED, 0o770),
+    ],
+)
+def test_copies_are_closed_to_just_those_who_cannot_reach_the_store(
+    machine, above_store, store, above_copy, copy, left
+):
+    make(machine.top / "a", *above_store)
+    make(machine.top / "a/store", *store)
+    make(machine.top / "b", *above_copy)
+    for folder in (copies := (machine.top / "b/backup", machine.top / "b/restored")):
+        make(folder, *copy)
+    (link := machine.top / "link").symlink_to("a/store")
+    hedgerow.connect(link).create_branch("main")
+    hedgerow.connect(link).backup(copies[0])
+    hedgerow.restore(link, copies[1])
+    assert [folder.stat().st_mode & 0o777 for folder in copies] == [left, left]

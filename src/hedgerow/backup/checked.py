@@ -21,6 +21,7 @@ from hedgerow.backup.cut import CHECKED
 from hedgerow.backup.passes import singly
 from hedgerow.errors import Unavailable
 from hedgerow.format.records import decode, encode
+from hedgerow.storage import rights
 from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Bytes, epoch_of
@@ -121,12 +122,14 @@ class CheckedObjects(FolderObjects):
 
     def _write_in_place(self, objects: dict[str, Bytes]) -> dict[str, int]:
         for epoch in set(map(epoch_of, objects)):
-            os.makedirs(self.epoch_folder(epoch), exist_ok=True)
+            if not os.path.isdir(self.epoch_folder(epoch)):
+                self._prepare(epoch)
         self._check_room(sum(map(len, objects.values())))
         prints = {}
         for name, data in objects.items():
             descriptor = os.open(self.file(name), os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
             try:
+                rights.match(descriptor, Path(self.epoch_folder(epoch_of(name))))
                 self._fill(descriptor, memoryview(data))
                 prints[name] = _print(name, os.fstat(descriptor))
             finally:

@@ -3,13 +3,18 @@
 import os
 import stat
 import struct
+import sys
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeAlias
 
 _ACL, _ACL_HEADER, _ENTRY = "system.posix_acl_access", struct.pack("<I", 2), struct.Struct("<HHI")
 """As in linux/posix_acl_xattr.h. An entry has a kind, rights and an id."""
-_OWNER, _USER, _OWN_GROUP, _GROUP, _MASK, _OTHERS = 1, 2, 4, 8, 16, 32
+_OWNER, USER, _OWN_GROUP, _GROUP, _MASK, _OTHERS = 1, 2, 4, 8, 16, 32
 _NOBODY = 0xFFFFFFFF
+
+Who: TypeAlias = tuple[int, int]
+"""A kind, and an id."""
 
 
 def mkdir(path: Path, like: Path | None = None) -> None:
@@ -44,19 +49,33 @@ def match(descriptor: int, like: Path) -> None:
             _name_the_rest(descriptor, like, model)
 
 
+def granted(path: Path) -> dict[Who, int]:
+    """The rights of its group, and of each user and group that its access control list names."""
+    found = path.stat()
+    listed = _access_list(path, found.st_mode >> 3 & 7)
+    named = {who: rights for who, rights in listed.items() if who[0] in (USER, _GROUP)}
+    named[_GROUP, found.st_gid] = named.get((_GROUP, found.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
+    return named
+
+
+def _access_list(path: Path, mask: int) -> dict[Who, int]:
+    if sys.platform == "linux":
+        with suppress(OSError):
+            stored = _ENTRY.iter_unpack(os.getxattr(path, _ACL).removeprefix(_ACL_HEADER))
+            return {(kind, who): rights & mask for kind, rights, who in stored}
+    return {(_OWN_GROUP, _NOBODY): mask}
+
+
 def _name_the_rest(descriptor: int, like: Path, model: os.stat_result) -> None:
     """The owner of a team's folder need not be of the team. Then only an access control list lets both in."""
     mine, mask = os.fstat(descriptor), model.st_mode >> 3 & 7
-    owner, others, listed = model.st_mode >> 6 & 7, model.st_mode & 7, {(_OWN_GROUP, _NOBODY): mask}
-    with suppress(OSError):
-        stored = _ENTRY.iter_unpack(os.getxattr(like, _ACL).removeprefix(_ACL_HEADER))
-        listed = {(kind, who): rights & mask for kind, rights, who in stored}
+    owner, others, listed = model.st_mode >> 6 & 7, model.st_mode & 7, _access_list(like, mask)
     if model.st_uid not in (0, mine.st_uid):
-        listed[_USER, model.st_uid] = owner
+        listed[USER, model.st_uid] = owner
     if model.st_gid != mine.st_gid:
         listed[_GROUP, model.st_gid] = listed.get((_GROUP, model.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
         listed[_OWN_GROUP, _NOBODY] = others
-    if any(kind in (_USER, _GROUP) for kind, _ in listed):
+    if any(kind in (USER, _GROUP) for kind, _ in listed):
         listed |= {(_OWNER, _NOBODY): owner, (_MASK, _NOBODY): mask, (_OTHERS, _NOBODY): others}
         usable = 7 if stat.S_ISDIR(mine.st_mode) else 6
         entries = (_ENTRY.pack(kind, rights & usable, who) for (kind, who), rights in sorted(listed.items()))

@@ -3,7 +3,6 @@
 import asyncio
 import fcntl
 import os
-import stat
 from collections.abc import Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -25,6 +24,7 @@ from hedgerow.errors import HedgerowError, InvalidInput, NotFound, WrongStore
 from hedgerow.index import histories
 from hedgerow.service import messages
 from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.privacy import keep_private
 from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.storage.syncing import make_folder
 from hedgerow.util.threads import Pool
@@ -45,7 +45,7 @@ def back_up(session: Session, folder: Path, verify: bool, progress: Progress) ->
     with _alone_in(folder) as (refs, objects), _exchanging(session) as source:
 
         async def inspect() -> bool:
-            _keep_private(folder, stat.S_IRWXU if session.is_remote else os.stat(session.target).st_mode)
+            keep_private(folder, None if session.is_remote else Path(session.target))
             return await objects.inspect(refs, reads_all=verify)
 
         try:
@@ -73,7 +73,7 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
         if target.is_remote:
             await asyncio.sleep(_NOTICE_SECONDS)
         else:
-            _keep_private(Path(target.target), folder.stat().st_mode)
+            keep_private(Path(target.target), folder)
             histories.remove_all(Path(target.target, "index"))
 
     async def is_harmed() -> bool:
@@ -89,20 +89,6 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
         copied = _run(restoring.restore(source, held, send, reopen, progress, is_harmed))
     target.call(messages.ListRefs("\U0010fffe", False))  # It answers once the store serves.
     return copied
-
-
-def _keep_private(copy: Path, source_mode: int) -> None:
-    """Shut out of a copy's folder whoever may not enter its source: the group, all others, or both."""
-    classes = (stat.S_IXGRP, stat.S_IRWXG), (stat.S_IXOTH, stat.S_IRWXO)
-    denied = sum(rights for entering, rights in classes if not source_mode & entering)
-    if (mode := stat.S_IMODE(copy.stat().st_mode)) & denied:
-        try:
-            copy.chmod(mode & ~denied)
-        except OSError as error:
-            raise InvalidInput(
-                f"{copy} is open to more users than what is copied, and cannot be closed: {error.strerror}. "
-                "Use a folder that you own"
-            ) from None
 
 
 @contextmanager

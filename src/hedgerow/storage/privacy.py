@@ -1,0 +1,61 @@
+"""Keeping a copy of a store from the users who cannot reach the store."""
+
+import stat
+from pathlib import Path
+from typing import TypeAlias
+
+from hedgerow.errors import InvalidInput
+from hedgerow.storage import rights
+
+_Person: TypeAlias = frozenset[rights.Who]
+"""Someone who is this user, or of these groups, and nothing more."""
+
+
+def keep_private(copy: Path, source: Path | None) -> None:
+    """Close a copy's folder to its group, to all others, or both. With no source, it is its owner's alone."""
+    source_mode = source.stat().st_mode if source else 0
+    first, *above = _doors(copy)
+    classes: dict[int, set[_Person]] = {
+        stat.S_IRWXG: {frozenset({who}) for who in first.admitted},
+        stat.S_IRWXO: {frozenset()} if first.is_open else set(),
+    }
+    guards = _doors(source) if source else []
+    denied = 0
+    for bits, people in classes.items():
+        for door in above:
+            people = {through for person in people for through in door.ways_in(person)}
+        if not source_mode & bits & 0o111 or not all(it.lets_in(each) for it in guards for each in people):
+            denied |= bits
+    if (mode := stat.S_IMODE(copy.stat().st_mode)) & denied:
+        try:
+            copy.chmod(mode & ~denied)
+        except OSError as error:
+            raise InvalidInput(
+                f"{copy} is open to more users than what is copied, and cannot be closed: {error.strerror}. "
+                "Use a folder that you own"
+            ) from None
+
+
+class _Door:
+    """Who may enter one folder."""
+
+    def __init__(self, folder: Path) -> None:
+        found = folder.stat()
+        self.is_open = bool(found.st_mode & stat.S_IXOTH)
+        self._owner = rights.USER, found.st_uid
+        self._listed = rights.granted(folder)
+        self.admitted = {who for who, granted in self._listed.items() if granted & 1}
+
+    def lets_in(self, person: _Person) -> bool:
+        if self._owner in person or not person.isdisjoint(self.admitted):
+            return True
+        return self.is_open and person.isdisjoint(self._listed)
+
+    def ways_in(self, person: _Person) -> list[_Person]:
+        """The least that the person must be as well, to enter."""
+        return [person] if self.lets_in(person) else [person | {who} for who in self.admitted]
+
+
+def _doors(folder: Path) -> list[_Door]:
+    real = folder.resolve()
+    return [_Door(each) for each in (real, *real.parents)]
