@@ -8,6 +8,10 @@
 
 **Fix.** At a clash, a merge asks which type the values that remain need, and sets that. Its revert takes the type back.
 
+A null that replaced a value also brought that value's type with it, so a merge could clash with itself. It now brings only its own.
+
+**A wrong first try** let a tensor that was stored without its extension take another shape. An extension now gives way only if the column has nothing but untyped nulls.
+
 **Cost.** A merge with a clash reads the headers of that column's segments, up to the first that needs the old type. On a protected branch the change of type takes the right to replace.
 
 **Test.** `test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_direction` in `tests/behaviour/test_types_follow_contents.py`. The laws' witness lost its excuse for columns with no value.

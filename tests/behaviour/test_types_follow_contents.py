@@ -148,6 +148,16 @@ def test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_d
     assert type_of(store, "nulls", prefix + "x") == pa.int64()
 
 
+def test_an_untyped_null_does_not_bring_the_type_of_the_value_that_it_replaces(store, n, main, fork):
+    main.attach("p", table("ab", k=["x", "x"]))
+    job = fork(n.job)
+    job.detach("p")
+    job.attach("p", table("a", k=[1]))
+    job.attach("p", table("b", k=pa.nulls(1)))
+    store.merge(n.job, n.main)
+    assert type_of(store, n.main, "p/k") == pa.int64()
+
+
 def test_a_clash_of_types_is_listed_with_the_other_conflicts(store, n, main, fork):
     fork(n.job).attach("p", table("ab", k=[1, 2]))
     store.branch(n.job).attach("q", table("a", k=[1]))

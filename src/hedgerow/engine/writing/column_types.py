@@ -64,6 +64,14 @@ async def needed(engine: Engine, version: Version, column: str, least: pa.DataTy
     return least
 
 
+async def may_change(engine: Engine, version: Version, column: str) -> bool:
+    """Whether its values mean the same in any type that holds them. An extension may be known only to the schema."""
+    type = version.type(column)
+    return bool(
+        type == values.bare_type(type) or await needed(engine, version, column, pa.null()) == pa.null()
+    )
+
+
 def holds(type: pa.DataType | None, stored: pa.DataType) -> bool:
     """Whether a column of this type can give what is stored in that one."""
     if type is None or type == stored:

@@ -458,7 +458,8 @@ class Draft:
     async def _give_up_types(self) -> None:
         """Untyped nulls keep a column in the type of values that are gone. That must not refuse a merge."""
         for column in self.target.widened(self._offered_types())[1] if self.source_id else ():
-            if self.target.count(column) > self.lost[column]:
+            keeps_some = self.target.count(column) > self.lost[column]
+            if keeps_some and await column_types.may_change(self.engine, self.target, column):
                 needed = await column_types.needed(
                     self.engine, await self.so_far(), column, self.types[column]
                 )

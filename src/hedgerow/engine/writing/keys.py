@@ -188,7 +188,10 @@ class _Join:
         draft.take_type(column, None)
         brings_type = self.takes_theirs | (brought & self.keeps_ours & (self.type is not None))
         if (shows & brings_type).any():
-            draft.gain(column, self.theirs.values.type if self.type is None else self.type, _count(added))
+            is_joint = (
+                self.are_alike and self.type is not None
+            )  # Otherwise each side's are stored in their own type.
+            draft.gain(column, self.type if is_joint else self.theirs.values.type, _count(added))
 
     def patches(self, wanted: Mask) -> list[Patch]:
         """The revisions for these rows, whether or not they have changed."""

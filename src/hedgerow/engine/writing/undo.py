@@ -189,9 +189,13 @@ class _Revert:
                     draft.narrow(column, None)
             else:
                 least = pa.null() if old is None else old
-                type = await column_types.needed(self._engine, await draft.so_far(), column, least)
-                if type is not None and type != given and values.unify(type, given) in (given, None):
-                    draft.narrow(column, type)
+                type = await column_types.needed(self._engine, now := await draft.so_far(), column, least)
+                if type is not None and type != given:
+                    wider = values.unify(type, given)
+                    if wider == given or (
+                        wider is None and await column_types.may_change(self._engine, now, column)
+                    ):
+                        draft.narrow(column, type)
 
     async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
         """The segments with positions that only `ours` holds."""
