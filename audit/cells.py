@@ -56,6 +56,10 @@ class Cell(NamedTuple):
     def holds(self, other: "Cell") -> bool:
         return other.writings <= self.writings and other.cuts <= self.cuts
 
+    def knows(self, other: "Cell") -> bool:
+        """The same, whenever each put was made."""
+        return {w.put for w in other.writings} <= {w.put for w in self.writings} and other.cuts <= self.cuts
+
 
 class Refused(Exception):
     """The cell is in conflict."""

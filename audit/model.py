@@ -96,13 +96,13 @@ class Draft:
             self.samples.setdefault(block, dict(self.before[block]))[slot] = ruled
 
     def _whole_with(self, block: Block, slot: Slot) -> State | None:
-        """The nearest source of a subset that has a cell which the branch lacks."""
+        """The nearest source of a subset that has this cell."""
         knowing = (whole for whole in reversed(self.wholes) if whole[block].get(slot, EMPTY) != EMPTY)
-        return next(knowing, None) if self.before[block].get(slot, EMPTY) == EMPTY else None
+        return next(knowing, None)
 
     def _recall(self, block: Block, is_revert: bool = False) -> None:
         """A write starts from what was removed before a subset, and a revert also from what that left out."""
-        whole = self._whole_with(block, ROW)
+        whole = self._whole_with(block, ROW) if self.before[block].get(ROW, EMPTY) == EMPTY else None
         if whole is not None and (is_revert or value(whole[block][ROW]) is None):
             self.samples[block] = dict(whole[block])
             self.recalls = True
@@ -110,13 +110,25 @@ class Draft:
     def _is_behind_a_subset(self, block: Block, slot: Slot, theirs: Cell, shared: Sequence[State]) -> bool:
         """What was removed or replaced before a subset was made comes to its branches by no merge.
 
-        A branch of the same subset may do what it likes with a row that the filter left out, and with any key.
+        A branch of the same subset is held only to the removals of rows of which this one knows nothing.
         """
         if (whole := self._whole_with(block, slot)) is None or value(theirs) is None:
             return False
-        if whole in shared and (slot != ROW or value(whole[block][ROW]) is not None):
+        past, ours = whole[block][slot], self.before[block].get(slot, EMPTY)
+        if whole in shared and (slot != ROW or value(past) is not None or ours != EMPTY):
             return False
-        return value(theirs) not in cells.standing(whole[block][slot].union(theirs))
+        if value(theirs) in cells.standing(past.union(theirs)) or ours.knows(past):
+            return False
+        is_taken = value(ours) != value(ours.union(theirs)) == value(theirs)
+        return is_taken and not cells.is_contested(ours, theirs, self.choose)
+
+    def _write(self, block: Block, slot: Slot, new: Content, cell: Cell) -> Cell:
+        written = cells.write(cell, new, self.change.replace, self.change.moment)
+        whole = self._whole_with(block, ROW) if slot == ROW and not self.change.replace else None
+        past = EMPTY if whole is None else whole[block][ROW]
+        if written is not cell and value(past) is None and cells.in_force(past, new):
+            raise cells.Refused
+        return written
 
     def _sample(self, block: Block) -> Sample:
         return self.samples.get(block, self.before[block])
@@ -142,9 +154,7 @@ class Draft:
                     self.rule(block, slot, None, lambda cell: cells.remove(cell, value(cell), change.moment))
 
     def _put(self, block: Block, slot: Slot, new: Content) -> None:
-        self.rule(
-            block, slot, new, lambda cell: cells.write(cell, new, self.change.replace, self.change.moment)
-        )
+        self.rule(block, slot, new, partial(self._write, block, slot, new))
 
     def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
         """A replace changes only the columns that it gives, of the row that is there or was removed."""

@@ -22,3 +22,9 @@ A longer search drew a seventh complaint, and again the store was right: work th
 ## Replacements that 0.3.0 made twice
 
 These [are fixed](bugs/same_replacement_by_030_conflicts_with_a_later_one.md), where each side's past is one line of replacements. The lead was older than the fix.
+
+## Counts that depend on a collection
+
+A search ran about 450 histories with and without a full collection after each deleted branch, and with emptied caches. No content or refusal differed.
+In one, `unchanged` was 2 without the collection and 0 with it. A merge stores a rerun's time if a removal came between the two writes on any branch, even a deleted one that is not yet collected.
+The next merge then counts that revision as unchanged. Both counts are true of what was stored. To make them equal, every rerun would have to be stored, so this was left.

@@ -188,6 +188,37 @@ def test_an_older_job_does_not_bring_what_gave_way_in_a_row_that_was_left_out(
     assert store.diff(n.main, n.team).read_all().num_rows == 0
 
 
+@pytest.mark.parametrize("cell", ["row", "key"])
+def test_it_stays_out_though_a_job_has_brought_an_earlier_part_of_its_past(store, n, cell):
+    main = store.create_branch(n.main)
+    main.import_rows({"id": ["a", "b"]})
+    for job, data in (n.first, {"id": ["b"], "v": [1]}), (n.second, {"id": ["b"], "v": [2]}):
+        written = main.import_rows(data, replace=True) if cell == "row" else main.attach("p", data)
+        removal = main.remove(["b"]) if cell == "row" else main.detach("p")
+        store.create_branch(job, removal.id if job == n.first else written.id)
+    team = team_of(store, n)
+    store.merge(n.first, n.team)
+    with pytest.raises(Conflict, match="'b' was removed before"):
+        store.merge(n.second, n.team)
+    if cell == "row":
+        with pytest.raises(Conflict, match="'b' was removed"):
+            team.import_rows(data)
+        store.create_branch(n.job, n.team).import_rows(data, replace=True)
+        store.branch(n.job).attach("p", data)
+        assert store.merge(n.job, n.team).added == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch that knows an id recalls nothing")
+def test_a_restore_has_the_keys_though_a_job_has_brought_its_own_removal(store, n):
+    store.create_branch(n.job).import_rows(ROWS)
+    store.branch(n.job).remove(["gone"])
+    with_keys(store, n)
+    team = team_of(store, n)
+    store.merge(n.job, n.team)
+    team.import_rows({"id": ["gone"]}, replace=True)
+    assert gone(store, n.team) == (b"G", 3)
+
+
 @pytest.mark.parametrize("is_direct", [True, False])
 def test_a_restore_on_a_job_of_the_branch_merges(store, n, is_direct):
     with_a_removal(store, n)

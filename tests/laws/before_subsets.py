@@ -12,14 +12,14 @@ def wholes(head):
 
 
 def whole_with(head, place):
-    """The nearest that knows a cell of which this branch knows nothing."""
-    return None if head.at(place) else next((each for each in wholes(head) if each.at(place)), None)
+    """The nearest that knows a cell."""
+    return next((each for each in wholes(head) if each.at(place)), None)
 
 
 def recalled(head, ids, is_revert=False):
     """The acts and cells from which a write of these ids starts. Only a revert starts from a row that was left out."""
     acts, cells = {}, {}
-    for id in ids:
+    for id in (id for id in ids if not head.at(Place(id))):
         if (whole := whole_with(head, Place(id))) and (is_revert or Place(id) not in whole.state.cells):
             acts |= {place: each for place, each in whole.acts.items() if place.id == id}
             cells |= {place: each for place, each in whole.state.cells.items() if place.id == id}
@@ -29,19 +29,27 @@ def recalled(head, ids, is_revert=False):
 def forgotten(head, source, place):
     """The acts before a subset to which a merge's offer is held.
 
-    A branch of the same subset may do what it likes with a row that the filter left out, and with any key.
+    A branch of the same subset is held only to the removals of rows of which this one knows nothing.
     """
     whole = whole_with(head, place)
-    if not whole or (whole in wholes(source) and (place.column or place in whole.state.cells)):
+    if not whole or (
+        whole in wholes(source) and (place.column or place in whole.state.cells or head.at(place))
+    ):
         return frozenset()
-    return whole.at(place)
+    return frozenset() if whole.at(place) <= head.at(place) else whole.at(place)
+
+
+def removed_row(head, place):
+    """The acts before a subset to which a plain import is held."""
+    whole = None if place.column else whole_with(head, place)
+    return whole.at(place) if whole and place not in whole.state.cells else frozenset()
 
 
 def may_be_kept_out(head, source, place):
     """Only by someone who had that value and said so, in an act that the merge's source has not had."""
     value, past, theirs = source.state.cells.get(place), forgotten(head, source, place), source.at(place)
     return (
-        value is not None
+        value not in (None, head.state.cells.get(place))
         and any(act.old == value for act in past - theirs)
         and not must_stand(past | theirs, value)
     )

@@ -6,7 +6,7 @@ from itertools import count, permutations
 
 import pyarrow as pa
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
-from before_subsets import forgotten, may_be_kept_out, only_forgotten, recalled
+from before_subsets import forgotten, may_be_kept_out, only_forgotten, recalled, removed_row
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
@@ -304,7 +304,10 @@ class Witness:
             if not any(self._named_reverts(p) for p in (one, other)):
                 agree = one.outcome == other.outcome
                 if only_forgotten(one) or only_forgotten(other):
-                    agree = all(p or only_forgotten(p) for p in (one, other))
+                    agree = all(
+                        p or only_forgotten(p) or (not q and p.named <= q.named)
+                        for p, q in ((one, other), (other, one))
+                    )
                 require(agree, "law 3: the direction matters", one.outcome, one, other)
             if one:
                 results[i, j, k] = self.merge(one, points[k])
@@ -338,8 +341,8 @@ class Witness:
         """To restore a row that was removed before a subset would show the keys of its source, and not the point's."""
         places = {place for each in (point, *others) for place in each.acts if place.column}
         unknown = {place.id for place in places} - {p.id for each in point.parents for p in each.acts}
-        places -= recalled(point, unknown)[0].keys()
-        clips = {(place.id, self.payloads[place.payload]) for place in places}
+        behind = {place.id for place in recalled(point, unknown)[0]}
+        clips = {(place.id, self.payloads[place.payload]) for place in places if place.id not in behind}
         return observe(self.store, point.id, clips, self.columns)
 
     def _act(self, point, place, old, new, by, is_sure=True):
@@ -367,7 +370,7 @@ class Witness:
             return point
         certain, possible = set(), set()
         for place, value in () if replace else given.items():
-            acts = point.at(place)
+            acts = point.at(place) | removed_row(head, place)
             cuts = removals(acts, value) if place not in now else []
             if now.get(place, value) != value:
                 certain.add(place.name)
@@ -439,7 +442,7 @@ class Witness:
         require(ours != theirs or result == ours, "law 2: both sides lose their value", seen, point)
         require(not vanishes(head, source, place), "law 3: what would vanish is no conflict", seen, point)
         require(result is None or may_stand(acts, result), "law 6: it returns unrestored", seen, point)
-        if result is not None and (before := forgotten(head, source, place)):
+        if result not in (None, ours) and (before := forgotten(head, source, place)):
             require(may_stand(acts | before, result), "law 6: it returns behind a subset", seen, point)
         for side, other, value in (head, source, ours), (source, head, theirs):
             if value not in (None, result):

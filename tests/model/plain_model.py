@@ -142,13 +142,13 @@ class Content:
         return self.cells.get(place) or Cell()
 
     def whole_with(self, place):
-        """The nearest that has this cell. Once there is one here, only that counts."""
-        return next((each for each in self.wholes if place in each.cells and place not in self.cells), None)
+        """The nearest that has this cell."""
+        return next((each for each in self.wholes if place in each.cells), None)
 
     def recalling(self, ids, is_revert=False):
         """With all the cells that these ids had before a subset, if they were removed or a revert brings them back."""
         cells = {}
-        for id in ids:
+        for id in set(ids) - self.ids:
             if (whole := self.whole_with(Place(id))) and (is_revert or id not in whole.rows):
                 cells |= {place: cell for place, cell in whole.cells.items() if place.id == id}
         return Content(self.cells | cells, self.wholes)
@@ -156,13 +156,20 @@ class Content:
     def is_behind_a_subset(self, source, place):
         """Whether a merge offers what a subset's source had removed or replaced.
 
-        A branch of the same subset may do what it likes with a row that the filter left out, and with any key.
+        A branch of the same subset is held only to the removals of rows of which this one knows nothing.
         """
         if not (whole := self.whole_with(place)) or place not in source.held:
             return False
-        if any(each is whole for each in source.wholes) and (place.producer or place in whole.held):
+        is_forgotten = not (place.producer or place in whole.held or place in self.cells)
+        if any(each is whole for each in source.wholes) and not is_forgotten:
             return False
-        return source.held[place] not in (whole.cells[place] | source.cells[place]).standing
+        past, ours, theirs = whole.cells[place], self.cell(place), source.cells[place]
+        comes = not ours.conflicts_with(theirs) and ours.value != (ours | theirs).value == theirs.value
+        return comes and not past.said <= ours.said and theirs.value not in (past | theirs).standing
+
+    def was_removed_before_a_subset(self, place, value):
+        whole = None if place.producer else self.whole_with(place)
+        return bool(whole) and place not in whole.held and whole.cells[place].keeps_out(value)
 
     @cached_property
     def held(self):
@@ -229,7 +236,8 @@ class Content:
         for place, value in values.items():
             if (cell := self.cell(place)).value == value:
                 continue
-            if replace or (cell.value is GONE and not cell.keeps_out(value)):
+            is_out = cell.keeps_out(value) or self.was_removed_before_a_subset(place, value)
+            if replace or (cell.value is GONE and not is_out):
                 changed[place] = cell.given(value, turn, is_plain=not replace)
             else:
                 clashes.add(place)

@@ -32,13 +32,13 @@ from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import (
     bulk,
     detach_notes,
-    forgotten,
     keys,
     left_out,
     moves,
     old_keys,
     repeats,
     reverted,
+    revivals,
     rows,
 )
 from hedgerow.engine.writing.draft import Draft, Source, propose
@@ -178,7 +178,7 @@ class _Planner:
 
     async def plan(self, difference: Difference) -> None:
         draft, in_bulk = self._draft, None
-        self._wholes = await forgotten.unseen_wholes(draft, self._source)
+        self._wholes = await revivals.unseen_wholes(draft, self._source)
         if bulk.is_worthwhile(difference):
             self._parts = {}  # These rest on the bulk, so they are not kept.
             self._rows_are_in_place, in_bulk = False, bulk.Bulk(draft, self._source, difference)
@@ -299,7 +299,12 @@ class _Planner:
             engine, theirs, source, after, are_joined=self._rows_are_joined
         )
         if self._wholes and not segment.is_removal:
-            await self._check_forgotten(draft, number, segment, theirs, anchors)
+            stored, standing = (
+                addresses_of(number, segment),
+                await self._revisions(source, segment, theirs, None),
+            )
+            offered = keys.for_each(standing, lambda found: found * (found == stored))
+            await revivals.check_values(draft, self._wholes, source, segment.producer, theirs, offered)
         is_shown = await source.holds(theirs)  # The source's schema gives the types of no other values.
         sight = moves.sight(self._draft, anchors, await after.holds(anchors), is_shown)
         is_plain = (anchors == theirs) & sight.before & sight.after & is_shown
@@ -307,16 +312,6 @@ class _Planner:
         if is_plain.all() and not (self._is_contested(number) or self._draft.moves.carried):
             return await self._hold_whole(draft, number, segment)
         await self._compare_values(draft, number, segment, _Placed(claims, theirs, anchors, sight, is_plain))
-
-    async def _check_forgotten(
-        self, draft: Draft, number: int, segment: Segment, theirs: I64, anchors: I64
-    ) -> None:
-        assert segment.producer
-        stored = addresses_of(number, segment)
-        standing = await self._revisions(self._source, segment, theirs, None)
-        ours = await self._revisions(self._after, segment, anchors, None)
-        new = {key: stored * ((standing[key] == stored) & (ours[key] == 0)) for key in segment.keys}
-        await forgotten.check_values(draft, self._wholes, self._source, segment.producer, theirs, new)
 
     async def _compare_values(self, draft: Draft, number: int, segment: Segment, placed: _Placed) -> None:
         engine, source, after = self._engine, self._source, self._after

@@ -17,7 +17,7 @@ from hedgerow.engine.cells.row_revisions import NO_PAYLOAD, Anchors, RowRevision
 from hedgerow.engine.cells.rulings import Rulings, Step
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.writing import forgotten, known_reverts, mending, overruling, suppressed
+from hedgerow.engine.writing import forgotten, known_reverts, mending, overruling, revivals, suppressed
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import ROW, Draft
 from hedgerow.engine.writing.forgotten import Past
@@ -69,14 +69,13 @@ async def join(
     """Join the offer, or the part of it at the indexes `among`. `matches` are those of all its claims."""
     ours = await lookup.find(draft.target, matches, len(offer.claims.keys))
     at = np.arange(len(ours.rows)) if among is None else among
-    is_unknown, past = np.zeros(len(ours.rows), bool), Past(ours, [])
-    is_unknown[at] = (offer.present() & ((ours.rows | ours.revisions) == 0))[at]
+    past = Past(ours, [])
     if offer.source:
-        await forgotten.check_rows(
-            draft, offer.claims, np.flatnonzero(is_unknown), offer.source, offer.stored
-        )
+        await revivals.check_rows(draft, offer.claims, at, ours, offer.source, offer.stored)
     else:
-        past = await forgotten.recall(draft, offer.claims, ours, is_unknown, is_revert=policy == "undo")
+        wanted = np.zeros(len(ours.rows), bool)
+        wanted[at] = offer.present()[at]
+        past = await forgotten.recall(draft, offer.claims, ours, wanted, is_revert=policy == "undo")
     is_plain = await _are_plain(draft, offer, past.found, policy, matches)
     lost, is_twin = np.zeros_like(ours.rows), np.zeros_like(is_plain)
     if offer.source or policy == "undo":
@@ -103,6 +102,8 @@ async def join(
         stored = offer.stored._replace(rows=np.where(is_twin, ours.rows, offer.stored.rows))
         decision = await _decide(draft, offer._replace(stored=stored).take(ruled), past.take(ruled), policy)
         taken = np.union1d(new, ruled[decision.ruled.takes_theirs])
+    if policy == "attach" and offer.table is not None:
+        await revivals.check_import(draft, offer.claims, taken[ours.revisions[taken] != 0], offer.table)
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, "undo"):
         return

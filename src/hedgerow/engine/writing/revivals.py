@@ -1,0 +1,200 @@
+"""Refusing what would come back to a branch of a subset, though it was removed or replaced before that was made.
+
+A merge does not just leave it out: the same merge the other way round keeps it, and the two must not end differently
+(law 3). A branch of the same subset is held to no more than a write is, to which a row that was left out is new.
+"""
+
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import NamedTuple, TypeAlias, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from hedgerow import values
+from hedgerow.engine.cells import (
+    dating,
+    lookup,
+    merge_rules,
+    row_revisions,
+    rulings,
+    stored_cells,
+    value_revisions,
+)
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, are_equal
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.writing import forgotten
+from hedgerow.engine.writing.conflicts import Clash
+from hedgerow.engine.writing.draft import Draft
+from hedgerow.format.claims import I64, Claims, Mask
+from hedgerow.format.states import LIVE, SEEN
+from hedgerow.util.tasks import offload
+
+_STANDS, _REMOVED, _REPLACED = range(3)
+_NO_CELL = stored_cells.encode(EMPTY)
+_Question: TypeAlias = Callable[[Cell, Cell, Namer], int]
+S = TypeVar("S")
+
+
+class _Rows(NamedTuple):
+    version: Version
+    found: Found
+
+
+class _Values(NamedTuple):
+    version: Version
+    anchors: I64
+    stored: I64
+
+
+async def unseen_wholes(draft: Draft, source: Version) -> list[Version]:
+    """The wholes that a merge's source does not share, if any may know better than both sides about a value."""
+    if not (ours := await forgotten.wholes(draft)):
+        return []
+    shared = await forgotten.sources(draft.engine, draft.source_id)
+    found = [whole for commit, whole in ours.items() if commit not in shared]
+    is_any_news = any(
+        [await _has_missed(draft.target, each) and await _has_missed(source, each) for each in found]
+    )
+    return found if is_any_news else []
+
+
+async def _has_missed(version: Version, whole: Version) -> bool:
+    _, states, seen = await whole.beyond(version)
+    return bool(((states & LIVE != 0) & (seen & SEEN == 0)).any())
+
+
+async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -> None:
+    """A plain import gives rows to these ids. The branch has revisions of them, perhaps only those of a merged job."""
+    async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
+        columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
+        steps = await dating.read_rows(draft.engine, whole, past, claims.take(which))
+        is_out = await _ask(_fate, steps, row_revisions.offered(columns).steps, len(which)) == _REMOVED
+        listed = past.take(np.flatnonzero(is_out)[: draft.conflicts.room])
+        anchors = await row_revisions.anchors_of(draft.engine.segments, listed)
+        rows, nothing = np.array([min(each.values()) for each in anchors], np.int64), pa.nulls(len(anchors))
+        clash = Clash(None, None, rows, nothing, nothing, listed.revisions, listed.rows, "removed")
+        draft.conflicts.add(int(np.count_nonzero(is_out)), clash)
+
+
+async def check_rows(
+    draft: Draft, claims: Claims, at: I64, ours: Found, source: Version, theirs: Found
+) -> None:
+    """For those of a merge's ids that lie at these indexes."""
+    engine, is_new = draft.engine, (ours.rows | ours.revisions) == 0
+    at = at[(theirs.rows[at] != 0) & (theirs.rows[at] != ours.rows[at])]
+    async for commit, whole, which, past in forgotten.revised(draft, claims, at):
+        is_asked = (past.revisions != ours.revisions[which]) & (past.revisions != theirs.revisions[which])
+        if commit in await forgotten.sources(engine, draft.source_id):
+            is_asked &= is_new[which] & (past.rows == 0)
+        sides = _Rows(whole, past), _Rows(source, theirs.take(which)), _Rows(draft.target, ours.take(which))
+        fates = await _fates(partial(_ask_rows, engine, claims.take(which)), sides, is_asked, is_new[which])
+        _refuse(draft, None, None, fates, theirs.rows[which], past.revisions, theirs.rows[which])
+
+
+async def check_values(
+    draft: Draft, wholes: list[Version], source: Version, producer: str, rows: I64, offered: Mapping[str, I64]
+) -> None:
+    """By key, a merge's source has values for these of its rows at the addresses `offered`, or 0."""
+    engine, left = draft.engine, dict(offered)
+
+    async def find(version: Version) -> dict[str, _Values]:
+        anchors = await row_revisions.translate(engine, rows, source, version)
+        found = await lookup.find_values(engine, version, producer, list(left), anchors, with_removals=True)
+        return {key: _Values(version, anchors, stored) for key, stored in found.items()}
+
+    ours = await find(draft.target)
+    for whole in wholes:
+        for key, past in (await find(whole)).items():
+            theirs, left[key] = left[key], left[key] * (past.stored == 0)
+            is_asked = (past.stored != 0) & (theirs != 0)
+            is_asked &= (past.stored != theirs) & (past.stored != ours[key].stored)
+            sides = past, _Values(source, rows, theirs), ours[key]
+            ask = partial(_ask_values, engine, producer, key)
+            if (fates := await _fates(ask, sides, is_asked, ours[key].stored == 0)).any():
+                origins = [await _origins(engine, key, each * (fates != 0)) for each in (past.stored, theirs)]
+                _refuse(draft, producer, key, fates, rows, *origins)
+
+
+async def _fates(
+    ask: Callable[[_Question, S, S, I64], Awaitable[I64]], sides: tuple[S, S, S], is_asked: Mask, is_new: Mask
+) -> I64:
+    """What the subset's source would make of each offer that the merge takes, unless the target has that past."""
+    (whole, source, target), fates = sides, np.zeros(len(is_asked), np.int64)
+    if is_asked.any():
+        fates[is_asked] = await ask(_fate, whole, source, np.flatnonzero(is_asked))
+    for question, other in (_takes, source), (_lacks, whole):
+        if len(at := np.flatnonzero(fates * ~is_new)):
+            fates[at] *= await ask(question, target, other, at)
+    return fates
+
+
+def _fate(mine: Cell, other: Cell, _: Namer) -> int:
+    both, content = mine | other, other.content
+    if content is None or any(are_equal(each, content) for each in both.standing):
+        return _STANDS
+    return _REMOVED if both.keeping_out(content) else _REPLACED
+
+
+def _takes(mine: Cell, other: Cell, name: Namer) -> bool:
+    cell = merge_rules.rule(mine, other, "merge", Occasion(stored_cells.NOW, b"", name))
+    is_theirs = isinstance(cell, Cell) and are_equal(cell.content, other.content)
+    return is_theirs and not are_equal(mine.content, other.content)
+
+
+def _lacks(mine: Cell, other: Cell, _: Namer) -> bool:
+    return not (other.puts.keys() <= mine.puts.keys() and other.removals.keys() <= mine.removals.keys())
+
+
+async def _ask(question: _Question, one: list[Step], other: list[Step], count: int) -> I64:
+    def work(mine: Cell, theirs: Cell, name: Namer) -> tuple[int, bytes]:
+        return question(mine, theirs, name), _NO_CELL
+
+    return (
+        await offload(count * rulings.WORK_BYTES, rulings.for_each, work, one, other, np.arange(count), count)
+    )[0]
+
+
+async def _ask_rows(
+    engine: Engine, claims: Claims, question: _Question, one: _Rows, other: _Rows, at: I64
+) -> I64:
+    mine, theirs = [
+        await dating.read_rows(engine, side.version, side.found.take(at), claims.take(at))
+        for side in (one, other)
+    ]
+    return await _ask(question, mine, theirs, len(at))
+
+
+async def _ask_values(
+    engine: Engine, producer: str, key: str, question: _Question, one: _Values, other: _Values, at: I64
+) -> I64:
+    answers = np.zeros(len(at), np.int64)
+    async for group, *pair in value_revisions.read_pairs(
+        engine.segments, key, one.stored[at], other.stored[at]
+    ):
+        mine, theirs = [
+            await dating.of_values(engine, side.version, steps, producer, key, side.anchors[at[group]])
+            for side, steps in zip((one, other), await value_revisions.steps(engine, key, *pair), strict=True)
+        ]
+        answers[group] = await _ask(question, mine, theirs, len(group))
+    return answers
+
+
+async def _origins(engine: Engine, key: str, stored: I64) -> I64:
+    found = np.zeros_like(stored)
+    async for at, revisions in value_revisions.read(engine.segments, [key], stored):
+        found[at] = revisions[key].origins()
+    return found
+
+
+def _refuse(
+    draft: Draft, producer: str | None, key: str | None, fates: I64, rows: I64, past: I64, theirs: I64
+) -> None:
+    for fate in _REMOVED, _REPLACED:
+        listed = (at := np.flatnonzero(fates == fate))[: draft.conflicts.room]
+        nothing = pa.nulls(len(listed))
+        clash = Clash(producer, key, rows[listed], nothing, nothing, past[listed], theirs[listed])
+        draft.conflicts.add(len(at), clash._replace(cause="forgotten" if fate == _REMOVED else "outdated"))
