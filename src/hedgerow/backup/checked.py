@@ -48,7 +48,8 @@ class CheckedObjects(FolderObjects):
         """Threads that make files in one folder only slow each other."""
 
     async def inspect(self, refs: Refs, reads_all: bool) -> bool:
-        """Whether all is as the last whole run left it. Call it before any change."""
+        """Whether all is as the last whole run left it. Call it before any put."""
+        self._sums.clear()
         (entry,) = await refs.get(CHECKED)
         recorded = decode(entry.value, type=dict[int, int]) if entry else {}
         is_unchanged, is_synced = entry is not None, False

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import lru_cache
 
 from hedgerow.api.outcomes import Copied
-from hedgerow.backup import contents, operations
+from hedgerow.backup import contents, leftovers, operations
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.contents import Readable
 from hedgerow.backup.cut import CHECKED, LACKING, UNTIDY, Cut, Values, changes_between, read_all
@@ -46,6 +46,8 @@ async def save(
     if base:
         with suppress(Lost):  # This only leaves the folder untouched. The test below decides.
             await _require_operations(base, cut, _Either(objects, source))
+    if (base and UNTIDY in held) or held.get(records.ROLE) == records.UNFINISHED:
+        await leftovers.delete(objects, base, cut, _Either(objects, source))
     before = await _begin(refs, objects, held, cut)
     is_sound = await inspect() and UNTIDY not in held
 
