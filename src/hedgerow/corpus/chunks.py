@@ -27,7 +27,7 @@ from hedgerow.corpus.model import (
     recording_of,
     without_guess,
 )
-from hedgerow.corpus.names import DURATION_KEY, SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS, folded
+from hedgerow.corpus.names import DURATION_KEY, SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS, folded, free_name
 from hedgerow.corpus.times import Timing
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
@@ -103,7 +103,7 @@ def _to_chunk(rows: list[Row], file: str, reading: Reading, untyped: bool, fixed
             try:
                 if pa.types.is_integer(reading.exact[name]) and float in map(type, values):
                     raise ValueError(f"it holds fractions; use --type {name}=float")
-                column = from_json(values, reading.exact[name])
+                column = from_json(values, reading.exact[name], name in reading.as_stored)
             except ValueError as error:
                 raise InvalidInput(
                     f"{file}: column {name!r} is not the {reading.exact[name]} that was exported: {error}"
@@ -195,6 +195,9 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
             continue
         reserved = written == "id" or (written == "payload" and not reading.keys)
         name = f"source_{written}" if reserved else written.replace("/", ".")
+        if name != written and written in reading.exact:  # An export may have both p/k and p.k.
+            own = (each for each in reading.exact if reading.options.types.get(each) != "skip")
+            name = free_name(name, {*own, *columns})
         if reading.corrected and name not in reading.corrected:
             name = _as_on_branch(name, chunk, reading)
         if name != written:

@@ -177,7 +177,14 @@ class Corpus:
             self._types.exact.update(reading.exact)
 
     def _reading_of(self, source: Source, final: bool) -> Reading:
-        return replace(self._reading, root=source.root, in_folder=source.in_folder, final=final, exact={})
+        return replace(
+            self._reading,
+            root=source.root,
+            in_folder=source.in_folder,
+            final=final,
+            exact={},
+            as_stored=set(),
+        )
 
 
 def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:

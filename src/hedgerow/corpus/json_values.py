@@ -22,8 +22,10 @@ def to_json(column: pa.Array) -> list[Any]:
     """Bytes become base64, times ISO 8601, decimals text, maps lists of pairs and tensors nested lists."""
     kind = column.type
     if isinstance(kind, pa.FixedShapeTensorType):
+        shape, axes = kind.shape, kind.permutation or range(len(kind.shape))
         return _each(
-            lambda flat: np.array(flat, object).reshape(kind.shape).tolist(), to_json(column.storage)
+            lambda flat: np.array(flat, object).reshape(shape).transpose(axes).tolist(),
+            to_json(column.storage),
         )
     if isinstance(kind, pa.BaseExtensionType):
         return to_json(column.storage)
@@ -52,10 +54,10 @@ def _nested(column: pa.Array) -> list[Any]:
     return [items[start - ends[0] : end - ends[0]] for start, end in pairwise(ends)]
 
 
-def from_json(values: list[Any], kind: pa.DataType) -> pa.Array:
-    """Raises ValueError."""
+def from_json(values: list[Any], kind: pa.DataType, as_stored: bool = False) -> pa.Array:
+    """Raises ValueError. `as_stored` says that the tensors were written without their permutations."""
     try:
-        plain = pa.array(_each(_reader(kind), values), bare_type(kind))
+        plain = pa.array(_each(_reader(kind, as_stored), values), bare_type(kind))
         return plain if plain.type == kind else plain.view(kind)
     except (TypeError, LookupError, AttributeError, ArithmeticError) as error:
         raise ValueError(error) from None
@@ -69,24 +71,38 @@ def _one(convert: _Convert | None, value: Any) -> Any:
     return convert(value) if convert and value is not None else value
 
 
-def _reader(kind: pa.DataType) -> _Convert | None:
+def _reader(kind: pa.DataType, as_stored: bool = False) -> _Convert | None:
     """From one JSON value to what Arrow takes for it. None if they are the same."""
     if isinstance(kind, pa.BaseExtensionType):
-        flat = _reader(kind.storage_type)
-        is_tensor = isinstance(kind, pa.FixedShapeTensorType)
-        return lambda value: _one(flat, np.array(value, object).ravel().tolist() if is_tensor else value)
+        flat = _reader(kind.storage_type, as_stored)
+        if not isinstance(kind, pa.FixedShapeTensorType):
+            return lambda value: _one(flat, value)
+        axes = None if as_stored else kind.permutation
+        return lambda value: _one(flat, _flattened(value, axes))
     if types.is_map(kind):
-        key, item = _reader(kind.key_type), _reader(kind.item_type)
+        key, item = _reader(kind.key_type, as_stored), _reader(kind.item_type, as_stored)
         return lambda pairs: [(_one(key, a), _one(item, b)) for a, b in pairs]
     if types.is_struct(kind):
-        fields = {field.name: _reader(field.type) for field in kind}
+        fields = {field.name: _reader(field.type, as_stored) for field in kind}
         if not any(fields.values()):
             return None
         return lambda record: {name: _one(read, record.get(name)) for name, read in fields.items()}
     if types.is_nested(kind):
-        read = _reader(kind.value_type)
+        read = _reader(kind.value_type, as_stored)
         return (lambda values: _each(read, values)) if read else None
     return _leaf(kind)[1]
+
+
+def _flattened(tensor: list[Any], axes: list[int] | None) -> list[Any]:
+    """In the order in which Arrow stores it, which a flat list has already."""
+    array = np.array(tensor, object)
+    return list((array.transpose(np.argsort(axes)) if axes and array.ndim > 1 else array).ravel())
+
+
+def has_permutation(kind: pa.DataType) -> bool:
+    if isinstance(kind, pa.FixedShapeTensorType):
+        return bool(kind.permutation)
+    return any(has_permutation(kind.field(at).type) for at in range(kind.num_fields))
 
 
 def _leaf(kind: pa.DataType) -> tuple[_Convert | None, _Convert | None]:

@@ -22,6 +22,9 @@ PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels", "durat
 # NeMo would apply these to the new files, and so would an import of a manifest that was edited.
 NEMO_KEYS = ("audio_filepath", "offset", "duration", "shard_id", "text_filepath", *PLACE_COLUMNS[:3])
 
+# By which Lhotse knows a recording, an image or an array.
+_MANIFEST_KEYS = frozenset(("sources", "width", "array", "shape", "storage_type"))
+
 
 @dataclass(frozen=True)
 class Manifest:
@@ -81,6 +84,7 @@ def lhotse_cut(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
     start, duration = _span(sample, shape.seconds)
     every = list(range(shape.channels))
     channels = sample.get("payload_channels", every)
+    supervisions = _supervisions(sample, name, duration, channels, manifest)  # It may refuse the sample.
     source = {"type": "file", "channels": every, "source": manifest.save(name, payload)}
     recording = {"id": name, "sources": [source], "sampling_rate": shape.rate, "num_samples": shape.frames}
     return {
@@ -88,7 +92,7 @@ def lhotse_cut(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
         "start": start,
         "duration": duration,
         "channel": channels if len(channels) > 1 else channels[0],
-        "supervisions": _supervisions(sample, name, duration, channels, manifest),
+        "supervisions": supervisions,
         "recording": recording | {"duration": shape.seconds, "channel_ids": every},
         # Lhotse takes some dicts among custom fields for manifests, so nested objects go as JSON text.
         "custom": {
@@ -125,9 +129,25 @@ def _supervisions(
         one = one | {"recording_id": name, "channel": own if len(own) > 1 else own[0]}
         present = ((key, value) for key, value in one.items() if value is not None)
         supervisions.append(
-            {key: json.loads(value) if key in ("alignment", "custom") else value for key, value in present}
+            {key: _object(key, value) if key in ("alignment", "custom") else value for key, value in present}
         )
     return supervisions
+
+
+def _object(name: str, text: Any) -> Sample:
+    """A supervision's field. An object in it that Lhotse would take for a manifest, and open or run, goes as text."""
+    try:
+        found = json.loads(text)
+    except (TypeError, ValueError, RecursionError):
+        found = None
+    if not isinstance(found, dict):
+        raise BadRow(f"the {name} of one of its supervisions is not a JSON object")
+    return {
+        key: json.dumps(value, ensure_ascii=False)
+        if isinstance(value, dict) and _MANIFEST_KEYS.intersection(value)
+        else value
+        for key, value in found.items()
+    }
 
 
 def _corrected(sample: Sample, duration: float, manifest: Manifest) -> list[Sample] | None:

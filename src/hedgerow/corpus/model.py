@@ -105,6 +105,10 @@ class Unreadable(msgspec.Struct, frozen=True):
     reason: str
 
 
+class Empty(bytes):
+    """An export's payload of no bytes. In any other corpus that is a damaged clip."""
+
+
 class Guess(msgspec.Struct, frozen=True):
     """What a search by name found. Only readers give one: a chunk keeps the fact beside its audio."""
 
@@ -272,6 +276,7 @@ class Reading:
     own_ids: dict[Path, set[tuple[str, str]]] = field(default_factory=dict)  # see `keep_those_held`
     naming: Naming = field(default_factory=Naming)
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
+    as_stored: set[str] = field(default_factory=set)  # those of them whose tensors it has not permuted
 
     def wants_audio_in(self, file: Path) -> bool:
         """Whether to read audio that is packed in a file. A first pass leaves it, and notes that it did."""

@@ -24,6 +24,7 @@ from hedgerow.corpus.model import (
     BadRow,
     Chunk,
     Command,
+    Empty,
     Head,
     Problem,
     Recording,
@@ -230,7 +231,7 @@ def _read(recording: Recording) -> bytes:
         case _:
             assert isinstance(recording, bytes)
             data = recording
-    if not data:
+    if not data and not isinstance(data, Empty):
         raise BadRow("its audio is empty (0 bytes)")
     return data
 

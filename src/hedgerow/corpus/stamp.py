@@ -12,11 +12,14 @@ import pyarrow as pa
 import xxhash
 
 from hedgerow.corpus import text
+from hedgerow.corpus.json_values import has_permutation
 from hedgerow.corpus.model import Audio, BadRow, Reading, Row, as_id, take_id
 
 
-class _Stored(msgspec.Struct):
-    hedgerow_schema: bytes
+class _Stored(msgspec.Struct, kw_only=True, omit_defaults=True):
+    hedgerow_schema: bytes = b""
+    # In its place, if JSON has tensors with their permutations applied. Releases up to 0.5.0 would misread those.
+    hedgerow_permuted_schema: bytes = b""
     renamed: dict[str, str]
     digest: str
 
@@ -24,9 +27,9 @@ class _Stored(msgspec.Struct):
 class Stamp:
     """The columns besides `id` and `payload`, and the names under which some had to be written."""
 
-    def __init__(self, schema: pa.Schema, renamed: dict[str, str]) -> None:
+    def __init__(self, schema: pa.Schema, renamed: dict[str, str], as_stored: bool = False) -> None:
         self.types = {field.name: field.type for field in schema if field.name not in ("id", "payload")}
-        self.renamed = renamed
+        self.renamed, self._as_stored = renamed, as_stored
 
     @classmethod
     def of(cls, schema: pa.Schema, taken: Collection[str]) -> Stamp:
@@ -44,15 +47,23 @@ class Stamp:
 
     def encode(self, manifest: Path | None = None) -> bytes:
         schema = pa.schema(self.types).serialize().to_pybytes()
-        return msgspec.json.encode(_Stored(schema, self.renamed, _digest(manifest)))
+        stored = _Stored(renamed=self.renamed, digest=_digest(manifest))
+        if any(map(has_permutation, self.types.values())):
+            stored.hedgerow_permuted_schema = schema
+        else:
+            stored.hedgerow_schema = schema
+        return msgspec.json.encode(stored)
 
     @classmethod
     def decode(cls, data: bytes | str | None, manifest: Path | None = None) -> Stamp | None:
         """None if it is no stamp, or the manifest was edited since: that is then read like any other."""
         try:
             stored = msgspec.json.decode(data or b"", type=_Stored)
-            schema = pa.ipc.read_schema(pa.py_buffer(stored.hedgerow_schema))
-            return cls(schema, stored.renamed) if stored.digest == _digest(manifest) else None
+            schema = pa.ipc.read_schema(
+                pa.py_buffer(stored.hedgerow_permuted_schema or stored.hedgerow_schema)
+            )
+            stamp = cls(schema, stored.renamed, as_stored=not stored.hedgerow_permuted_schema)
+            return stamp if stored.digest == _digest(manifest) else None
         except (msgspec.DecodeError, ValueError, OSError, pa.ArrowException):
             return None
 
@@ -67,6 +78,7 @@ class Stamp:
 
     def settle(self, reading: Reading) -> None:
         reading.exact.update(self.types, id=pa.string())
+        reading.as_stored.update(self.types if self._as_stored else ())
 
     def row(self, sample: object, record: dict[str, Any], audio: Audio, line: int, reading: Reading) -> Row:
         """Takes the columns out of a JSON record. Their values are decoded by `reading.exact` later."""

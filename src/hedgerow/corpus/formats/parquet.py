@@ -17,7 +17,7 @@ from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
 from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
 from hedgerow.corpus.json_values import from_json, to_json
-from hedgerow.corpus.model import BadRow, Chunk, Item, Problem, Reading, Unreadable
+from hedgerow.corpus.model import BadRow, Chunk, Empty, Item, Problem, Reading, Unreadable
 from hedgerow.corpus.names import free_name
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
@@ -158,9 +158,8 @@ def _exported(file: Any, stamp: Stamp, path: Path, reading: Reading) -> Iterator
         columns |= {name: _plain(batch[name], None) for name in added}
         payloads: list[Any] = [audio and Unreadable("it was not read")] * len(batch)
         if wanted:
-            payloads = (
-                batch[audio] if audio == "payload" else pc.struct_field(batch[audio], "bytes")
-            ).to_pylist()
+            data = batch[audio] if audio == "payload" else pc.struct_field(batch[audio], "bytes")
+            payloads = [Empty() if each == b"" else each for each in data.to_pylist()]
         yield Chunk(
             pa.table({"id": batch["id"].cast(pa.string())} | columns), payloads, str(path), list(lines)
         )
