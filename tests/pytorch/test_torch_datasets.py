@@ -202,6 +202,15 @@ def test_a_tensor_keeps_its_shape(tmp_path):
         assert rows[2] == {"id": "c", "p/bins": None, "p/in": None}
 
 
+@pytest.mark.parametrize("items", [list("abcdef"), [0, 1, 2, None, 4, 5]], ids=["text", "with a null"])
+def test_so_does_one_that_is_given_as_lists(tmp_path, items):
+    flat = pa.FixedSizeListArray.from_arrays(items, 6)
+    store = hedgerow.connect(tmp_path)
+    column = pa.fixed_shape_tensor(flat.type.value_type, [2, 3]).wrap_array(flat)
+    store.create_branch("main").import_rows({"id": ["a"], "x": column})
+    assert MapDataset(store.snapshot("main"))[0]["x"] == [items[:3], items[3:]]
+
+
 def test_batches_hold_tensors_and_lists(pin):
     (batch,) = IterableDataset(pin, ["id", "payload", "n", "p/pair"], batch_size=500)
     assert (batch["id"][1], batch["payload"][1], batch["n"].dtype) == ("s1", b"s1", torch.int64)

@@ -56,9 +56,12 @@ def _as_tensor(array: pa.Array) -> torch.Tensor | None:
 
 
 def _shaped(rows: torch.Tensor, kind: pa.FixedShapeTensorType) -> torch.Tensor:
+    return rows.reshape(len(rows), *kind.shape).permute(0, *(axis + 1 for axis in _axes(kind)))
+
+
+def _axes(kind: pa.FixedShapeTensorType) -> list[int]:
     """Arrow gives the shape as stored, and the permutation that makes the logical one of it."""
-    axes = kind.permutation or range(len(kind.shape))
-    return rows.reshape(len(rows), *kind.shape).permute(0, *(axis + 1 for axis in axes))
+    return list(kind.permutation or range(len(kind.shape)))
 
 
 def _as_list(column: pa.ChunkedArray) -> list[Any]:
@@ -86,4 +89,4 @@ def _as_value(scalar: pa.Scalar) -> Any:
     items = scalar.value.values
     if _is_number(kind.value_type) and (flat := _as_tensor(items)) is not None:
         return _shaped(flat[None], kind)[0]
-    return np.fromiter(items.to_pylist(), object).reshape(kind.shape).transpose(kind.permutation).tolist()
+    return np.fromiter(items.to_pylist(), object).reshape(kind.shape).transpose(_axes(kind)).tolist()
