@@ -14,7 +14,7 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
 - Work that returns to its origin is repeated commit by commit, at some ten requests each. Each line of commits gets a branch, and merges, reverts and subsets
   are made as what they are, so that the cells get the same pasts. No commit records `prefer`, so it is read from the merge's result.
 - The other way, a trunk may have had a million commits, and a replay would send samples that were added and withdrawn. So the net difference goes, and the commits
-  are repeated only for the samples that it does not explain. The two are merged. The net difference then removes nothing of those samples, since it might remove another value than the source did.
+  are repeated only for the samples that it does not explain. The two are merged, and the net difference's values come last. The net difference then removes nothing of those samples, since it might remove another value than the source did.
 - A write that only added needs no diff, and the commits' counts show which those are. With 300 merged jobs, a later pin takes 0.3 s of CPU, where a diff of each write took 4.9 s.
 - A repeated removal is named after the source's commit, so two copies that share it make it once. That lets a client choose a name, but not a past: ending a removal still takes the right to replace.
 - Samples that went only with another subset have their commits repeated on that one, which is then merged in.
@@ -25,6 +25,7 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
   its target's order, and brings its source's pasts. The whole copy's rows and values are also first revisions, which may conflict needlessly later.
 - Where merges only mixed the new rows, the net difference takes the whole copy's place in that merge.
 - If the twin cannot take a write, as when it keeps a column in an old type, its branch only takes away, and the whole copy brings what is new.
+  Samples with more to tell then have their whole histories repeated on an empty branch.
 - If the result still differs from the pin, and there was anything to correct or remove, the copy is refused, and its branches are deleted.
 - Two copies of one commit are twins too. A whole copy of corrected work says so in its pin's message, and is refused by a store that has the original.
 

@@ -10,6 +10,6 @@
 
 A search against one store then found that a detach before a removal was lost, and that a second twin's removals were made anew. So were the histories of subsets. All are mended.
 
-**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. The expected failure is `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`.
+**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. Sending such rows would mend it, but would put withdrawn audio in a store that never had it. A refusal would stop every pin after a reverted import. A removal that names a content and no stored row needs a new kind of revision, and was not built. The expected failure is `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`.
 
 **Test.** `tests/client/admin/test_copy_keeps_pasts.py`, and `test_a_change_that_was_changed_back_on_a_merged_branch` in `test_copy_as_one_store.py` beside it.

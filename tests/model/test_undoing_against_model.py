@@ -467,15 +467,15 @@ def test_a_clash_of_types_is_listed_with_the_other_conflicts(tmp_path):
     assert history.answers[-1][1] == (2, {(None, None, "note"), ("s001", "p", "k")})
 
 
-_OLD_TYPE = pytest.mark.xfail(strict=True, raises=hedgerow.HedgerowError, reason="the twin has another type")
-
-
-@pytest.mark.parametrize("shape", [pytest.param("few ids", marks=_OLD_TYPE), "tiny segments"])
+@pytest.mark.parametrize("shape", ["few ids", "tiny segments"])
 def test_jobs_from_before_the_first_copy_are_copied(tmp_path, monkeypatch, shape):
     """One has a column in an older type, and one removes a row that no copy had."""
     test_undoing_agrees_with_the_model(tmp_path, monkeypatch, 6, shape)
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.HedgerowError, reason="a repeated merge lacks a key's row")
 def test_a_pin_is_copied_past_merges_in_every_order(tmp_path, monkeypatch):
     test_undoing_agrees_with_the_model(tmp_path, monkeypatch, 20, "tiny segments")
+
+
+def test_a_pin_is_copied_past_a_merge_that_changed_a_columns_type(tmp_path, monkeypatch):
+    test_undoing_agrees_with_the_model(tmp_path, monkeypatch, 23, "tiny segments")

@@ -252,3 +252,43 @@ def test_a_change_that_was_changed_back_on_a_merged_branch(lab, laptop, work):
     label(side, "b", "speech")
     laptop.merge("side", "work")
     assert bring_back(laptop, lab)["b"] == "speech"
+
+
+def test_merged_jobs_leave_no_branches(lab, laptop, work):
+    for id in "abc":
+        label(laptop.create_branch(id, "run"), id, "noise")
+        laptop.merge(id, "work")
+    laptop.copy(laptop.pin("work", "done") and "done", lab)
+    assert len(lab.branches()) == 2
+
+
+def test_pasts_are_carried_though_a_column_took_another_type(lab, tmp_path):
+    main, laptop = lab.branch("main"), hedgerow.connect(tmp_path / "other")
+    main.import_rows({"id": ["x"], "note": [1]})
+    lab.copy(lab.pin("main", "before") and "before", laptop)
+    label(laptop.create_branch("main", "before"), "b", "noise")
+    laptop.branch("main").import_rows({"id": ["d"]})
+    main.remove(["x"])
+    main.import_rows({"id": ["y"], "note": ["one"]})
+    for value in "noise", "speech":
+        label(main, "b", value)
+    main.import_rows({"id": ["d"]})
+    main.remove(["d"])
+    pin = lab.pin("main", "after")
+    assert_same(copy_with_stops(lab, "after", laptop), pin)
+    laptop.merge("main", laptop.create_branch("fresh", "after").name)
+    assert labels(laptop, "fresh") == labels(lab)
+
+
+def test_a_failed_replay_lets_no_removed_row_back_in(lab, laptop, work, monkeypatch):
+    def failing(*_):
+        raise hedgerow.InvalidInput("the twin has another type")
+
+    monkeypatch.setattr("hedgerow.client.admin.copying._Job._back", failing)
+    for value in "noise", "speech":
+        label(work, "b", value)
+    work.import_rows({"id": ["gone"], "lang": ["en"]})
+    laptop.pin("work", "unaware")
+    with pytest.raises(hedgerow.HedgerowError, match="'gone' was removed"):
+        laptop.copy("unaware", lab)
+    assert (lab.branches(), lab.pins()) == (["main"], ["run"])

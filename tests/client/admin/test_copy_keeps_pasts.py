@@ -1,5 +1,6 @@
 """What a net difference would hide is copied too, in both directions."""
 
+import os
 from contextlib import nullcontext, suppress
 
 import pytest
@@ -108,9 +109,17 @@ def test_a_sample_that_was_withdrawn_between_two_pins_is_not_sent(stores):
         laptop.history("main", "private")
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_any_work_in_two_stores_means_what_it_does_in_one(tmp_path, seed):
-    story = Story(tmp_path, seed)
+STORIES = {
+    "few copies": {},
+    "many copies": {"sends": 0.25},
+    "only subsets at first": {"first": ["id == 'a'", "id != 'a'"], "sends": 0.2},
+}
+
+
+@pytest.mark.parametrize("kind", STORIES)
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "6"))))
+def test_any_work_in_two_stores_means_what_it_does_in_one(tmp_path, seed, kind):
+    story = Story(tmp_path, seed, **STORIES[kind])
     with suppress(Refused):
         story.run(range(20))
     assert len(story.told) > 10
@@ -279,3 +288,35 @@ def test_a_detach_is_copied_past_a_later_value_of_another_payload(stores, value)
     put(theirs, "a", value)
     send(*stores)
     assert keys(stores[1]) == {"a": value, "b": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="a write is dated at its copy")
+def test_a_removal_suppresses_the_same_work_that_is_copied_later(stores):
+    sender, receiver = stores
+    put(sender.branch("main"), "a", 2)
+    receiver.revert(put(receiver.branch("main"), "a", 2).id, "main")
+    send(sender, receiver)
+
+
+@pytest.mark.parametrize("stores", ["from the lab"], indirect=True)
+def test_a_later_pin_adds_no_revision_that_the_lab_lacks(stores):
+    """The laptop made the lab's changes too, and went on from there."""
+    lab, laptop = stores
+    for store, values in (lab, [2, 3]), (laptop, [2, 3, 4]):
+        for value in values:
+            put(store.branch("main"), "a", value)
+    send(lab, laptop)
+    assert keys(laptop)["a"] == 4
+
+
+@pytest.mark.parametrize("removal", REMOVALS.values(), ids=REMOVALS)
+def test_what_the_receiver_restored_after_one_pin_stays_after_the_next(stores, removal):
+    sender, receiver = stores
+    removal(sender)
+    put(sender.create_branch("other", "main"), "b", 2)
+    sender.copy(sender.pin("other", "first") and "first", receiver)
+    receiver.merge("first", "main")
+    receiver.branch("main").import_rows({"id": ["a"], "payload": [b"A"]}, replace=True)
+    put(receiver.branch("main"), "a", restored := 2 if removal is REMOVALS["revert"] else 1)
+    send(sender, receiver)
+    assert keys(receiver) == {"a": restored, "b": 2}

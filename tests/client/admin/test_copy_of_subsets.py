@@ -107,3 +107,17 @@ def test_a_whole_pin_brings_a_removal_made_between_two_subsets(stores):
     for name in "second", "all":
         laptop.merge(name, "work")
     assert sorted(keys(laptop, "work")) == ["a", "c", "d"]
+
+
+@pytest.mark.parametrize("first", [None, "lang == 'en'"])
+@pytest.mark.parametrize("later", [None, "lang == 'en'"])
+def test_a_row_that_a_returned_subset_had_lost_is_sent_again(stores, first, later):
+    lab, laptop = stores
+    send(lab, "first", laptop, first)
+    laptop.create_branch("main", "first").remove(["b"])
+    send(laptop, "reviewed", lab, "lang == 'en'")
+    lab.merge("reviewed", "main")
+    send(lab, "next", laptop, later)
+    if not first:
+        laptop.merge("next", "main")
+        assert sorted(keys(laptop, "main")) == ["a", "c", "d"]

@@ -101,7 +101,11 @@ class Story:
     def send(self, side, ref):
         other, name = "lab" if side == "laptop" else "laptop", f"pin-{len(self.told)}"
         where = self.rng.choice(FILTERS) if self.rng.random() < 1.5 * self.sends else None
-        self.both(side, lambda store, _: store.pin(ref, name, where=where), "send", ref, name, where)
+        if (
+            self.both(side, lambda store, _: store.pin(ref, name, where=where), "send", ref, name, where)
+            is None
+        ):
+            return
         before = heads(self.stores[other])
         try:
             self.stores[side].copy(name, self.stores[other])

@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow.api import limits
 from hedgerow.api.outcomes import RefInfo
-from hedgerow.client.admin.copying.cells import IS_ADDED, IS_REMOVED, Stage, joined, own_cells
+from hedgerow.client.admin.copying.cells import ALL, IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined, own_cells
 from hedgerow.client.admin.copying.later_work import require_no_later_work
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
@@ -23,7 +23,7 @@ from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.subsets import side_routes
 from hedgerow.client.admin.copying.writing import Line, Writer
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.store import Store
+from hedgerow.client.store import Branch, Store
 from hedgerow.errors import AlreadyExists, Conflict, HedgerowError, InvalidInput, NotFound
 from hedgerow.service import messages
 from hedgerow.util.threads import Pool
@@ -46,10 +46,13 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     sides = list(side_routes(route, target)) if route else []
     for each, ids in [(route, None), *sides] if route else ():
         require_no_later_work(each, ids, target)
-    job = _Job(Writer(source, pin, snapshot, progress, route), Scratch(target, name, snapshot.id))
+    scratch = Scratch(target, name, snapshot.id)
+    job = _Job(Writer(source, pin, snapshot, progress, route), scratch)
     copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
     progress(snapshot.count())
-    return target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route))
+    copied = target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route))
+    scratch.tidy()
+    return copied
 
 
 class _Job:
@@ -77,7 +80,9 @@ class _Job:
             cause, prefer = str(error), None
             branch = self._scratch.branch(self._start(route), f"{route.twin} emptied")
             self._writer.take_away(branch, route)
-            carried = "" if len(entangled(route, self._target)) else branch.name
+            carried = branch.name
+            if len(ids := entangled(route, self._target)):
+                carried, prefer = self._from_the_root(route, ids, carried), "source"
         if carried and (copied := self._matching(carried)):
             return copied
         # A merge keeps its target's order of rows, and brings what its source has superseded or removed.
@@ -90,6 +95,28 @@ class _Job:
             self._refuse(route, cause)
         self._scratch.discard(sparing=ordered.id)
         return ordered
+
+    def _from_the_root(self, route: Route, ids: pa.Array, emptied: str) -> str:
+        """Repeats these samples' whole histories on an empty branch, where nothing of the twin is in their way."""
+        history = route.from_the_root()
+        try:
+            require_no_later_work(history, ids, self._target)
+        except Conflict:
+            self._scratch.discard()
+            raise
+        try:
+            writer = replace(self._writer, route=history, is_sparse=True)
+            past = Replay(writer, self._scratch, history, ids).run()
+            both = self._join(self.whole().id, past, "into")
+            try:
+                return self._join(both, emptied, None)
+            except Conflict as conflict:  # The pin wins only over what its history has seen give way.
+                cells = conflict.cells
+                if conflict.total > len(cells) or cells["id"].null_count or len(writer.unexplained(cells)):
+                    raise
+                return self._join(both, emptied, "into")
+        except (Conflict, InvalidInput, NotFound) as error:
+            self._refuse(route, str(error))
 
     def with_sides(self, sides: list[tuple[Route, pa.Array]], copied: Snapshot) -> Snapshot:
         """Their commits are repeated on the subsets that brought them, and merged in."""
@@ -136,16 +163,31 @@ class _Job:
         if not (len(ids) or route.detaches_hidden() or route.joins_twins()):
             return self._net(route, ids)
         past = Replay(self._writer, self._scratch, route, ids).run()
-        return self._join(self._net(route, ids), past, "source")
+        # The values come last. Those that the past has brought are then not written again, as later work.
+        written = ~(IS_ROW | IS_REMOVED)
+        both = self._target.branch(self._join(self._net(route, ids, ~written), past, "source"))
+        Line(self._writer, both).write(0, replace(route.overall, which=written))
+        return both.name
 
-    def _net(self, route: Route, spared: pa.Array) -> str:
+    def _net(self, route: Route, spared: pa.Array, which: pc.Expression = ALL) -> str:
         """The net difference, but for the removals of these ids."""
-        purpose = f"{route.twin} net of {sha256(repr(spared.to_pylist()).encode()).hexdigest()}"
-        line = Line(self._writer, self._scratch.branch(self._start(route), purpose))
-        line.write_net(route, replace(route.overall, which=~(IS_REMOVED & pc.field("id").isin(spared))))
-        if not len(spared):
-            line.detach_returned(1)
-        return line.branch.name
+        purpose = f"{route.twin} net of {sha256(repr((spared.to_pylist(), str(which))).encode()).hexdigest()}"
+        net = replace(route.overall, which=which & ~(IS_REMOVED & pc.field("id").isin(spared)))
+
+        def write(branch: Branch) -> str:
+            (line := Line(self._writer, branch)).write_net(route, net)
+            if not len(spared):
+                line.detach_returned(1)
+            return branch.name
+
+        try:
+            return write(self._scratch.branch(start := self._start(route), purpose))
+        except Conflict:
+            if not route.merged_start():
+                raise
+        # A branch of a subset refuses what was removed before that. One that has only merged it does not.
+        empty = self._scratch.branch(None, "empty").name
+        return write(self._scratch.branch(self._join(empty, start, None), f"{purpose}, merged"))
 
     def _at_once(self, route: Route) -> Snapshot | None:
         """The net difference, if that has the pin's order of rows."""
@@ -176,7 +218,7 @@ class _Job:
     def _start(self, route: Route) -> str:
         return self._scratch.subset(route.twin, route.kept)
 
-    def _join(self, into: str, source: str, prefer: Literal["source"] | None) -> str:
+    def _join(self, into: str, source: str, prefer: Literal["into", "source"] | None) -> str:
         into, source = self._scratch.head(into), self._scratch.head(source)
         both = self._scratch.branch(into, f"{into} joined with {source}")
         self._target.merge(source, both.name, prefer)

@@ -30,7 +30,7 @@ def require_no_later_work(route: Route, among: pa.Array | None, target: Store) -
     if not removals:
         return
     ids = joined(removals.values())["id"].unique()
-    copied = next(target.log(route.twin, limit=1)).time
+    copied = max(next(target.log(route.twins[each], limit=1)).time for each in route.built_on)
 
     @cache
     def written(commit: Commit) -> set[Place]:
@@ -72,6 +72,9 @@ def _is_later(
     later = [each for each in own if not _was_no_news(route, removal, each.commit, place)]
     if not (later and _removes(route, removal, place)):
         return False
+    steps = (STEP.fullmatch(each.commit.message) for each in _origins(target, head, place))
+    if any(step and step["removal"] == removal.id for step in steps):
+        return False  # Another pin has brought this very removal.
     if place[1]:  # A value may be hidden on either side, and then only its history has it.
         had, has = (
             _values(route.source, place[0], _writes(route.source, each, place))

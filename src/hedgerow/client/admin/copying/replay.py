@@ -98,7 +98,8 @@ class Replay:
     def run(self) -> str:
         """The pin's image."""
         ids = None if self.among is None else self.among.to_pylist()
-        self._plan = sha256(repr((sorted(self.route.twins.items()), ids)).encode()).hexdigest()
+        plan = sorted(self.route.twins.items()), self.route.start, ids, self.writer.is_sparse
+        self._plan = sha256(repr(plan).encode()).hexdigest()
         idle = set() if self.among is None else self.route.apart_from(self.among)
         for number, commit in enumerate(self.route.commits):
             parents = [self._image(each) for each in commit.parents]

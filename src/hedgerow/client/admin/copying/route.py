@@ -46,7 +46,7 @@ class Route:
     source: Store
     pin: str
     start: str
-    """The latest of the twins."""
+    """The twin that the net difference is taken from."""
     twins: dict[str, str]
     """For each, the commit in the target that has its content."""
     commits: list[Commit]
@@ -61,6 +61,17 @@ class Route:
     @property
     def twin(self) -> str:
         return self.twins[self.start]
+
+    @cached_property
+    def built_on(self) -> set[str]:
+        """The twins at which the commits begin."""
+        parents = {parent for commit in self.commits for parent in commit.parents}
+        return {self.start} | parents.intersection(self.twins).difference(each.id for each in self.commits)
+
+    def from_the_root(self) -> "Route":
+        """The pin's whole history, which needs no twin to stand in for anything."""
+        commits = list(self.source.log(self.pin, merged=True))
+        return replace(self, commits=commits[::-1], covered={}, whole="")
 
     @cached_property
     def passing(self) -> dict[str, pa.Array | None]:
@@ -210,8 +221,15 @@ class Route:
             pass
         return bool(base)
 
+    def merged_start(self) -> bool:
+        """Whether the pin has the start only by a merge."""
+        commits, at = {each.id: each for each in self.commits}, self.pin
+        while (commit := commits.get(at)) and commit.parents:
+            at = commit.parents[0]
+        return at not in (self.start, self.whole)
+
     def joins_twins(self) -> bool:
-        """Whether the pin has the work of a twin that the latest lacks."""
+        """Whether the pin has the work of a twin that the start lacks."""
         parents = {parent for commit in self.commits for parent in commit.parents}
         return bool(parents.intersection(self.twins).difference(self.covered, [self.start]))
 
@@ -274,17 +292,24 @@ def _route(
     if not twins:
         return None
     oldest = min((next(source.log(head, limit=1)) for head in twins), key=lambda commit: commit.time)
-    commits, covered, start = list[Commit](), dict[str, str](), ""
+    commits, covered, met = list[Commit](), dict[str, str](), list[str]()
     for commit in _until_covered(source, snapshot.id, twins, oldest, covered):
         if commit.id in twins:
-            start = start or commit.id
-        elif not start and commit.time < oldest.time:
+            met.append(commit.id)
+        elif not met and commit.time < oldest.time:
             return None
         else:
             commits.append(commit)
-    if not start:
+    if not met:
         return None
-    return Route(source, snapshot.id, start, twins, commits[::-1], covered, oldest.id in received)
+    route = Route(source, snapshot.id, met[0], twins, commits[::-1], covered, oldest.id in received)
+
+    def rows(twin: str) -> int:
+        own, ids = source.snapshot(twin), route.passing[twin]
+        return len(own if ids is None else held(own, ids))
+
+    # The latest may be a subset that came back. From that, all other rows would be sent again, as new work.
+    return replace(route, start=max(met, key=rows)) if len(met) > 1 else route
 
 
 def _from_a_subset(source: Store, snapshot: Snapshot, sent: dict[str, str]) -> Route | None:

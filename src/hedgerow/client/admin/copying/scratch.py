@@ -11,7 +11,7 @@ from hedgerow.api import limits
 from hedgerow.api.costs import LISTS_BYTES
 from hedgerow.client.admin.copying.cells import ids_of
 from hedgerow.client.store import Branch, Store
-from hedgerow.errors import AlreadyExists, Unauthorized
+from hedgerow.errors import AlreadyExists, NotFound, NotMerged, Unauthorized
 
 _TAG_CHARACTERS = 12
 _FILTER_BYTES = LISTS_BYTES // 4
@@ -60,6 +60,12 @@ class Scratch:
                 self._made.remove(name)
                 with suppress(Unauthorized):  # It does no harm where it is.
                     self.target.delete_branch(name, force=True)
+
+    def tidy(self) -> None:
+        """Deletes the branches that others hold, such as those of the jobs that were merged."""
+        for name in sorted(self._made):
+            with suppress(NotMerged, NotFound, Unauthorized):
+                self.target.delete_branch(name)
 
     def _ref(self, purpose: str) -> str:
         tag = sha256(f"{self._pin} for {purpose}".encode()).hexdigest()[:_TAG_CHARACTERS]

@@ -17,11 +17,7 @@ def side_routes(route: Route, target: Store) -> Iterator[tuple[Route, pa.Array]]
     subsets = subsets_among(source, route.twins) if route.whole or route.bases else []
     if not (subsets := [each for each in subsets if each.id != route.start]):
         return
-    parents = {parent for commit in route.commits for parent in commit.parents}
-    built_on = (
-        parents.intersection(route.twins).union([route.start]).difference(each.id for each in route.commits)
-    )
-    served = [target.snapshot(route.twins[each]) for each in built_on]
+    served = [target.snapshot(route.twins[each]) for each in route.built_on]
 
     def unserved(ids: pa.Array) -> pa.Array:
         for twin in served:

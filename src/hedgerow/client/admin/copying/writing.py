@@ -40,6 +40,7 @@ from hedgerow.service import messages
 _STEP_BYTES = 32 << 20
 STEP = re.compile(
     r"Copied from the pin (?P<pin>.+), step (?P<step>\d+)(?: of stage (?P<stage>\d+) on (?P<tag>\w+))?"
+    r"(?:, removing as (?P<removal>\w+))?"
 )
 _PHASES = 4
 """A commit's stages: its merge or revert, the removals of an undoing, and two of writes."""
@@ -52,6 +53,8 @@ class Writer:
     snapshot: Snapshot
     progress: Callable[[int], object]
     route: Route | None
+    is_sparse: bool = False
+    """Whether it leaves out the columns that have no value. A branch of a few samples is then free of others' types."""
 
     def write_whole(self, branch: Branch) -> None:
         found = STEP.fullmatch(next(branch.store.log(branch.name, limit=1)).message)
@@ -149,7 +152,13 @@ class Line:
         try:
             writes.send(messages.Merge, source, self.branch.name, "merge")
         except Conflict as conflict:
-            writes.send(messages.Merge, source, self.branch.name, settle(conflict))
+            prefer = settle(conflict)
+            try:
+                writes.send(messages.Merge, source, self.branch.name, prefer)
+            except Conflict:  # A clash of types hides its rivals, and only one side can win it.
+                writes.send(
+                    messages.Merge, source, self.branch.name, "source" if prefer == "into" else "into"
+                )
 
     def revert(self, number: int, repeats: str, commits: list[str]) -> bool:
         """False if the commits are in conflict here, as rows that a later subset leaves out may be."""
@@ -249,7 +258,9 @@ class _Step:
     """The source's commit, after which its removals are named."""
 
     def send(self, kind: type[messages.Operation], *arguments: object, data: pa.Table | None = None) -> None:
-        request = kind(*arguments, repeats=self.repeats, **signed(None, self.message))
+        removes = self.repeats and kind in (messages.Remove, messages.Detach, messages.Revert)
+        message = f"{self.message}, removing as {self.repeats}" if removes else self.message
+        request = kind(*arguments, repeats=self.repeats, **signed(None, message))
         self.branch.store.session.operate(request, data)
 
     def read(self, ids: pa.ChunkedArray, columns: list[str]) -> Iterator[pa.Table]:
@@ -299,6 +310,8 @@ class _Step:
 
     def declare(self) -> None:
         """Empty writes, for the order and the types of columns that may have no values."""
+        if self.writer.is_sparse:
+            return
         held = {field.name: field.type for field in self._held().schema}
         lacking = [field for field in self.wanted.schema if held.get(field.name) != field.type]
         for field in lacking:
@@ -319,7 +332,12 @@ class _Step:
 
     def add(self, producer: str | None, data: pa.Table, changed: pa.ChunkedArray | None = None) -> None:
         """Replaces or restores only what the source did. It is known to have replaced `changed`."""
-        if data.num_columns > limits.MAX_COLUMNS:
+        is_sparse = self.writer.is_sparse and not producer
+        for column in data.columns if is_sparse else ():
+            if 0 < column.null_count < len(data):
+                self.add(producer, data.filter(column.is_valid()), changed)
+                return self.add(producer, data.filter(column.is_null()), changed)
+        if data.num_columns > limits.MAX_COLUMNS or is_sparse:
             data = data.select([name for name in data.column_names if data[name].null_count < len(data)])
         meant = (
             set() if changed is None else set(pc.filter(changed, pc.is_in(changed, data["id"])).to_pylist())
