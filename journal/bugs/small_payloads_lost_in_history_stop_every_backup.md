@@ -8,6 +8,8 @@
 
 **Fix.** A copy also does without lost segments, if no branch or pin holds any of them. That needed [an index that passes them](lost_rows_stop_the_rebuilding_of_the_index.md), or the restored store would have answered nothing.
 
+Our first version crashed if a ref's pack was lost too, since it looked for that pack in refs that a copy does not have. `tests/backup/test_wholeness.py` now loses every pair of objects.
+
 **Cost.** As for lost parts. A segment that a ref still holds, even in part, stops the backup as before, since the restored branch could answer no look-up.
 
 **Test.** `test_small_payloads_that_are_lost_stop_a_backup_only_if_a_ref_shows_them` in `tests/backup/test_lost_audio_in_history.py`.

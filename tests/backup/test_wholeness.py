@@ -5,7 +5,7 @@ import errno
 import os
 import stat
 from contextlib import suppress
-from itertools import starmap
+from itertools import combinations, starmap
 
 import pytest
 from click.testing import CliRunner
@@ -146,3 +146,14 @@ def test_copies_are_as_private_as_the_store(store, tmp_path, mode):  # noqa: F81
     store.backup(copies[0])
     hedgerow.restore(*copies)
     assert [stat.S_IMODE(copy.stat().st_mode) for copy in copies] == [mode, mode]
+
+
+def test_any_two_objects_that_a_backup_has_lost_refuse_its_restore(store, tmp_path):  # noqa: F811
+    store.backup(folder := tmp_path / "backup")
+    for number, pair in enumerate(combinations(objects(folder).values(), 2)):
+        for at, path in enumerate(pair):
+            path.rename(tmp_path / str(at))
+        with pytest.raises(hedgerow.HedgerowError, match=r"2 objects.*missing or damaged"):
+            hedgerow.restore(folder, tmp_path / f"new{number}")
+        for at, path in enumerate(pair):
+            (tmp_path / str(at)).rename(path)

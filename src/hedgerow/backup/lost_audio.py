@@ -20,6 +20,13 @@ from hedgerow.storage.refs import Refs
 _CACHE_BYTES = 64 << 20
 
 
+class _NoRefs:
+    """A copy has every pack as an object. One that is lost must not be looked for elsewhere."""
+
+    async def get(self, *keys: str) -> list[None]:
+        return [None] * len(keys)
+
+
 async def find(lost: Container[str], cut: Cut, copy: Copy) -> LostAudio:
     found = LostAudio(lost)
     for _, value in sorted(cut.under(records.LOG)):
@@ -47,7 +54,7 @@ async def refs_showing(lost: LostAudio, cut: Cut, copy: Copy) -> list[str]:
 
 
 async def _refs(cut: Cut, copy: Copy) -> AsyncIterator[tuple[str, Version]]:
-    packs = Packs(cast(Refs, None), cast(Objects, copy))
+    packs = Packs(cast(Refs, _NoRefs()), cast(Objects, copy))
     packs.may_ride = False
     commits = Commits(packs, _CACHE_BYTES)
     async for name, head in contents.heads(cut, copy, cut.under(records.REF), cut.epoch.parked):
