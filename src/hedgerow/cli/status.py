@@ -104,7 +104,9 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
     if cluster.get("kept"):
         click.echo(safe(f"Note: {cluster['kept']}."))
     click.echo(f"When all are up: {cluster['survives']}")
-    if spare < 0:
+    if spare < 0 and all(_state(node) in ("up", "repairing") for node in nodes):
+        click.echo("Too many nodes are catching up: stop none until they are up.\n")
+    elif spare < 0:
         click.echo("Too many nodes have failed: some or all requests wait until they are back.\n")
     else:
         click.echo(f"The cluster can take {spare} more failure{'s' * (spare != 1)}.\n")

@@ -93,3 +93,10 @@ def test_a_branch_that_goes_meanwhile_is_left_out(tmp_path, monkeypatch):
 @pytest.mark.parametrize("path", ["/alive", "/health", "/metrics"])
 def test_a_probe_may_add_a_query(shared_cluster, path):
     assert eventually(lambda: answer(shared_cluster, f"{path}?from=probe"), lambda it: it != 503) == 200
+
+
+@pytest.mark.parametrize("is_up, said", [(True, "catching up"), (False, "have failed")])
+def test_nodes_that_only_catch_up_are_not_said_to_have_failed(capsys, is_up, said):
+    reports = [NodeReport(name, name, is_up, refs_serving=True, whole=False) for name in "abc"]
+    _echo_cluster({"nodes": msgspec.to_builtins(reports), "spare_failures": -2, "survives": ""})
+    assert said in capsys.readouterr().out
