@@ -1,11 +1,12 @@
 """One node's disk hangs on reads, but takes writes, so it is not paused. The two others have everything."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from replica_world import simulate
 
-from hedgerow.storage.objects import object_name
+from hedgerow.storage.objects import Absent, Partial, object_name
 
 NAME = object_name(1, b"data")
 
@@ -21,9 +22,6 @@ async def start(world):
     return world.machines["a"].objects
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="hedging turns itself off, and the own disk comes first"
-)
 def test_a_front_reads_from_the_others_when_its_own_disk_hangs():
     async def story(world):
         objects = await start(world)
@@ -35,13 +33,93 @@ def test_a_front_reads_from_the_others_when_its_own_disk_hangs():
     simulate(0, "a b c", story)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="a call to all nodes waits for one whose disk hangs"
-)
 def test_a_listing_goes_on_without_a_node_whose_disk_hangs():
     async def story(world):
         objects, hung = await start(world), world.machines["c"]
         hung.handlers = dict.fromkeys(hung.handlers, hang)
         assert await asyncio.wait_for(objects.names(1), 60) == [NAME]
+
+    simulate(0, "a b c", story)
+
+
+def slow_down(machine, seconds):
+    async def later(handler, body):
+        await asyncio.sleep(seconds)
+        return await handler(body)
+
+    machine.handlers = {method: partial(later, handler) for method, handler in machine.handlers.items()}
+
+
+def test_few_reads_wait_for_the_own_disk():
+    async def story(world):
+        objects, asked = await start(world), []
+        own = objects._reader._disk.objects
+        own.get = own.read_many = lambda *_: asked.append(1) or hang()
+        own.get_cached = lambda *_: None
+        for _ in range(200):
+            assert await asyncio.wait_for(objects.get_many([(NAME, None)]), 30) == [b"data"]
+        assert 0 < len(asked) < 10
+
+    simulate(0, "a b c", story)
+
+
+def test_reads_go_on_when_a_hung_node_has_used_up_the_races():
+    async def story(world):
+        objects = await start(world)
+        objects._reader._nearest_first = lambda nodes: sorted(nodes, key=lambda it: it.name != "c")
+        slow_down(world.machines["c"], 10**6)
+        for _ in range(200):
+            assert await asyncio.wait_for(objects.get(NAME), 30) == b"data"
+
+    simulate(0, "a b c", story)
+
+
+@pytest.mark.parametrize("names", ["a b c", "a a2 b b2 c c2"])
+def test_the_others_prove_that_an_object_is_absent(names):
+    async def story(world):
+        await world.start()
+        for name in names.split():
+            if name.startswith("c"):
+                slow_down(world.machines[name], 10**6)
+        with pytest.raises(Absent):
+            await asyncio.wait_for(world.machines["a"].objects.get(NAME), 60)
+
+    simulate(0, names, story)
+
+
+def test_upkeep_waits_once_for_a_hung_node_and_says_that_it_missed_it():
+    async def story(world):
+        objects = await start(world)
+        slow_down(hung := world.machines["c"], 100)
+        async with asyncio.timeout(30):
+            for _ in range(10):
+                copies = (await objects.verify_copies([NAME]))[NAME]
+                assert (copies.good, copies.unreachable) == (["a", "b"], ["c"])
+                await objects.delete([object_name(1, b"other")])
+        assert objects.misses() == 10
+        hung.handlers = {method: handler.args[0] for method, handler in hung.handlers.items()}
+        await asyncio.sleep(100)
+        slow_down(hung, 1)
+        assert (await objects.verify_copies([NAME]))[NAME].good == ["a", "b", "c"]
+
+    simulate(0, "a b c", story)
+
+
+def test_nodes_are_waited_for_if_all_are_slow():
+    async def story(world):
+        objects = await start(world)
+        for name, seconds in ("a", 20), ("b", 30), ("c", 200):
+            slow_down(world.machines[name], seconds)
+        assert (await objects.verify_copies([NAME]))[NAME].good == ["a", "b", "c"]
+
+    simulate(0, "a b c", story)
+
+
+def test_a_slow_node_is_waited_for_if_it_is_needed():
+    async def story(world):
+        objects = await start(world)
+        await world.machines["b"].crash()
+        slow_down(world.machines["c"], 100)
+        assert (names := await objects.names(1)) == [NAME] and not isinstance(names, Partial)
 
     simulate(0, "a b c", story)

@@ -23,6 +23,7 @@ BULK_BYTES = 2 << 20
 _BEHIND_SECONDS = 0.1
 _SLOW_SHARE = 0.1
 _SLOW_BURST = 100.0
+_HUNG_SECONDS = 5
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
@@ -124,14 +125,13 @@ class Peers:
 
 
 class Hedging:
-    """Races slow calls, except while over a tenth of them are slow, when that would only add to an overload."""
+    """Races slow calls. While over a tenth are slow, that would add to an overload, so only those that seem hung."""
 
     def __init__(self) -> None:
         self._credit = _SLOW_BURST
 
-    @property
-    def is_allowed(self) -> bool:
-        return self._credit >= 1
+    def delay(self, usual_seconds: float) -> float:
+        return usual_seconds if self._credit >= 1 else usual_seconds + _HUNG_SECONDS
 
     def note(self, was_slow: bool) -> None:
         self._credit = min(max(self._credit + _SLOW_SHARE - was_slow, 0), _SLOW_BURST)
@@ -140,7 +140,7 @@ class Hedging:
         clock = asyncio.get_running_loop().time
         began = clock()
         try:
-            return await first_answer(attempts, hedge_after if self.is_allowed else None)
+            return await first_answer(attempts, self.delay(hedge_after))
         finally:
             self.note(clock() - began > hedge_after)
 

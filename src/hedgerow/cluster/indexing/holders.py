@@ -103,7 +103,7 @@ class Holders:
         first = partial(answer_of, nodes[0], call)
         if len(nodes) == 1 or (call.done() and not call.exception()):
             return await first()
-        return await first_answer([first, others], seconds_left if self._hedging.is_allowed else None)
+        return await first_answer([first, others], self._hedging.delay(seconds_left))
 
     def _expected(self, node: Node, now: float) -> float:
         seconds = self._delays[node.name].expected(now)

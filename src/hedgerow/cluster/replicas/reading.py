@@ -2,8 +2,8 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
@@ -16,6 +16,7 @@ from hedgerow.cluster.replicas.messages import (
     Read,
 )
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS, Stragglers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.gathering import READS_AT_ONCE, Wanted
@@ -29,6 +30,8 @@ READS_A_CALL = 1024
 HEDGE_SECONDS_A_READ = 0.001
 CALLS_AT_ONCE = 8
 CACHED_READS_A_TURN = 32
+AVOIDED_TIMES_THE_WAIT = 10
+LONGEST_AVOIDED_SECONDS = 60
 
 
 class Reader:
@@ -38,6 +41,8 @@ class Reader:
         self._disk = disk
         self._peers = peers
         self._hedging = Hedging()
+        self._stragglers = Stragglers(placement, peers)
+        self._avoids_own_until = 0.0
         self._reports: dict[tuple[str, str], asyncio.Task[None]] = {}
 
     async def get(self, name: str, span: Span | None) -> Bytes:
@@ -102,7 +107,10 @@ class Reader:
         """One node's copies of the first few, at least one. None stands for any that it did not give intact."""
         reads = [Read(name, *extent(span)) for name, span in wanted]
         if node.name == self._me.name:
-            answers = await self._disk.objects.read_many([(it.name, it.offset, it.length) for it in reads])
+            with self._own_read():
+                answers = await self._disk.objects.read_many(
+                    [(it.name, it.offset, it.length) for it in reads]
+                )
         else:
             answers = await GET_MANY.call(self._peers, node, reads)
 
@@ -118,7 +126,8 @@ class Reader:
         try:
             if node.name == self._me.name:
                 try:
-                    return await self._disk.objects.get(name, span)
+                    with self._own_read():
+                        return await self._disk.objects.get(name, span)
                 except Absent:
                     raise self._disk.explain_miss(name, layout) from None
             data = await GET.call(self._peers, node, Read(name, *extent(span), layout))
@@ -130,11 +139,25 @@ class Reader:
                 self._reports[node.name, name] = asyncio.create_task(self._report(node, name))
             raise
 
+    @contextmanager
+    def _own_read(self) -> Iterator[None]:
+        """After one was given up on, others are asked first for a while. No link shows that this disk is behind."""
+        clock = asyncio.get_running_loop().time
+        began = clock()
+        try:
+            yield
+        except asyncio.CancelledError:
+            seconds = min(AVOIDED_TIMES_THE_WAIT * (clock() - began), LONGEST_AVOIDED_SECONDS)
+            self._avoids_own_until = max(self._avoids_own_until, clock() + seconds)
+            raise
+
     def _nearest_first(self, nodes: list[Node]) -> list[Node]:
+        avoids_own = asyncio.get_running_loop().time() < self._avoids_own_until
+
         def distance(node: Node) -> tuple[bool, bool, float]:
             is_near = self._me.storage and node.zone == self._me.zone
             is_ailing = self._peers.is_behind(node, "blobs") or self._peers.is_suspect(node, None)
-            return is_ailing, not is_near, random.random()
+            return is_ailing or (avoids_own and node.name == self._me.name), not is_near, random.random()
 
         return sorted(nodes, key=distance)
 
@@ -144,13 +167,28 @@ class Reader:
             [node for node in self._placement.owners(name) if node.name in reachable]
         )
         failures: dict[str, Unavailable] = {}
+        unlimited: set[asyncio.Timeout] = set()
+
+        def limit_if_likely_absent() -> None:
+            """Most nodes would have a copy, so one that hangs need not be waited for."""
+            if sum(isinstance(failure, Absent) for failure in failures.values()) >= self._placement.majority:
+                while unlimited:
+                    unlimited.pop().reschedule(asyncio.get_running_loop().time() + PATIENCE_SECONDS)
 
         async def attempt(node: Node) -> Bytes:
             try:
-                return await self.read_from(node, name, span)
+                async with asyncio.timeout(None) as limit:
+                    unlimited.add(limit)
+                    limit_if_likely_absent()
+                    return await self.read_from(node, name, span)
+            except TimeoutError:
+                failures[node.name] = Unavailable(f"no answer in {PATIENCE_SECONDS} s")
             except Unavailable as error:
                 failures[node.name] = error
-                raise
+            finally:
+                unlimited.discard(limit)
+            limit_if_likely_absent()
+            raise failures[node.name]
 
         hedge_after = HEDGE_SECONDS + (span.length if span else USUAL_OBJECT_BYTES) / HEDGE_BYTES_PER_SECOND
         with suppress(Unavailable):
@@ -179,7 +217,7 @@ class Reader:
             return None
         found: set[Condition] = set()
         for group in [node for node in nodes if node not in owners], owners:
-            replies = (await INSPECT.each(self._peers, group, [name])).values()
+            replies = (await self._stragglers.each(INSPECT, group, [name])).values()
             if sum(it.whole and it.layout == self._placement.layout for it in replies) < len(group):
                 return None
             found.update(it.conditions[0] for it in replies)

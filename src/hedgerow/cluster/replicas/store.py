@@ -20,6 +20,7 @@ from hedgerow.cluster.replicas.messages import (
 )
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.replicas.writing import Writer
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import InvalidInput, Unavailable
@@ -58,6 +59,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     def __init__(self, cluster: Cluster, me: Node, peers: Peers) -> None:
         self._placement = Placement(cluster)
         self._peers = peers
+        self._stragglers = Stragglers(self._placement, peers)
         self._misses = 0
         disk = Disk(me)
         self._own = disk.objects if me.storage else None
@@ -113,7 +115,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         distinct = list(found)
         for start in range(0, len(distinct), VERIFY_BATCH):
             batch = distinct[start : start + VERIFY_BATCH]
-            replies = await INSPECT.each(self._peers, nodes, batch)
+            replies = await self._stragglers.each(INSPECT, nodes, batch)
             nodes = [
                 node for node in nodes if node.name in replies or not self._peers.is_suspect(node, "blobs")
             ]
@@ -129,10 +131,10 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         return found
 
     async def losses(self) -> set[str]:
-        return set[str]().union(*(await LOSSES.each(self._peers, self._placement.nodes, None)).values())
+        return set[str]().union(*(await self._stragglers.each(LOSSES, self._placement.nodes, None)).values())
 
     async def judge_losses(self, verdicts: Mapping[str, Verdict]) -> None:
-        await JUDGE_LOSSES.each(self._peers, self._placement.nodes, dict(verdicts))
+        await self._stragglers.each(JUDGE_LOSSES, self._placement.nodes, dict(verdicts))
 
     def are_enough(self, holders: Collection[str]) -> bool:
         return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority
@@ -147,14 +149,14 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         return found if is_complete else Partial(found)
 
     async def _ask_all(self, method: Method[R, T], request: R) -> dict[str, T]:
-        replies = await method.each(self._peers, self._placement.nodes, request)
+        replies = await self._stragglers.each(method, self._placement.nodes, request)
         self._misses += len(replies) < len(self._placement.nodes)
         if not replies:
             raise Unavailable("no storage node can be reached")
         return replies
 
     async def _ask_most(self, method: Method[R, T], request: R) -> dict[str, T]:
-        replies = await method.each(self._peers, self._placement.nodes, request)
+        replies = await self._stragglers.each(method, self._placement.nodes, request)
         if not self.are_enough(replies):
             raise Unavailable("too few zones can be reached to tell whose the objects are")
         return replies
