@@ -6,7 +6,7 @@ day. [The manual](../README.md#documentation) describes today's product. Start w
 **Stands** means that the code still works this way. **In part** and **replaced** say what took its place. A **record** holds measurements and decides nothing.
 
 [`bugs/`](bugs) has an account of each bug that testing found in 0.5.0 or since, fixed or open. The testers were models.
-Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges](leads-merges.md), [leads-copying](leads-copying.md) and [leads-stalls](leads-stalls.md).
+Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges](leads-merges.md), [leads-copying](leads-copying.md), [leads-imports](leads-imports.md) and [leads-stalls](leads-stalls.md).
 
 ## Commits, merges and undoing
 
