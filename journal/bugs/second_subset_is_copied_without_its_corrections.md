@@ -9,7 +9,7 @@
 **Fix.** With no such ancestor, it builds on the latest subset of an ancestor that was sent and shares rows with the pin. That stands in for its source, as a twin does for an older job's base.
 Finding it reads the ids of the pin for each subset that is tried. Such a copy may now be refused as any other that has a twin. It also descends from the earlier copy, so a branch that reverted the merge of that refuses it, where one store takes it.
 
-Rows that the target got only with another subset were still sent as new. If any was corrected or removed since, its commits are now repeated on that subset, and the result is merged into the copy.
-That costs a look-up of the ids of each subset, or of the pin's if it is a subset too, and the log since each subset that alone brought some row.
+Rows that the target got only with another subset were still sent as new. That subset's copy is now merged in, after the commits of its corrected rows have been repeated on it. A first version skipped a subset with no correction since, and so lost the earlier ones that it held.
+That costs a look-up of the ids of each subset, or of the pin's if it is a subset too, and the log, a merge and a digest for each subset that alone brought some row.
 
 **Test.** `test_a_later_pin_corrects_the_copy_of_an_earlier_subset` and `test_a_later_pin_corrects_the_copies_of_two_subsets` in `tests/client/admin/test_copy_of_subsets.py`.

@@ -121,3 +121,15 @@ def test_a_row_that_a_returned_subset_had_lost_is_sent_again(stores, first, late
     if not first:
         laptop.merge("next", "main")
         assert sorted(keys(laptop, "main")) == ["a", "c", "d"]
+
+
+@pytest.mark.parametrize("later", ["lang != 'fr'", None])
+def test_a_correction_that_went_with_one_subset_comes_with_a_pin_that_builds_on_another(stores, later):
+    lab, laptop = stores
+    send(lab, "first", laptop, "lang == 'de'")
+    lab.branch("main").detach("p", ids=["a"])
+    send(lab, "second", laptop, "lang == 'de'")
+    send(lab, "other", laptop, "lang == 'en'")
+    send(lab, "both", laptop, later)
+    laptop.merge("both", laptop.create_branch("work", "first").name)
+    assert keys(laptop, "work")["a"] is None

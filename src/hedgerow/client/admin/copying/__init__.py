@@ -20,7 +20,7 @@ from hedgerow.client.admin.copying.later_work import require_no_later_work
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
 from hedgerow.client.admin.copying.scratch import Scratch
-from hedgerow.client.admin.copying.subsets import side_routes
+from hedgerow.client.admin.copying.subsets import Side, sides_of
 from hedgerow.client.admin.copying.writing import Line, Writer
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch, Store
@@ -43,9 +43,11 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
     route = find_route(source, snapshot, ours.values(), theirs.values())
-    sides = list(side_routes(route, target)) if route else []
-    for each, ids in [(route, None), *sides] if route else ():
-        require_no_later_work(each, ids, target)
+    sides = list(sides_of(route, target)) if route else []
+    if route:
+        require_no_later_work(route, None, target)
+    for side in sides:
+        require_no_later_work(side.route, side.corrected, target)
     scratch = Scratch(target, name, snapshot.id)
     job = _Job(Writer(source, pin, snapshot, progress, route), scratch)
     copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
@@ -118,14 +120,14 @@ class _Job:
         except (Conflict, InvalidInput, NotFound) as error:
             self._refuse(route, str(error))
 
-    def with_sides(self, sides: list[tuple[Route, pa.Array]], copied: Snapshot) -> Snapshot:
+    def with_sides(self, sides: list[Side], copied: Snapshot) -> Snapshot:
         """Their commits are repeated on the subsets that brought them, and merged in."""
-        for side, ids in sides:
+        for side, ids, corrected in sides:
             start = self._scratch.subset(side.twin, ids, f"{side.twin} for its own")
             narrow = replace(side, twins=side.twins | {side.start: start})
             job = _Job(replace(self._writer, route=narrow), self._scratch)
             try:
-                past = Replay(job._writer, self._scratch, narrow, ids).run()
+                past = Replay(job._writer, self._scratch, narrow, corrected).run()
                 candidates = job._reordered(narrow, past, copied.id, "source")
                 found = next(filter(None, map(self._matching, candidates)), None)
             except (Conflict, InvalidInput, NotFound) as error:

@@ -304,9 +304,9 @@ def _route(
         return None
     route = Route(source, snapshot.id, met[0], twins, commits[::-1], covered, oldest.id in received)
 
-    def rows(twin: str) -> int:
+    def rows(twin: str) -> tuple[int, int]:
         own, ids = source.snapshot(twin), route.passing[twin]
-        return len(own if ids is None else held(own, ids))
+        return len(own if ids is None else held(own, ids)), len(own)
 
     # The latest may be a subset that came back. From that, all other rows would be sent again, as new work.
     return replace(route, start=max(met, key=rows)) if len(met) > 1 else route

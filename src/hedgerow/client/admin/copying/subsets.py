@@ -1,6 +1,7 @@
 """Samples that reached the target only with another subset than the one that a copy builds on."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -11,8 +12,16 @@ from hedgerow.client.admin.copying.route import Route, from_subset, subsets_amon
 from hedgerow.client.store import Store
 
 
-def side_routes(route: Route, target: Store) -> Iterator[tuple[Route, pa.Array]]:
-    """A route from each such subset, with the ids that it alone brought and that were corrected or removed since."""
+class Side(NamedTuple):
+    route: Route
+    """From one such subset."""
+    ids: pa.Array
+    """Those that it alone brought, with their pasts until then."""
+    corrected: pa.Array
+    """Those of them that have lost or changed something since."""
+
+
+def sides_of(route: Route, target: Store) -> Iterator[Side]:
     source, pin = route.source, route.source.snapshot(route.pin)
     subsets = subsets_among(source, route.twins) if route.whole or route.bases else []
     if not (subsets := [each for each in subsets if each.id != route.start]):
@@ -32,8 +41,6 @@ def side_routes(route: Route, target: Store) -> Iterator[tuple[Route, pa.Array]]
         if not len(ids) or not (side := from_subset(source, pin, route.twins, subset)):
             continue
         served.append(target.snapshot(side.twin))
-        taken = joined([*side.taken.values(), *side.overall.cells(~IS_ADDED)])["id"].unique()
-        for among in (taken, side.kept):
-            ids = ids if among is None else ids.filter(pc.is_in(ids, among))
-        if len(ids):
-            yield side, ids.sort()
+        if len(ids := ids if side.kept is None else ids.filter(pc.is_in(ids, side.kept))):
+            taken = joined([*side.taken.values(), *side.overall.cells(~IS_ADDED)])["id"].unique()
+            yield Side(side, ids, ids.filter(pc.is_in(ids, taken)).sort())
