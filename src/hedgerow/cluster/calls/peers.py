@@ -2,10 +2,9 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -13,17 +12,11 @@ from hedgerow.cluster.calls.frames import Body, size_of
 from hedgerow.cluster.calls.link import Link
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
-from hedgerow.errors import Unavailable
-from hedgerow.util.tasks import abandon
-
-T = TypeVar("T")
+from hedgerow.storage.hedging import first_answer
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
 _BEHIND_SECONDS = 0.1
-_SLOW_SHARE = 0.1
-_SLOW_BURST = 100.0
-_HUNG_SECONDS = 5
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
@@ -122,60 +115,3 @@ class Peers:
         self._once_suspect[node.name] |= {link}
         for listener in self.on_suspicion:
             listener(node, role)
-
-
-class Hedging:
-    """Races slow calls. While over a tenth are slow, that would add to an overload, so only those that seem hung."""
-
-    def __init__(self) -> None:
-        self._credit = _SLOW_BURST
-
-    def delay(self, usual_seconds: float) -> float:
-        return usual_seconds if self._credit >= 1 else usual_seconds + _HUNG_SECONDS
-
-    def note(self, was_slow: bool) -> None:
-        self._credit = min(max(self._credit + _SLOW_SHARE - was_slow, 0), _SLOW_BURST)
-
-    async def first_answer(self, attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float) -> T:
-        clock = asyncio.get_running_loop().time
-        began = clock()
-        try:
-            return await first_answer(attempts, self.delay(hedge_after))
-        finally:
-            self.note(clock() - began > hedge_after)
-
-
-async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], hedge_after: float | None) -> T:
-    """Return the first result of attempts that start in turn, or raise the last `Unavailable`.
-
-    The next one starts when one raises `Unavailable`, or when none has answered for `hedge_after` seconds.
-    """
-    failure = Unavailable("there is no node to ask")
-    if hedge_after is None:
-        for attempt in attempts:
-            try:
-                return await attempt()
-            except Unavailable as error:
-                failure = error
-        raise failure
-
-    waiting = iter(attempts)
-    running: set[asyncio.Future[T]] = set()
-    try:
-        while True:
-            following = next(waiting, None)
-            if following is not None:
-                running.add(asyncio.ensure_future(following()))
-            elif not running:
-                raise failure
-            done, _ = await asyncio.wait(
-                running, timeout=hedge_after if following else None, return_when=asyncio.FIRST_COMPLETED
-            )
-            for task in done:
-                running.remove(task)
-                try:
-                    return task.result()
-                except Unavailable as error:
-                    failure = error
-    finally:
-        abandon(running)

@@ -11,12 +11,12 @@ import zlib
 from collections.abc import Sequence
 from functools import partial
 
-from hedgerow.cluster.calls.peers import first_answer
 from hedgerow.cluster.etcd.client import Client, Pair
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
 from hedgerow.metadata.arbiter import Nomination
+from hedgerow.storage.hedging import first_answer
 from hedgerow.util.tls import client_tls
 
 DEADLINE_S = 2.0

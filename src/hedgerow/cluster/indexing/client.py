@@ -8,7 +8,7 @@ from typing import TypeAlias
 
 import numpy as np
 
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing import protocol
 from hedgerow.cluster.indexing.batches import Batches, Beat
 from hedgerow.cluster.indexing.holders import Holders
@@ -18,6 +18,7 @@ from hedgerow.format.claims import I64, SLOTS, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
 from hedgerow.index.slots import members
+from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import map_limited, spawn
 

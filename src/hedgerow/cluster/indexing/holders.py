@@ -9,10 +9,11 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from hedgerow.cluster.calls.delays import Delay
-from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.indexing.protocol import Frequent, Part
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage.hedging import Hedging, first_answer
 from hedgerow.storage.objects import Absent
 from hedgerow.util.tasks import abandon, spawn
 

@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.connectivity import Reach
 from hedgerow.cluster.calls.methods import Answer, Method, Request
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
@@ -29,6 +29,7 @@ from hedgerow.cluster.journal.protocol import (
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.metadata.election import Order
+from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.refs import Entry, Guard, Life
 from hedgerow.util.tasks import abandon, spawn
 

@@ -13,11 +13,12 @@ from typing import TypeAlias
 import msgspec
 
 from hedgerow.cluster.calls.methods import Method
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import ECHO, Handler
 from hedgerow.cluster.etcd.arbiter import Arbiter, connect_arbiter
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import Unavailable
+from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.silence import probe
 

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 
-from hedgerow.cluster.calls.peers import Hedging, Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import (
     GET,
@@ -20,6 +20,7 @@ from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS, Stragglers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.gathering import READS_AT_ONCE, Wanted
+from hedgerow.storage.hedging import Hedging, first_answer
 from hedgerow.storage.objects import Absent, Bytes, Damaged, Lost, Span, extent, matches, passes
 from hedgerow.util.tasks import map_limited, offload
 

@@ -6,13 +6,14 @@ from functools import partial
 from time import monotonic
 from typing import Any, TypeAlias
 
-from hedgerow.cluster.calls.peers import Peers, first_answer
+from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.load import Load
 from hedgerow.cluster.replicas.messages import INSPECT, PUT
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
+from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import spawn
 
