@@ -33,3 +33,10 @@ The next merge then counts that revision as unchanged. Both counts are true of w
 
 A search with more reverts of other branches' commits drew one complaint from the laws' witness. The commit had replaced a key of a payload that the reverting branch never had.
 The store passes over that key, as it does over one that the commit added, and the audit's model agrees. The witness and the plain model expect a `Conflict`. No later commit changed the value, so the store follows the manual. The two models were left as they are.
+
+## Not tried
+
+Each was seen once, by a model that compared histories.
+
+- Whether a subset of reverted work is refused, or counted, depended on its size.
+- One `history` gained an entry after a collection.

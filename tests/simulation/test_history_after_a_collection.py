@@ -6,6 +6,7 @@ from history import History, collect
 from world import simulate
 
 from hedgerow.api.access import OWNER
+from hedgerow.engine.landing.batch import Proposal
 from hedgerow.errors import NotFound
 from hedgerow.format import records
 from hedgerow.service import messages
@@ -62,6 +63,33 @@ def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_colle
         after = await history.merge("job", "fork", on=await world.start())
         assert after == before
         assert "revert that commit" in str(after)
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+def test_a_process_that_has_cached_only_a_reverted_merge_goes_on_merging(
+    monkeypatch, is_of_an_earlier_release
+):
+    if is_of_an_earlier_release:
+        monkeypatch.setattr(Proposal, "kept_packs", lambda _: [])
+
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.add("main", {"a": 0, "b": 0})
+        for name in "staging", "good", "bad":
+            await history.branch(name, "main")
+        await history.add("staging", {"s": 0})
+        await history.attach("good", {"b": 1})
+        await history.attach("bad", {"a": 2})
+        staged = await history.merge("bad", "staging")
+        await history.merge("bad", "main")
+        await history.do(messages.Revert, staged.id, "main")
+        await (reader := await world.start()).engine.commits.get(staged.id)
+        await history.delete("staging")
+        await collect(process)
+        assert (await history.merge("good", "main", on=reader)).added == 1
 
     simulate(0, story)
 

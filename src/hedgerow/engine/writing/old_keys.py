@@ -10,6 +10,7 @@ from hedgerow.api.outcomes import Commit
 from hedgerow.engine.cells import dating, lookup, row_revisions, rulings, timings, value_revisions
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.writing import descent, keys, known_reverts, moves, reverted
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS
@@ -46,7 +47,7 @@ async def _take_back_for(draft: Draft, commit: Commit, rows: I64) -> None:
     engine, commits = draft.engine, draft.engine.commits
     for entry in reverted.entries_of(await commits.version(commit.id), commit.op_id):
         merged_id, merge_id = reverted.split(entry)
-        if not merge_id and await descent.if_kept(engine, merged_id):
+        if not merge_id and not await is_collected(engine, merged_id):
             now, brought = await draft.so_far(), await commits.version(merged_id)
             if merge := await reverted.merge_of(engine, entry, await commits.get(commit.id)):
                 before = await commits.version(merge.parents[0])

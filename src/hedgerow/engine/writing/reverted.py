@@ -18,6 +18,7 @@ import numpy as np
 
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.writing.conflicts import revert_conflict
 from hedgerow.engine.writing.descent import (
     commit_of,
@@ -28,6 +29,7 @@ from hedgerow.engine.writing.descent import (
     unless_collected,
 )
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.format import pack
 from hedgerow.format.claims import Mask
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.states import LIVE, SEEN
@@ -71,7 +73,10 @@ async def merge_of(engine: Engine, entry: str, revert: StoredCommit) -> StoredCo
             found += [commit_id] * (commit.parents[1:] == (merged_id,))
         found = [each for each in found if len(found) == 1 or each in revert.message]
         _old_merges[key] = found[0] if found else ""
-    return await if_kept(engine, merge_id or _old_merges[key])
+    merge = await if_kept(engine, merge_id := merge_id or _old_merges[key])
+    # A cache may still have a merge that an earlier release's revert did not keep, but not what lies behind it.
+    is_held = not merge or follows(revert, merge) or pack.split(merge_id)[0] in revert.packs
+    return merge if is_held or not await is_collected(engine, merge_id) else None
 
 
 def note_revert(
