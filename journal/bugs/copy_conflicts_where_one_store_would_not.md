@@ -12,4 +12,4 @@ And if one pin had brought a removal, which the laptop then undid, the next pin 
 **Open.** A write is still dated at its copy, and rows still go twice where their order needs it. In 150 histories of 22 steps, 10 ended in a conflict that one store settles, and 7 in a refusal for later work.
 A time is a place in the store's log, so no client can give one.
 
-**Tests.** The last two in `tests/client/admin/test_copy_keeps_pasts.py`, and the expected failure before them.
+**Tests.** `test_a_later_pin_adds_no_revision_that_the_lab_lacks` in `tests/client/admin/test_copy_keeps_pasts.py`, the test after it, and the expected failure before it.
