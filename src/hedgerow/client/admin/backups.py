@@ -16,7 +16,7 @@ from hedgerow.backup import passes, restoring, saving
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
-from hedgerow.client.local.embedded import event_loop
+from hedgerow.client.local.embedded import run
 from hedgerow.client.local.folder import BACKUP_LOCK
 from hedgerow.client.session import Session
 from hedgerow.engine import identity
@@ -124,8 +124,4 @@ def _exchanging(session: Session) -> Iterator[Exchange]:
 
 
 def _run(work: Coroutine[Any, Any, T]) -> T:
-    running = asyncio.run_coroutine_threadsafe(work, event_loop(os.getpid()))
-    try:
-        return running.result()
-    finally:
-        running.cancel()
+    return run(work, stops_if_interrupted=True)

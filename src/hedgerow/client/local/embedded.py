@@ -4,8 +4,10 @@ import asyncio
 import os
 import threading
 import weakref
+from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
+from queue import SimpleQueue
+from typing import Any, TypeVar
 
 import msgspec
 import pyarrow as pa
@@ -21,7 +23,10 @@ from hedgerow.service.messages import AcceptRefs, BarTries, Collect, DeleteBranc
 from hedgerow.service.registry import serve
 from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage.mounts import is_local, may_write
+from hedgerow.util.tasks import abandon, spawn
 from hedgerow.util.threads import Pool
+
+T = TypeVar("T")
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
@@ -44,7 +49,7 @@ class Embedded:
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
-        return asyncio.run_coroutine_threadsafe(self._serve(request, data), event_loop(os.getpid())).result()
+        return run(self._serve(request, data))
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         used = _used.setdefault(os.getpid(), {})
@@ -103,12 +108,31 @@ class Embedded:
             self._open = None
 
 
+def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False) -> T:
+    """Wait for work on the loop. Ctrl-C can leave the lock of a thread's future taken, which would stop the loop."""
+    loop, begun, ended = event_loop(os.getpid()), set[asyncio.Task[T]](), SimpleQueue[asyncio.Task[T]]()
+
+    def begin() -> None:
+        begun.add(task := spawn(work))
+        task.add_done_callback(begun.discard)  # Or a failure would hold its callers' frames in a cycle.
+        task.add_done_callback(ended.put)
+
+    try:
+        loop.call_soon_threadsafe(begin)
+        return ended.get().result()
+    finally:
+        if stops_if_interrupted:
+            loop.call_soon_threadsafe(abandon, begun)
+
+
 def event_loop(pid: int) -> asyncio.AbstractEventLoop:
     if pid not in _loops:
         loop = asyncio.new_event_loop()
         loop.set_default_executor(Pool(thread_name_prefix="hedgerow"))
-        if _loops.setdefault(pid, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True).start()
+        # In this order, Ctrl-C cannot leave a loop that nothing runs.
+        threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True).start()
+        if _loops.setdefault(pid, loop) is not loop:
+            loop.call_soon_threadsafe(loop.stop)
     return _loops[pid]
 
 
