@@ -60,6 +60,10 @@ class RefOutcome(msgspec.Struct, frozen=True, array_like=True, tag="ref"):
     head: str
 
 
+_LONGEST_MESSAGE = 1 << 14
+"""A refusal may quote its request, and is recorded in the ref store."""
+
+
 class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
     error: str
     message: str
@@ -72,7 +76,7 @@ class Failure(msgspec.Struct, frozen=True, array_like=True, tag="failure"):
         if isinstance(error, errors.Barred):
             return cls(name, str(error), error.ticket)
         if not isinstance(error, errors.Conflict):
-            return cls(name, str(error))
+            return cls(name, str(error)[:_LONGEST_MESSAGE])
         sink = pa.BufferOutputStream()
         with pa.ipc.new_stream(
             sink, error.cells.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")

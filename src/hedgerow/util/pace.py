@@ -5,12 +5,17 @@ in progress, heavy steps go one at a time, and rest for as long as they ran.
 """
 
 import asyncio
+from collections.abc import AsyncIterator, Iterable
 from contextvars import ContextVar
 from time import monotonic
+from typing import TypeVar
+
+T = TypeVar("T")
 
 _LEAST_REST_SECONDS = 0.001
 """A loop's timers are no finer."""
 _LONGEST_REST_SECONDS = 0.02
+_ITEMS_A_STEP = 32
 _is_quick = ContextVar("is_quick", default=False)
 
 
@@ -41,6 +46,13 @@ class Pace:
                 await asyncio.sleep(_LEAST_REST_SECONDS)
                 self._owed_seconds -= monotonic() - began
         asyncio.get_running_loop().call_soon(self._charge, monotonic())
+
+    async def each(self, items: Iterable[T]) -> AsyncIterator[T]:
+        """Items that are each light work, such as columns. It gives way only if there are many."""
+        for count, item in enumerate(items, 1):
+            if count % _ITEMS_A_STEP == 0:
+                await self.give_way()
+            yield item
 
     def _charge(self, began: float) -> None:
         self._owed_seconds = min(max(self._owed_seconds, 0) + monotonic() - began, _LONGEST_REST_SECONDS)

@@ -24,6 +24,9 @@ from hedgerow.format.claims import (
 )
 from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
+from hedgerow.util.pace import pace
+
+_MATCHES_A_STEP = 1 << 20
 
 
 class Found(NamedTuple):
@@ -122,13 +125,19 @@ async def find(version: Version, matches: Matches, count: int) -> Found:
     async def are_rows(_: I64, states: I64) -> I64:
         return np.where(states & ROWS, 1, 0)
 
-    matches, states = await _live(version, matches, are_rows)
-    held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
+    async def note(matches: Matches) -> None:
+        matches, states = await _live(version, matches, are_rows)
+        held, is_row = await version.holds(matches.addresses, states), states & ROWS != 0
+        at = slice(None) if (are_held_rows := held & is_row).all() else are_held_rows
+        found.rows[matches.queries[at]] = matches.addresses[at]
+        if not is_row.all():
+            np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
+
     found = Found(*np.zeros((2, count), np.int64))
-    at = slice(None) if (are_held_rows := held & is_row).all() else are_held_rows
-    found.rows[matches.queries[at]] = matches.addresses[at]
-    if not is_row.all():
-        np.maximum.at(found.revisions, matches.queries[held & ~is_row], matches.addresses[held & ~is_row])
+    await note(matches.take(slice(_MATCHES_A_STEP)))
+    for start in range(_MATCHES_A_STEP, len(matches.queries), _MATCHES_A_STEP):
+        await pace.give_way()
+        await note(matches.take(slice(start, start + _MATCHES_A_STEP)))
     return found
 
 

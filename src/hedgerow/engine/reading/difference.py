@@ -22,6 +22,7 @@ from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import map_eagerly, map_limited, offload
 
 _KEYS_A_PART = 4
@@ -64,6 +65,7 @@ async def compare(
             kinds.setdefault((segment.producer, held), {})[number] = segment
 
     async def find(kind: tuple[str | None, tuple[str, ...]]) -> list[pa.RecordBatch]:
+        await pace.give_way()
         (producer, held), members, found = kind, kinds[kind], []
         sizes = np.array([segment.size for segment in members.values()])
         stored = ranges(np.array(list(members)) << POSITION_BITS, sizes)
@@ -132,9 +134,10 @@ class _Side(NamedTuple):
         if is_revised.any():
             here, there = here[is_revised], there[is_revised]
             for producer, keys in self.ours.keys_by_producer(self.theirs.types).items():
+                await pace.give_way()
                 ours = await lookup.find_values(self.engine, self.ours, producer, keys, here)
                 theirs = await lookup.find_values(self.engine, self.theirs, producer, keys, there)
-                for key in keys:
+                async for key in pace.each(keys):
                     yield await self._report(here, ours[key], theirs[key], producer, key)
 
     async def values(
@@ -168,7 +171,7 @@ class _Side(NamedTuple):
                 absent = pa.nulls(len(at))
                 paired = mine if len(at) == len(group) else {name: c.take(at) for name, c in mine.items()}
                 sides = payloads.comparable(paired, other)
-                for name in {*sides[0], *sides[1]}:
+                async for name in pace.each({*sides[0], *sides[1]}):
                     ours, theirs = (side.get(name, absent) for side in sides)
                     differ[group[at]] |= await offload(ours.nbytes, values.differ, ours, theirs, bool(names))
         return differ

@@ -22,6 +22,7 @@ from hedgerow.engine.reading.ancestry import entrance, knows, turns
 from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_addresses, claim_ids
 from hedgerow.format.pack import Pointer
+from hedgerow.util.pace import pace
 
 
 class _Cell(NamedTuple):
@@ -59,7 +60,9 @@ async def history(
     stored = np.array([write.stored for writes in cells.values() for write in writes], np.int64)
     cuts = await sample.cuts(head, stored[~await knows(version, stored)])
     origins = [
-        each for cell, writes in cells.items() for each in await sample.origins(version, cell, writes, cuts)
+        each
+        async for cell, writes in pace.each(cells.items())
+        for each in await sample.origins(version, cell, writes, cuts)
     ]
     origins.sort(key=lambda each: each[0].commit.time, reverse=True)
     return sorted(origins, key=lambda each: (each[0].producer or "", each[0].key or ""))
@@ -78,6 +81,7 @@ class _Sample:
         addresses, rows = await _candidates_with_rows(self.engine, head, version, self.claims)
         row_of, payloads = dict(zip(addresses.tolist(), rows.tolist(), strict=True)), {}
         for stored, (commit, kept) in (await known_writers(self.engine, head, addresses)).items():
+            await pace.give_way()
             number, at, row = stored >> POSITION_BITS, np.array([stored]), row_of[stored]
             segment, then = (await segments.entries([number]))[number], await self._version(kept)
             if segment.claims_ids:

@@ -28,6 +28,7 @@ from hedgerow.engine.writing.patches import Patch
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
+from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload
 
 T = TypeVar("T")
@@ -79,9 +80,9 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
             _Join(draft, offer, policy, key, part[at], found[key])
             for stored, keys in together(ours)
             async for at, found in value_revisions.read(segments, keys, stored[part])
-            for key in keys
+            async for key in pace.each(keys)
         ]
-        for each in joins:
+        async for each in pace.each(joins):
             await each.decide()
         changes, differs = np.zeros((2, len(held)), bool)
         for each in joins:
@@ -89,7 +90,7 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
             differs[each.at] |= ~(each.is_theirs & (each.ours.stored < each.theirs.stored))
         if offer.source:
             held |= offer.source.in_place & changes & ~differs
-        for each in joins:
+        async for each in pace.each(joins):
             await each.count()
         kept = np.concatenate([each.ours.stored[~each.is_changed & each.is_offered] for each in joins])
         await draft.watch(distinct(kept[kept != 0] >> POSITION_BITS))
@@ -101,7 +102,11 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
             ):  # Without gaps, a scan need not read the old ones at all.
                 changes[part] = True
             wanted = (changes[each.at] if pads else each.is_changed & ~held[each.at] for each in joins)
-            made = [p for each, which in zip(joins, wanted, strict=True) for p in each.patches(which)]
+            made = [
+                p
+                async for each, which in pace.each(zip(joins, wanted, strict=True))
+                for p in each.patches(which)
+            ]
             lacks_rows = offer.sight is not None and not offer.sight.after[part].all()
             await patches.store(draft, offer.producer, made, lacks_rows)
     return held

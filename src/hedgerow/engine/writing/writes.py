@@ -21,7 +21,7 @@ from hedgerow.engine.writing import completion, forgotten, keys, moves, old_keys
 from hedgerow.engine.writing.draft import Draft, Staged
 from hedgerow.errors import InvalidInput
 from hedgerow.format import segment
-from hedgerow.format.claims import Claims, claim_addresses
+from hedgerow.format.claims import I64, Claims, claim_addresses
 from hedgerow.format.payloads import APART
 from hedgerow.util.tasks import map_limited, offload
 
@@ -89,8 +89,8 @@ async def attach(
     if not remain.all():
         addresses, table = addresses[remain], table.filter(remain).combine_chunks()
     if (addresses[1:] < addresses[:-1]).any():
-        order = np.argsort(addresses)
-        addresses, table = addresses[order], await offload(table.get_total_buffer_size(), table.take, order)
+        size_bytes = addresses.nbytes + table.get_total_buffer_size()
+        addresses, table = await offload(size_bytes, _in_order, addresses, table)
 
     async def add(part: slice) -> None:
         where, columns = addresses[part], rows.arrays(given := table[part])
@@ -112,6 +112,11 @@ async def attach(
     ):  # It takes no value away, even where it restores one. Its types are yet to be judged.
         draft.supersedes = False
     return await _land(draft, intake, f"the attach to {branch!r}")
+
+
+def _in_order(addresses: I64, table: pa.Table) -> tuple[I64, pa.Table]:
+    order = np.argsort(addresses)
+    return addresses[order], table.take(order)
 
 
 async def _cut(table: pa.Table) -> list[slice]:
