@@ -20,7 +20,7 @@ from hedgerow.index.interface import Index
 from hedgerow.index.slots import members
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.tasks import map_limited, spawn
+from hedgerow.util.tasks import map_limited, offload, spawn
 
 _Share: TypeAlias = tuple[Part, Probe, I64 | None]
 """A part's share of some claims, and where those lie among them all."""
@@ -75,7 +75,7 @@ class ClusterIndex(Index):
                 if answer is None:
                     return None
                 found.append(answer.matches(claims, places))
-        return Matches.join(found)
+        return await _join(found)
 
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:
         """Every front sends a part's crowds to the same holder, so that the others stay quick."""
@@ -90,7 +90,7 @@ class ClusterIndex(Index):
             answer: Found = await first_answer(attempts, _CROWD_HEDGE_SECONDS)
             return answer.matches(claims, places)
 
-        return Matches.join(
+        return await _join(
             [each for step in self._divide(claims, upto) for each in await map_limited(ask, step)]
         )
 
@@ -103,3 +103,7 @@ class ClusterIndex(Index):
             owners = self._owners.take(claims.take(slice(start, start + protocol.PROBE_CLAIMS)).slots())
             divided = ((part, start + np.flatnonzero(owners == at)) for at, part in enumerate(self._parts))
             yield [(part, Probe.of(claims.take(own), upto), own) for part, own in divided if len(own)]
+
+
+async def _join(parts: list[Matches]) -> Matches:
+    return await offload(sum(each.addresses.nbytes for each in parts[1:]), Matches.join, parts)
