@@ -83,3 +83,38 @@ def test_fronts_that_disagree_on_the_leader_do_not_wait_for_each_other(cluster, 
     together = threading.Barrier(3, timeout=60)
     with ThreadPoolExecutor(3) as pool:
         assert list(pool.map(write, cluster["nodes"])) == [1, 1, 1]
+
+
+LEADERS_FRONT_FAILS = """
+import sys
+
+if sys.orig_argv[-1] == "front":
+    from hedgerow.cluster.journal.homes import ClusterCommitter
+    from hedgerow.engine.operations import allowance
+    from hedgerow.errors import Unavailable
+
+    async def land(self, proposal, land=ClusterCommitter.land):
+        me, is_bounded = sys.orig_argv[-2], allowance._has_deputy.get()()
+        if proposal.message and me == self._refs.leader.name:
+            raise Unavailable("this front is faulty")
+        if proposal.message in (me, "all") and is_bounded:
+            return None
+        if proposal.message == me or (proposal.message == "all" and me != proposal.name):
+            raise AssertionError("it could hold the branch for as long as it likes")
+        return await land(self, proposal)
+
+    ClusterCommitter.land, allowance.LONGEST_SECONDS = land, 0
+"""
+
+
+@pytest.mark.parametrize("cluster", [LEADERS_FRONT_FAILS], ids=["faulty"], indirect=True)
+def test_a_third_node_stands_in_for_the_leaders_but_only_briefly(cluster, tmp_path):
+    """A plan is stale on the node that its message names, or on all, for as long as reservations are short."""
+    for node in cluster["nodes"]:
+        store, name = hedgerow.connect(node["url"], cluster["token"], timeout=30), node["name"]
+        trunk = store.create_branch(name)
+        if any(each["name"] == name and each["refs_leading"] for each in store.status()["nodes"]):
+            continue
+        assert trunk.import_rows({"id": ["a"]}, message=name).added == 1
+        assert trunk.import_rows({"id": ["b"]}, message="all").added == 1
+    assert not any("as long as it likes" in log.read_text() for log in (tmp_path / "cluster").glob("*.log"))

@@ -2,8 +2,9 @@
 
 import asyncio
 import math
+import random
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from http import HTTPStatus
 from typing import Any
 
@@ -20,6 +21,9 @@ from hedgerow.util.threads import Pool
 HANDED_OVER = "handed-over"
 """The query of a request that was sent on. Its sender holds a place at a gate, and fronts may disagree on the leader.
 So it has gates of its own and is never sent on again, and no fronts can wait for each other in a circle."""
+ON_TRIAL = "on-trial"
+"""The same, for another node if the leader's fails. It gives up where it would need a long reservation."""
+_TRIALS = 2
 _AT_ONCE = 4
 """In an overload every front is slow, and the leader's node must not get all their work."""
 
@@ -39,16 +43,29 @@ class Deputy:
         self, token: str, request: Request[Any], data: pa.Table | None
     ) -> tuple[Any, pa.Table | None]:
         return await asyncio.get_running_loop().run_in_executor(
-            self._threads, self._send, token, request, data
+            self._threads, self._hand_over, token, request, data
         )
 
-    def _send(self, token: str, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
+    def _hand_over(
+        self, token: str, request: Request[Any], data: pa.Table | None
+    ) -> tuple[Any, pa.Table | None]:
+        if (leader := self._leader()) is None or leader.name == self._me.name:
+            raise Unavailable("no other node is known to lead the refs")
+        with suppress(Unavailable):
+            return self._send(leader, HANDED_OVER, token, request, data)
+        others = [node for node in self._cluster.nodes if node.name not in (leader.name, self._me.name)]
+        for node in random.sample(others, min(_TRIALS, len(others))):
+            with suppress(Unavailable):
+                return self._send(node, ON_TRIAL, token, request, data)
+        raise Unavailable("no other node could serve the request")
+
+    def _send(
+        self, node: Node, query: str, token: str, request: Request[Any], data: pa.Table | None
+    ) -> tuple[Any, pa.Table | None]:
         from hedgerow.client.http.connection import Connection  # Few fronts ever need the client.
 
-        if (node := self._leader()) is None or node.name == self._me.name:
-            raise Unavailable("no other node is known to lead the refs")
         tls = Secrets(self._cluster.secrets).client_context() if self._cluster.tls else None
-        address, path = (node.host, node.ports["front"]), f"{wire.PATH}{type(request).__name__}?{HANDED_OVER}"
+        address, path = (node.host, node.ports["front"]), f"{wire.PATH}{type(request).__name__}?{query}"
         try:
             with closing(Connection(address, tls, wire.LONGEST_SILENCE_SECONDS)) as connection:
                 status, answer = connection.post(path, token, wire.encode_request(request, data), math.inf)

@@ -23,7 +23,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.front.access import Tokens
 from hedgerow.cluster.front.admission import SIZES, Gate, Place
 from hedgerow.cluster.front.clock import Clock
-from hedgerow.cluster.front.deputy import HANDED_OVER, Deputy
+from hedgerow.cluster.front.deputy import HANDED_OVER, ON_TRIAL, Deputy
 from hedgerow.cluster.front.exchanges import JOINED_BYTES, Exchange
 from hedgerow.cluster.front.gathering import Gathering
 from hedgerow.cluster.front.listener import Acceptor
@@ -37,7 +37,7 @@ from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
-from hedgerow.engine.operations.allowance import here_or_by_deputy
+from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
 from hedgerow.errors import HedgerowError, InvalidInput, Unauthorized, Unavailable
 from hedgerow.format import records
 from hedgerow.service import messages, wire
@@ -237,11 +237,15 @@ class Front:
         if request_class == "scan":
             await pace.give_way()
         with pace if request_class in _QUICK else nullcontext():
-            answer, table = await here_or_by_deputy(
-                partial(serve, self._ready(), self._coordinator, caller, request, data),
-                lambda: http.head.query != HANDED_OVER and self._deputy.exists(),
-                partial(self._deputy.serve, secret, request, data),
-            )
+            here = partial(serve, self._ready(), self._coordinator, caller, request, data)
+            if http.head.query == ON_TRIAL:
+                answer, table = await briefly(here)
+            else:
+                answer, table = await here_or_by_deputy(
+                    here,
+                    lambda: http.head.query != HANDED_OVER and self._deputy.exists(),
+                    partial(self._deputy.serve, secret, request, data),
+                )
         if table is None:
             return [wire.encode(answer, None)]
         return list(await offload(table.get_total_buffer_size() // 8, wire.encode_parts, answer, table))
@@ -257,7 +261,7 @@ class Front:
         self, http: Exchange, visit: Visit, request_class: RequestClass, cost_bytes: int
     ) -> Place:
         """A request that was admitted to be read is admitted again, if it then proves to need more."""
-        gates = self._handed_over_gates if http.head.query == HANDED_OVER else self._gates
+        gates = self._handed_over_gates if http.head.query in (HANDED_OVER, ON_TRIAL) else self._gates
         gate, former = gates[request_class], visit.place
         weight = gate.weight(cost_bytes)
         if former and former.gate is gate and weight <= 2 * former.weight:

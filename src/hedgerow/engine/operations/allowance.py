@@ -10,7 +10,7 @@ from contextvars import ContextVar
 from functools import cached_property
 from typing import TypeVar
 
-from hedgerow.errors import HedgerowError
+from hedgerow.errors import HedgerowError, Unavailable
 
 T = TypeVar("T")
 
@@ -55,12 +55,24 @@ async def here_or_by_deputy(
 
     Whatever the deputy did settle, a commit or a refusal, is found under the op id.
     """
-    token = _has_deputy.set(has_deputy)
-    try:
-        with suppress(TooSlow):
-            return await here()
-    finally:
-        _has_deputy.reset(token)
+    with suppress(TooSlow):
+        return await _bounded_if(has_deputy, here)
     with suppress(HedgerowError):
         return await by_deputy()
     return await here()
+
+
+async def briefly(here: Callable[[], Awaitable[T]]) -> T:
+    """Serve another process's request, under short reservations only. Nothing says that this one is quicker."""
+    try:
+        return await _bounded_if(lambda: True, here)
+    except TooSlow:
+        raise Unavailable("the operation needs a long reservation here too") from None
+
+
+async def _bounded_if(has_deputy: Callable[[], bool], here: Callable[[], Awaitable[T]]) -> T:
+    token = _has_deputy.set(has_deputy)
+    try:
+        return await here()
+    finally:
+        _has_deputy.reset(token)
