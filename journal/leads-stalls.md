@@ -4,3 +4,8 @@
   The 48 s were measured with three or four clusters on twelve cores, while other faults went on, and a cold start waits for every member. A large index, which reads up to 8,192 segments again, was not tried.
 - **A `get` of 53 s.** [A hung disk](bugs/a_hung_disk_stops_reads_gc_and_check.md) does that, but the run's logs are gone.
 - **Two queues that hold each other's merges back.** The search that found [another hang](bugs/retry_waits_for_its_own_lease.md) had two, with lost calls and pauses. No run stood still in a queue.
+- **The collector stops when the index lags.** In the simulator, every question of the collector's to the index failed for 400 cycles of branch, write, merge and delete. The ref store levelled off, at 276 to 350 keys.
+  A round's steps [run to their ends](relays.md) without the index. Full collections do need it, and wait. 5,000 cycles a second were not tried.
+- **Rerun storms slow down as abandoned copies grow.** On three nodes, the same 10,000 rows and keys were written to 2,000 branches in turn, and none was merged or deleted. The median was 38 ms for the first 200, and 40 to 50 ms for each later 200. The slowest took 139 ms.
+- **A commit that no ref holds is `Unavailable` after a full collection dies.** It is, and that ends by itself: after 10 to 38 s, at ten moments of a round in the simulator. The bound is a round of 30 s and a lease of 10 s, within the client's usual 60 s of retries.
+  An answer before then could pin a commit that a collection which is only paused goes on to delete.
