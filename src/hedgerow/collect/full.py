@@ -38,6 +38,7 @@ _PART = b"part"
 """The value under which a part is condemned."""
 _PACKS_A_READ = BULK_KEYS
 _REST_RATIO = 20
+_USUAL_PACKS_A_BRANCH = 10
 _GRACE_SECONDS = 0.5
 _GLANCE_SECONDS = 0.02
 
@@ -49,10 +50,16 @@ async def collect_if_due(engine: Engine) -> None:
     unfinished, unfreed = await engine.refs.get(keys.FULL, keys.UNFREED)
     unheld = await engine.refs.scan(records.UNHELD, prefix_end(records.UNHELD), DUE_BRANCHES)
     old = any(time.time() - decode(e.value, type=datetime).timestamp() > DUE_SECONDS for _, e in unheld)
-    rested = abs(time.time() - last.finished) >= _REST_RATIO * last.seconds
+    rested = abs(time.time() - last.finished) >= _rest_seconds(last)
     is_due = old or len(unheld) == DUE_BRANCHES or (unfreed and await _all_answer(engine))
     if unfinished or (rested and is_due):
         await collect(engine, last.epoch)
+
+
+def _rest_seconds(last: Collected) -> float:
+    """Much garbage makes a collection long. If the rest grew with that, each would find more than the last."""
+    usual_packs = _USUAL_PACKS_A_BRANCH * DUE_BRANCHES
+    return _REST_RATIO * last.seconds * usual_packs / max(last.packs, usual_packs)
 
 
 async def _all_answer(engine: Engine) -> bool:
