@@ -12,6 +12,8 @@ from hedgerow.format.records import decode, encode
 from hedgerow.storage.objects import epoch_of, hash_of
 
 _INLINE_BYTES = 64 << 10
+_MOST_INLINE_BYTES = 2 << 20
+"""While there is no room for an object, since nothing is freed until the ledger is recorded."""
 _LEDGERS_AT_ONCE = 64
 
 
@@ -41,10 +43,14 @@ class Names:
 async def prepare(engine: Engine, ledger: Ledger) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The guards and changes that record a ledger. A large one goes to an object, which the record names."""
     data = encode(ledger)
-    if len(data) <= _INLINE_BYTES:
-        return {}, {ledger_key(ledger.epoch): data}
-    name, guards, changes = await epochs.store_object(engine, data)
-    return guards, changes | {ledger_key(ledger.epoch): encode(name)}
+    if len(data) > _INLINE_BYTES:
+        try:
+            name, guards, changes = await epochs.store_object(engine, data)
+            return guards, changes | {ledger_key(ledger.epoch): encode(name)}
+        except Unavailable:
+            if len(data) > _MOST_INLINE_BYTES:
+                raise
+    return {}, {ledger_key(ledger.epoch): data}
 
 
 async def locate(engine: Engine, swept: Sequence[int]) -> AsyncIterator[Ledger | str]:

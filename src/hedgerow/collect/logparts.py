@@ -11,6 +11,7 @@ from hedgerow.collect import epochs, keys
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.log_pages import encode_block
 from hedgerow.engine.data.segment_log import BLOCK
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import LogPart, decode, encode, log_key
 from hedgerow.format.segment import Segment
@@ -22,6 +23,8 @@ _BLOCKS_AT_ONCE = 32
 _READ_ENTRIES = 4 * BLOCK
 _READS_AT_ONCE = 4
 _EDIT_BYTES = 2 << 20
+_RETURNED_BYTES = 64 << 20
+"""The most that one `erase` moves back into the refs."""
 
 
 async def entries(engine: Engine, first: int) -> AsyncIterator[tuple[int, Segment | None]]:
@@ -52,10 +55,14 @@ async def objects(engine: Engine) -> list[str]:
 
 
 async def erase(engine: Engine, dead: Sequence[int]) -> None:
-    """Set these ascending entries to None in every part that has them. Only then may their objects go."""
+    """Set these ascending entries to None in every part that has them. Only then may their objects go.
+
+    There may be no room for a new block until they have. It then goes back into the refs, to be moved out again.
+    """
     if not dead:
         return
     start, end = log_key(dead[0]), log_key(dead[-1] + 2 * BLOCK)
+    returned_bytes = 0
     while True:
         moved, revision = await keys.load(engine.refs, keys.LOG_MOVED, 0)
         if not (page := await engine.refs.scan(start, end, _PARTS_AT_ONCE)):
@@ -65,9 +72,18 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
         for key, stored in page:
             part = decode(stored.value, type=LogPart)
             numbers = dead[bisect_left(dead, part.first) : bisect_left(dead, _last(key) + 1)]
-            if numbers:
-                fence, edits = await _erased(engine, key, part, numbers)
-                guards, changes = guards | fence, changes | edits
+            if numbers and (listed := await _without(engine, part, numbers)):
+                changes[key] = inline = encode(LogPart(part.first, listed))
+                if isinstance(part.entries, str):
+                    changes[records.RETIRED + part.entries] = b""
+                    may_return = len(inline) <= min(_EDIT_BYTES, _RETURNED_BYTES - returned_bytes)
+                    if not (may_return and returned_bytes):
+                        with suppress(*[Unavailable] if may_return else []):
+                            fence, edits = await _store_block(engine, part.first, listed)
+                            guards, changes = guards | fence, changes | edits
+                    if changes[key] == inline:
+                        returned_bytes += len(inline)
+                        moved = min(moved, part.first // BLOCK)
                 size_bytes = sum(len(value or b"") for value in changes.values())
                 if len(changes) >= BULK_KEYS or size_bytes > _EDIT_BYTES:
                     break
@@ -85,21 +101,17 @@ async def move_out(engine: Engine, before: int) -> None:
             await _move_blocks(engine, blocks, revision)
 
 
-async def _erased(
-    engine: Engine, key: str, part: LogPart, numbers: Sequence[int]
-) -> tuple[dict[str, int], dict[str, bytes | None]]:
+async def _without(engine: Engine, part: LogPart, numbers: Sequence[int]) -> list[Segment | None]:
+    """The part's entries with these erased, or none if they already are."""
     held = part.entries
     listed = (
         decode(await engine.objects.get(held), type=list[Segment | None]) if isinstance(held, str) else held
     )
     if not any(listed[number - part.first] for number in numbers):
-        return {}, {}
+        return []
     for number in numbers:
         listed[number - part.first] = None
-    if not isinstance(held, str):
-        return {}, {key: encode(LogPart(part.first, listed))}
-    guards, changes = await _store_block(engine, part.first, listed)
-    return guards, changes | {records.RETIRED + held: b""}
+    return listed
 
 
 async def _store_block(

@@ -12,6 +12,7 @@ from xxhash import xxh3_128_digest
 from hedgerow.collect import epochs, keys
 from hedgerow.collect.ledger import Names
 from hedgerow.engine.core import Engine
+from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode
 from hedgerow.storage.objects import Lost
@@ -43,13 +44,16 @@ async def epochs_to_search(engine: Engine, marked: Names, before: int) -> list[i
 
 
 async def record(engine: Engine, marked: Names, before: int) -> None:
-    """Call it once every unmarked pack of the earlier epochs is gone. If overtaken, the last record stays true."""
+    """Call it once every unmarked pack of the earlier epochs is gone. If it gives up, the last record stays true."""
     last, revision = await keys.load(engine.refs, KEY, Survivors())
     survivors = Survivors([], before, _digests(marked, before))
     guards: dict[str, int] = {}
     changes: dict[str, bytes | None] = {}
     if len(survivors.digests) > _INLINE_EPOCHS:
-        name, guards, changes = await epochs.store_object(engine, encode(survivors))
+        try:
+            name, guards, changes = await epochs.store_object(engine, encode(survivors))
+        except Unavailable:  # There may be no room until the collection has deleted.
+            return
         survivors = Survivors([name])
     changes |= {KEY: encode(survivors), **{records.RETIRED + name: b"" for name in last.objects}}
     with suppress(keys.Overtaken):
