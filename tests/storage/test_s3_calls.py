@@ -11,7 +11,7 @@ import pytest
 
 from hedgerow.errors import Unavailable
 from hedgerow.storage import silence
-from hedgerow.storage.objects import object_name
+from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
 
 s3 = pytest.importorskip("hedgerow.storage.s3")
 
@@ -54,7 +54,8 @@ def other():
 
 
 @pytest.fixture
-def connect(tmp_path, bucket):
+def connect(tmp_path, bucket, monkeypatch):
+    monkeypatch.setattr(s3, "HEDGE_SECONDS", 600, raising=False)  # Most tests count the requests.
     (keys := tmp_path / "s3.toml").write_text('access_key_id = "ours"\nsecret_access_key = "hush"')
     return lambda **more: s3.S3Objects(bucket.url, "samples", "lab", "here", keys, **more)
 
@@ -158,3 +159,90 @@ def test_a_call_goes_on_for_as_long_as_small_reads_are_answered_and_none_is_sent
 
     vigil = silence.Vigil("the bucket", ask)
     asyncio.run(main())
+
+
+def answer(handler, status=200, body=DATA, sent=None):
+    head = f'HTTP/1.1 {status} X\r\nETag: "1"\r\nContent-Length: {len(body)}\r\nConnection: close\r\n'
+    if "Range" in handler.headers and status == 200:
+        head = head.replace("200", "206", 1) + f"Content-Range: bytes 0-{len(body) - 1}/{len(body)}\r\n"
+    with contextlib.suppress(OSError):
+        handler.wfile.write(head.encode() + b"\r\n" + body[:sent])
+
+
+@pytest.fixture
+def script(connect, monkeypatch):
+    """What the bucket does with each request in turn. The last step repeats, and one that returns True hangs."""
+    steps, ended = [], threading.Event()
+
+    def serve(handler):
+        handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
+        if (steps.pop(0) if steps[1:] else steps[0])(handler):
+            ended.wait()
+
+    for method in "do_PUT", "do_GET", "do_HEAD":
+        monkeypatch.setattr(Handler, method, serve, raising=False)
+    monkeypatch.setattr(s3, "HEDGE_SECONDS", 0.05)
+    monkeypatch.setattr(s3, "SILENT_SECONDS", 600)
+    monkeypatch.setattr(silence, "TICK_SECONDS", 600)
+    yield steps
+    ended.set()
+
+
+def run(call):
+    return asyncio.run(asyncio.wait_for(call, 20))
+
+
+@pytest.mark.parametrize(
+    ("call", "result"),
+    [
+        (lambda objects: objects.put(NAME, DATA), None),
+        (lambda objects: objects.get(NAME), DATA),
+        (lambda objects: objects.get(NAME, Span(0, len(DATA), bool)), DATA),
+        (lambda objects: objects.put_mark("mark"), None),
+        (lambda objects: objects.has_mark("mark"), True),
+    ],
+    ids=["put", "get", "span", "put_mark", "has_mark"],
+)
+def test_requests_that_get_no_answer_do_not_hold_up_their_call(connect, script, call, result):
+    script += [lambda _: True, lambda _: True, answer]
+    assert run(call(connect())) == result
+
+
+def test_nor_does_an_answer_that_stops_half_way(connect, script):
+    script += [lambda handler: answer(handler, sent=3) or True, answer]
+    assert run(connect().get(NAME)) == DATA
+
+
+def test_a_second_try_can_tell_that_an_object_is_absent(connect, script):
+    script += [lambda _: True, lambda handler: answer(handler, 404, b"<Code>NoSuchKey</Code>")]
+    with pytest.raises(Absent):
+        run(connect().get(NAME))
+
+
+def test_further_tries_that_are_refused_do_not_fail_a_slow_upload(connect, script, monkeypatch):
+    refused = threading.Semaphore(0)
+
+    def slow(handler):
+        refused.acquire(), refused.acquire(), answer(handler)
+
+    script += [slow, lambda handler: answer(handler, 403) or refused.release()]
+    run(connect().put(NAME, DATA))
+
+
+@pytest.mark.parametrize("is_the_object", [True, False], ids=["one object", "every object"])
+def test_reads_that_break_off_show_damage_only_if_other_objects_are_sent(connect, script, is_the_object):
+    other = object_name(1, b"another")
+
+    def serve(handler):
+        if "list-type" in handler.path:
+            item = f"<Key>lab/00000001/{other}</Key><Size>7</Size><LastModified>2020-01-01T00:00:00Z</LastModified>"
+            answer(handler, body=f"<ListBucketResult><Contents>{item}</Contents></ListBucketResult>".encode())
+        elif other in handler.path:
+            answer(handler, body=b"a", sent=None if is_the_object else 0)
+        else:
+            answer(handler, sent=0)
+
+    script.append(serve)
+    with pytest.raises(Unavailable, match=NAME) as raised:
+        run(connect().get(NAME))
+    assert isinstance(raised.value, Damaged) == isinstance(raised.value, Lost) == is_the_object

@@ -5,18 +5,23 @@ the collection of garbage.
 """
 
 import os
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from statistics import median_low
+from time import monotonic
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 from obstore.exceptions import BaseError, InvalidPathError
 from obstore.store import S3Store
 
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage import s3_damage
+from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import (
     EPOCH,
     NAME,
@@ -35,6 +40,8 @@ from hedgerow.util.tasks import map_limited
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, S3Credential
 
+T = TypeVar("T")
+
 SINGLE_PUT_BYTES = 256 << 20
 """Larger objects go in parts. A crash in mid-upload leaves parts that only a lifecycle rule removes."""
 
@@ -45,6 +52,10 @@ SILENT_SECONDS = 30.0
 """Any call but an upload fails once the server has sent nothing for this long."""
 UPLOAD_SECONDS = {256 << 10: 120.0, 16 << 20: 1200.0, float("inf"): 4 * 3600.0}
 """The time allowed for uploads up to each size. A server is silent throughout one, and obstore reports no progress."""
+HEDGE_SECONDS, HEDGE_BYTES_PER_SECOND = 1.0, 4 << 20
+"""A read or upload is sent again after what these allow, plus twice the usual time. Its connection may be dead."""
+_USUAL_OF = 15
+_HEDGES = 2
 _MARKS = "marks"
 _FIRST = "0"
 """The store's names are hex. A foreign key that goes on with "/" or "." sorts before, and would fail the listing."""
@@ -90,8 +101,10 @@ class S3Objects(Lagging):
         }
         self._label = f"bucket {bucket} at {endpoint}"
         self._vigil = Vigil(self._label, partial(probe, self))
+        self._took: defaultdict[float, deque[float]] = defaultdict(lambda: deque([0], _USUAL_OF))
+        """The seconds of the last calls, by size. On a slow link, sending each again would only slow it more."""
 
-        def connect(limits: "ClientConfig", disable_bulk_delete: bool = False) -> S3Store:
+        def connect(limits: "ClientConfig", disable_bulk_delete: bool = False, retries: int = 5) -> S3Store:
             with _ignoring_environment():
                 return S3Store(
                     bucket,
@@ -103,7 +116,7 @@ class S3Objects(Lagging):
                     },
                     credential_provider=lambda: credential,
                     client_options=options | limits,
-                    retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=RETRY_SECONDS)},
+                    retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=RETRY_SECONDS)},
                 )
 
         usual: ClientConfig = {
@@ -112,6 +125,7 @@ class S3Objects(Lagging):
         }
         self._store = connect(usual)
         self._one_by_one = connect(usual, disable_bulk_delete=True)
+        self._once = connect(usual, retries=0)
         self._uploaders = {
             most: connect({"timeout": timedelta(seconds=seconds)}) for most, seconds in UPLOAD_SECONDS.items()
         }
@@ -119,19 +133,22 @@ class S3Objects(Lagging):
     async def put(self, name: str, data: Bytes) -> None:
         async with self._calling():
             in_parts = len(data) > SINGLE_PUT_BYTES
-            store = next(store for most, store in self._uploaders.items() if len(data) <= most)
-            await store.put_async(_key(name), data, use_multipart=in_parts, chunk_size=PART_BYTES)
+            store = self._uploaders[_size_class(len(data))]
+            upload = partial(store.put_async, _key(name), data, use_multipart=in_parts, chunk_size=PART_BYTES)
+            await (
+                upload() if in_parts else self._hedged(upload, len(data))
+            )  # A loser would leave its parts.
 
     async def get(self, name: str, span: Span | None = None) -> Bytes:
-        async with self._calling():
+        async with self._calling(f" to send {name}"):
             try:
                 if span is None:
-                    data = memoryview(await (await self._store.get_async(_key(name))).bytes_async())
+                    data = await self._get_whole(_key(name))
                 elif span.length:
-                    part = await self._store.get_range_async(
-                        _key(name), start=span.offset, length=span.length
+                    read = partial(
+                        self._store.get_range_async, _key(name), start=span.offset, length=span.length
                     )
-                    data = memoryview(part)
+                    data = memoryview(await self._hedged(read, span.length))
                 else:  # HTTP has no empty range.
                     data = memoryview(b"")
             except FileNotFoundError as error:
@@ -170,16 +187,48 @@ class S3Objects(Lagging):
     async def has_mark(self, name: str) -> bool:
         async with self._calling():
             with suppress(FileNotFoundError):
-                await self._store.head_async(f"{_MARKS}/{name}")
+                await self._hedged(partial(self._store.head_async, f"{_MARKS}/{name}"))
                 return True
         return False
 
     async def put_mark(self, name: str) -> None:
         async with self._calling():
-            await self._store.put_async(f"{_MARKS}/{name}", b"", use_multipart=False)
+            await self._hedged(partial(self._store.put_async, f"{_MARKS}/{name}", b"", use_multipart=False))
 
     async def delete_marks(self, names: Sequence[str]) -> None:
         await self._delete([f"{_MARKS}/{name}" for name in names])
+
+    async def _get_whole(self, key: str) -> memoryview:
+        """The start of the answer tells the size, and so how long the rest may take."""
+        begun = [await self._hedged(partial(self._store.get_async, key))]
+
+        async def read() -> memoryview:
+            answer = begun.pop() if begun else await self._store.get_async(key)
+            return memoryview(await answer.bytes_async())
+
+        try:
+            return await self._hedged(read, begun[0].meta["size"])
+        except (BaseError, OSError):
+            if await s3_damage.is_damaged(self._once, key, _FIRST):
+                raise Damaged(f"{self._label} breaks off every read of {key} at the same byte") from None
+            raise
+
+    async def _hedged(self, call: Callable[[], Awaitable[T]], size_bytes: int = 0) -> T:
+        """Only the first try can fail the call. The others must do no harm if they arrive late."""
+
+        async def hedge() -> T:
+            try:
+                return await call()
+            except FileNotFoundError:  # That is an answer.
+                raise
+            except (BaseError, OSError) as error:
+                raise Unavailable(str(error)) from None
+
+        took, began = self._took[_size_class(size_bytes)], monotonic()
+        seconds = HEDGE_SECONDS + size_bytes / HEDGE_BYTES_PER_SECOND + 2 * median_low(took)
+        result = await first_answer([call, *[hedge] * _HEDGES], seconds)
+        took.append(monotonic() - began)
+        return result
 
     async def _keys(self, folder: str) -> list[str]:
         async with self._calling():
@@ -207,13 +256,13 @@ class S3Objects(Lagging):
                     await map_limited(delete_one, keys)
 
     @asynccontextmanager
-    async def _calling(self) -> AsyncIterator[None]:
+    async def _calling(self, what: str = "") -> AsyncIterator[None]:
         try:
             async with self._vigil.over_call():
                 yield
         except (BaseError, OSError) as error:
             reason = str(error).partition("\n\nDebug source")[0]
-            raise Unavailable(f"{self._label} failed: {reason}") from None
+            raise Unavailable(f"{self._label} failed{what}: {reason}") from None
 
 
 @contextmanager
@@ -225,6 +274,10 @@ def _ignoring_environment() -> Iterator[None]:
         yield
     finally:
         os.environ.update(hidden)
+
+
+def _size_class(size_bytes: int) -> float:
+    return next(most for most in UPLOAD_SECONDS if size_bytes <= most)
 
 
 def _key(name: str) -> str:
