@@ -50,6 +50,11 @@ def working_folder(folder: Path) -> Path:
     refs = folder / "refs.sqlite"
     if is_local(folder) and may_write(folder) and (not refs.exists() or refs.stat().st_uid == os.geteuid()):
         return folder
+    return private_folder(folder)
+
+
+def private_folder(folder: Path) -> Path:
+    """This user's own place on this host for a store's working files."""
     mine = Path(tempfile.gettempdir(), f"hedgerow-{os.getuid()}")
     mine.mkdir(mode=0o700, exist_ok=True)
     found = mine.lstat()

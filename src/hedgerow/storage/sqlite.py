@@ -120,7 +120,8 @@ class SqliteRefs:
                         raise Moved(f"{self._path} has been moved or replaced since it was opened")
                     return work()
                 except (sqlite3.OperationalError, OSError) as error:
-                    raise Unavailable(f"{self._path}: {error}") from error
+                    is_full = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_IOERR_SHMSIZE
+                    raise Unavailable(f"{self._path}: {'the disk is full' if is_full else error}") from error
                 except sqlite3.DatabaseError as error:
                     raise HedgerowError(f"{self._path} is damaged: {error}") from error
                 finally:
@@ -149,7 +150,9 @@ class SqliteRefs:
     def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
         """On a shared file system a reader takes no lock, so that it keeps no host from writing, even if killed."""
         if self._lock.is_local and not self._database:
-            with suppress(Unavailable, Unauthorized, OSError):
+            with suppress(
+                Unavailable, Unauthorized, OSError, sqlite3.OperationalError
+            ):  # Such as a full disk's.
                 self._connect()
         elif not (self._lock.is_local or self._lock.is_held()):  # Another host may have written since.
             self.disconnect()

@@ -25,6 +25,7 @@ class SqliteCopy:
     def __init__(self, path: Path, version_query: str) -> None:
         """The answer to `version_query` must change with every commit."""
         self._path, self._wal_path, self._index_path = layout.files_of(path)
+        self._unlocked_uri = f"{self._path.absolute().as_uri()}?immutable=1"
         self._version_query = version_query
         self._db: sqlite3.Connection | None = None
         self._wal = b""
@@ -38,13 +39,18 @@ class SqliteCopy:
         self.close()
         self._stamp = _stamp(self._path)
         main, self._wal, self._counted_by = self._read_whole()
-        with tempfile.TemporaryDirectory(prefix="hedgerow-") as folder:
-            Path(folder, "db").write_bytes(main)
-            Path(folder, "db-wal").write_bytes(self._wal)
-            with closing(sqlite3.connect(Path(folder, "db"))) as source:
-                source.execute("PRAGMA synchronous = OFF")
-                db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
-                source.backup(db)
+        try:
+            with tempfile.TemporaryDirectory(prefix="hedgerow-") as folder:
+                Path(folder, "db").write_bytes(main)
+                Path(folder, "db-wal").write_bytes(self._wal)
+                db = _in_memory(Path(folder, "db").as_uri())
+        except (OSError, sqlite3.OperationalError):  # With no room for those, the main file may do alone.
+            if len(self._wal) > WAL_HEADER_BYTES:
+                raise
+            db = _in_memory(self._unlocked_uri)
+            if self._read_whole()[:2] != (main, self._wal):
+                db.close()
+                raise
         self._db = db
         return db
 
@@ -79,7 +85,7 @@ class SqliteCopy:
         if _stamp(self._path) != self._stamp:  # Another database may have had as many commits.
             return False
         try:
-            with closing(sqlite3.connect(f"{self._path.absolute().as_uri()}?immutable=1", uri=True)) as main:
+            with closing(sqlite3.connect(self._unlocked_uri, uri=True)) as main:
                 version = main.execute(self._version_query).fetchall()
             return version == db.execute(self._version_query).fetchall()
         except sqlite3.Error:
@@ -110,6 +116,14 @@ class SqliteCopy:
 
     def _index(self) -> Index | None:
         return Index.parse(_read(self._index_path, layout.INDEX_HEADER_BYTES))
+
+
+def _in_memory(uri: str) -> sqlite3.Connection:
+    with closing(sqlite3.connect(uri, uri=True)) as source:
+        source.execute("PRAGMA synchronous = OFF")
+        db = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
+        source.backup(db)
+    return db
 
 
 def _stamp(path: Path) -> tuple[int, ...]:

@@ -1,6 +1,7 @@
 """Opening a store's folder, and noticing when it is no longer what was opened."""
 
 import asyncio
+import errno
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -23,7 +24,7 @@ from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.storage import rights
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.mounts import may_write, working_folder
+from hedgerow.storage.mounts import may_write, private_folder, working_folder
 from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.storage.syncing import make_folder
 
@@ -58,13 +59,15 @@ class OpenFolder:
         def index(found: Identity, log: Log) -> Shard:
             opened.append(found)
             if may_write(path):
-                with suppress(
-                    PermissionError
-                ):  # It is only a sign, and its owner's umask may have closed it.
+                with suppress(OSError):  # It is only a sign, and a umask or a full disk may forbid it.
                     rights.mkdir(path / "index", like=path / "objects")
                     rights.mkdir(_index_folder(path, found))
-            files = _index_folder(working_folder(path), found)
-            return Shard(files, Feed(log))
+            try:
+                return Shard(_index_folder(working_folder(path), found), Feed(log))
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                return Shard(_index_folder(private_folder(path), found), Feed(log))
 
         refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
         try:
