@@ -27,6 +27,7 @@ from hedgerow.engine.landing import batch
 from hedgerow.engine.operations.allowance import here_or_by_deputy
 from hedgerow.engine.writing import merged
 from hedgerow.errors import Unavailable
+from hedgerow.index import workshop
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.service.registry import serve
@@ -294,6 +295,7 @@ def simulate(seed, story, settings=()):
             (os, "urandom", world.random.randbytes),
             (random, "randrange", world.random.randrange),
             (time, "monotonic", loop.time),
+            (workshop, "monotonic", loop.time),
             (time, "time", lambda: START + loop.now),
             (merged, "datetime", clock),
         ]:
