@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import struct
 import subprocess
 import sys
@@ -181,3 +182,10 @@ def test_copies_are_closed_to_just_those_who_cannot_reach_the_store(
     hedgerow.connect(link).backup(copies[0])
     hedgerow.restore(link, copies[1])
     assert [folder.stat().st_mode & 0o777 for folder in copies] == [left, left]
+
+
+def test_a_folder_that_may_not_be_entered_is_refused(machine):
+    machine.store.chmod(0o700)
+    ada, own = machine.login(ADA, 0o022), f"'{machine.top}/own'"
+    for call in "connect(folder)", f"restore(folder, {own})", f"connect({own}).backup(folder + '/inside')":
+        assert re.match("InvalidInput.*Permission denied", ask(ada, f"hedgerow.{call}"))

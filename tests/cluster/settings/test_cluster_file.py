@@ -76,6 +76,10 @@ def test_a_bucket_is_reached_by_tls_or_on_loopback(endpoint):
         ([""], '[etcd]\nendpoints = ["https://e:2379", "http://f:2379"]', "http://f:2379 is not TLS"),
         ([""], '[s3]\nendpoint = "http://[::1]"\nbucket = "b"\nproxy = "http://p"', "is not TLS"),
         ([""], '[s3]\nendpoint = "http://[oops"\nbucket = "b"', "oops"),
+        *(
+            ([""], f'[s3]\nendpoint = "https://s3"\nbucket = "b"\nprefix = "{prefix}"', "the prefix")
+            for prefix in ("a//b", "//", "a/../b", "a\\tb")
+        ),
         ([""], "= 1", "line 1"),
         (["storage = false"], "", "at least one storage node"),
         (['zone = "x"', ""], "", "h1 needs a zone"),

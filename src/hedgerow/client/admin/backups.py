@@ -37,7 +37,8 @@ _NOTICE_SECONDS = 2.5
 
 def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
-    found_there = {path.name for path in folder.glob("[!.]*")} - {BACKUP_LOCK, "lost+found", "writer"}
+    with _entering(folder):
+        found_there = {path.name for path in folder.glob("[!.]*")} - {BACKUP_LOCK, "lost+found", "writer"}
     if found_there and "refs.sqlite" not in found_there:
         raise InvalidInput(
             f"{folder} holds other files, such as {min(found_there)!r}; give the backup a new folder"
@@ -59,8 +60,9 @@ def back_up(session: Session, folder: Path, verify: bool, progress: Progress) ->
 
 
 def restore(folder: Path, target: Session, progress: Progress) -> Copied:
-    if not (folder / "refs.sqlite").exists():
-        raise NotFound(f"there is no backup in {folder}")
+    with _entering(folder):
+        if not (folder / "refs.sqlite").exists():
+            raise NotFound(f"there is no backup in {folder}")
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
         with _alone_in(folder) as (refs, objects):
             harm = _run(saving.promote(refs, objects))
@@ -92,12 +94,18 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
 
 
 @contextmanager
-def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
+def _entering(folder: Path) -> Iterator[None]:
     try:
-        make_folder(folder)
-        lock = (folder / BACKUP_LOCK).open("a")
+        yield
     except OSError as error:
         raise InvalidInput(f"{folder} cannot hold a backup: {error.strerror}") from None
+
+
+@contextmanager
+def _alone_in(folder: Path) -> Iterator[tuple[SqliteRefs, CheckedObjects]]:
+    with _entering(folder):
+        make_folder(folder)
+        lock = (folder / BACKUP_LOCK).open("a")
     with lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -69,8 +69,8 @@ class OpenFolder:
                     raise
                 return Shard(_index_folder(private_folder(path), found), Feed(log))
 
-        refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
         try:
+            refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
             await _check_place(path, objects)
             if (opening := await identity.read(refs)) is None and (path / BACKUP_LOCK).exists():
                 raise WrongStore(identity.UNFINISHED)

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 from collections import Counter
 from collections.abc import Sized
 from pathlib import Path
@@ -89,6 +90,13 @@ class S3(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The file of keys. This path and `ca` start from the secrets folder."""
     ca: str | None = None
     proxy: Annotated[str, msgspec.Meta(pattern="^https?://[^/]")] | None = None
+
+    def __post_init__(self) -> None:
+        parts = (
+            self.prefix.removeprefix("/").removesuffix("/").split("/") if self.prefix not in ("", "/") else []
+        )
+        if {"", ".", ".."}.intersection(parts) or re.search(r"[\0-\x1f\x7f]", self.prefix):
+            raise ValueError(f"the prefix {self.prefix!r} has a control character, or an empty, . or .. part")
 
 
 class Cluster(msgspec.Struct, frozen=True):
