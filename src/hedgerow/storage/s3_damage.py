@@ -45,8 +45,8 @@ async def _sent_before_break(store: S3Store, key: str, offset: int) -> int | Non
 
 async def _sends_another(store: S3Store, key: str, first_key: str) -> bool:
     """The largest come first, since a server may keep small ones with its metadata."""
-    page = await anext(aiter(store.list(offset=first_key, chunk_size=1000)), [])
-    others = [it for it in page if it["path"] != key and NAME.fullmatch(it["path"].rpartition("/")[2])]
+    page = await anext(aiter(store.list(offset=first_key, chunk_size=1000)), None)
+    others = [it for it in page or () if it["path"] != key and NAME.fullmatch(it["path"].rpartition("/")[2])]
     for other in sorted(others, key=lambda it: -it["size"])[:_WITNESSES]:
         with suppress(BaseError, OSError):
             await store.get_range_async(other["path"], start=0, length=1)
