@@ -67,7 +67,7 @@ def test_reads_go_on_when_a_hung_node_has_used_up_the_races():
     async def story(world):
         objects = await start(world)
         objects._reader._disk.objects.get_cached = lambda *_: None
-        objects._reader._nearest_first = lambda nodes: sorted(nodes, key=lambda it: it.name != "c")
+        objects._reader._nearest_first = lambda nodes: sorted(nodes, key=lambda it: it.name, reverse=True)
         slow_down(world.machines["c"], 10**6)
         for _ in range(200):
             assert await asyncio.wait_for(objects.get(NAME), 30) == b"data"
