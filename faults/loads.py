@@ -9,7 +9,7 @@ from typing import Any
 
 import audit.load
 import audit.report
-from faults import report, workers
+from faults import progress, report, workers
 from faults.client import Target
 from faults.scenarios import Plan
 
@@ -26,6 +26,9 @@ class Loads(ThreadPoolExecutor):
             self._audit = self.submit(audit.load.start(target.url, folder, load["seconds"]))
         self.plan = Plan(run=secrets.token_hex(4), start=time.monotonic(), **load)
         self._own = self.submit(workers.work, target, self.plan, folder)
+
+    def merges_go_on(self) -> bool:
+        return progress.merges_go_on(self._target, self.plan.bulk_trunk, self._own.done)
 
     def wait(self) -> None:
         self._own.result()

@@ -4,12 +4,12 @@ import contextlib
 import random
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from faults import injections, mix_ups
-from faults.clusters import Cluster, IsolatedCluster
+from faults.clusters import Cluster, IsolatedCluster, Stalled
 from faults.scenarios import Plan
 
 RESTART = "restart all"
@@ -52,7 +52,10 @@ class Episode:
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, plan: Plan, only: tuple[str, ...] = ()) -> None:
+    def __init__(
+        self, cluster: Cluster, plan: Plan, merges_go_on: Callable[[], bool], only: tuple[str, ...] = ()
+    ) -> None:
+        self._merges_go_on = merges_go_on
         self._cluster, self._plan, self._rng = cluster, plan, random.Random(f"nemesis/{plan.seed}")
         self._injections = injections.OUTAGES | injections.DAMAGE | mix_ups.MIX_UPS
         sequences = [*RESTARTS, MAJORITY]
@@ -103,7 +106,7 @@ class Nemesis:
             return
         first = self._aim(kind)
         if alone:
-            return self._inflict(episode, first, HOLD_S, rng)
+            return self._inflict_alone(episode, first)
         rest = [node for node in self._cluster.nodes if node != first.node]
         others = [self._draw(node, 5) for node in rng.sample(rest, self._cluster.minority - 1)]
         self._batter(episode, [[first, *self._draw(first.node, 4)], *others])
@@ -152,6 +155,18 @@ class Nemesis:
     def _inflict(self, episode: Episode, fault: Fault, hold: tuple[float, float], rng: random.Random) -> None:
         with self._holding(episode, fault, rng):
             time.sleep(rng.uniform(*hold))
+
+    def _inflict_alone(self, episode: Episode, fault: Fault) -> None:
+        """It is held until a merge has landed, unless earlier damage may make it one failure too many."""
+        damaged = {
+            each.node for past in self.episodes for each in past.faults if each.kind in injections.LASTING
+        }
+        with self._holding(episode, fault, self._rng):
+            until = time.monotonic() + self._rng.uniform(*HOLD_S)
+            is_stalled = len(damaged | {fault.node}) <= self._cluster.minority and not self._merges_go_on()
+            time.sleep(max(0.0, until - time.monotonic()))
+        if is_stalled:
+            raise Stalled(f"no merge landed for as long as {fault} was held")
 
     def _pair(self, episode: Episode, name: str) -> None:
         """A member that returns takes its copy of the refs from the leader."""

@@ -100,7 +100,7 @@ def run(
     stalls = []
     cluster.wait_until_whole()
     with Loads(cluster.target, folder / "record", with_audit, **load) as loads:
-        nemesis = Nemesis(cluster, loads.plan, only)
+        nemesis = Nemesis(cluster, loads.plan, loads.merges_go_on, only)
         time.sleep(WARM_UP_S)
         for step in (nemesis.run, loads.wait):
             try:

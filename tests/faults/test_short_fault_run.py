@@ -1,4 +1,7 @@
-"""A short seeded run of the whole fault test. Gaps and holds are not judged, since tests time nothing."""
+"""A short seeded run of the whole fault test.
+
+The 3 s and the holds are not judged, since they rest on the machine's speed. A stall is: see `faults.progress`.
+"""
 
 import json
 import subprocess
