@@ -56,6 +56,16 @@ async def eventually(check):
     return result
 
 
+async def answered(call, *arguments):
+    """Asks until a leader answers, as a front does. The call must be safe to repeat."""
+
+    async def attempt():
+        with contextlib.suppress(Unavailable):
+            return [await call(*arguments)]
+
+    return (await eventually(attempt))[0]
+
+
 class Rig(contextlib.AsyncExitStack):
     """Nodes are named by single letters, so a string is a set of nodes.
 
@@ -267,12 +277,7 @@ class Rig(contextlib.AsyncExitStack):
     async def check(self, names=None):
         """Every acknowledged write is served, and reaches the disk of each of the members."""
         expected = dict(self.acknowledged)
-
-        async def served():
-            with contextlib.suppress(Unavailable):
-                return [{key: entry.value for key, entry in await scan_prefix(self.refs, "k/")}]
-
-        [found] = await eventually(served)
+        found = {key: entry.value for key, entry in await answered(scan_prefix, self.refs, "k/")}
         assert {key: found.get(key) for key in expected} == expected
         for name in names or self.names:
 
@@ -286,12 +291,7 @@ class Rig(contextlib.AsyncExitStack):
 async def outrun_the_batches(rig):
     """Write more than a leader keeps in memory, and than goes between two checkpoints."""
     for _ in range(OUTRUN_MIB // 4):
-
-        async def attempt():
-            with contextlib.suppress(Unavailable):
-                return await rig.refs.commit({}, {"ballast": bytes(4 << 20)})
-
-        await eventually(attempt)
+        await answered(rig.refs.commit, {}, {"ballast": bytes(4 << 20)})
         await rig.write()
 
 

@@ -38,8 +38,7 @@ def homes_of(refs, incarnation="ours"):
     return ClusterCommitter(refs, SimpleNamespace(incarnation=incarnation))
 
 
-@with_rig("abc", is_steady=True)
-async def test_a_flood_of_appends_is_numbered_without_gaps_and_a_closed_epoch_gets_none(rig):
+async def flood_of_appends(rig):
     fence, homes = await open_epoch(rig), homes_of(rig.refs)
     segments = [replace(SEGMENT, object=str(number)) for number in range(3 * BLOCK)]
     fences = [Fence(0, 1) if number % 7 == 3 else fence for number in range(len(segments))]
@@ -61,6 +60,16 @@ async def test_a_flood_of_appends_is_numbered_without_gaps_and_a_closed_epoch_ge
     assert await log_entries(rig.refs, 2 * BLOCK - 1, 2 * BLOCK) == []
     with pytest.raises(Unavailable, match="restored or replaced"):
         await homes_of(rig.refs, "theirs").append(SEGMENT, fence)
+
+
+@with_rig("abc", is_steady=True)
+async def test_a_flood_of_appends_is_numbered_without_gaps_and_a_closed_epoch_gets_none(rig):
+    await flood_of_appends(rig)
+
+
+@with_rig("a")
+async def test_so_is_one_to_an_unpatched_member_that_has_nobody_to_resign_for(rig):
+    await flood_of_appends(rig)
 
 
 @with_rig("abc")

@@ -8,7 +8,7 @@ from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
-from refs_rig import eventually, group_members, outrun_the_batches, with_rig
+from refs_rig import answered, eventually, group_members, outrun_the_batches, with_rig
 
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.settings import ports
@@ -201,7 +201,7 @@ async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_superviso
     await eventually(lambda: asyncio.sleep(0, not group_members(supervisor.pid)))
 
 
-@with_rig("abc", is_steady=True)
+@with_rig("abc")
 async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
     await rig.serve()
     await rig.write(5)
@@ -213,7 +213,7 @@ async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
             with suppress(ProcessLookupError):
                 resource.prlimit(pid, limit, (size, resource.RLIM_INFINITY))
 
-    await rig.refs.commit({}, {"ballast": os.urandom(2 << 20)})
+    await answered(rig.refs.commit, {}, {"ballast": os.urandom(2 << 20)})
     allow(1 << 20)
     await rig.write(20)
     assert not (await rig.status(full)).is_voter

@@ -2,12 +2,14 @@
 
 `python separate_machines.py FOLDER ZONES COURSE` runs a course of procedures under load, in namespaces of its own.
 After each, as many zones as may fail are cut off, and the rest must have every acknowledged write.
+`Loopback` stands in for the machines where there are no namespaces.
 """
 
 import itertools
 import os
 import shutil
 import signal
+import string
 import subprocess
 import sys
 import threading
@@ -28,7 +30,54 @@ HEDGEROW = [sys.executable, "-m", "hedgerow"]
 SPARE_HOSTS = 1
 
 
-class Machines(Site):
+class Zoned(Site):
+    """`hosts` has the names of its nodes, and then a spare one."""
+
+    def others(self, *names):
+        return [name for name in self.entries if name not in names]
+
+    def minority(self):
+        """The machines of the last zones. No procedure changes those, so the changed ones are then needed."""
+        zones = {f"zone{self.zones - number}" for number in range(self.zones // 2)}
+        return [name for name, entry in self.entries.items() if entry["zone"] in zones]
+
+
+class Loopback(Zoned):
+    """The nodes share one file and one address, so another host is another port, and a cut is a pause."""
+
+    def __init__(self, folder, machines, zones):
+        self.hosts, self.zones = list(string.ascii_lowercase[: machines + SPARE_HOSTS]), zones
+        super().__init__(folder, self.hosts[:machines], zones)
+        self._spare_port = next(self._ports)
+
+    def data(self, name):
+        return self.folder / name
+
+    def install(self, name):
+        pass
+
+    def add(self, name, zone):
+        super().add(name, zone)
+        self.move_to_the_spare_host(name)
+
+    def move_to_the_spare_host(self, name):
+        self.edit([name], port=self._spare_port)
+
+    def connect_to_every_host(self):
+        ports = [*(entry["port"] for entry in self.entries.values()), self._spare_port]
+        url = "hedgerow://" + ",".join(f"127.0.0.1:{port}" for port in ports)
+        return hedgerow.connect(url, self.token, timeout=120)
+
+    @contextmanager
+    def cut_off(self, names):
+        for name in names:
+            os.killpg(self.pid(name), signal.SIGSTOP)
+        yield
+        for name in names:
+            os.killpg(self.pid(name), signal.SIGCONT)
+
+
+class Machines(Zoned):
     """A node's name is its first host, as `init` leaves it."""
 
     def __init__(self, folder, machines, zones):
@@ -61,6 +110,13 @@ class Machines(Site):
     def install(self, name):
         shutil.copytree(self.file.parent, self.data(name).parent)
 
+    def add(self, name, zone):
+        self.entries[name] = {"host": name, "zone": zone}
+        self.edit([])
+
+    def move_to_the_spare_host(self, name):
+        self.edit([name], name=name, host=self.hosts[-1])
+
     def edit(self, names, **keys):
         """Also copies the file to every node."""
         super().edit(names, **keys)
@@ -71,6 +127,9 @@ class Machines(Site):
 
     def connect(self, names=None, timeout=120):
         return self.client([self.host(name) for name in names or self.entries], timeout)
+
+    def connect_to_every_host(self):
+        return self.client(self.hosts)
 
     def client(self, hosts, timeout=120):
         url = "hedgerow://" + ",".join(hosts)
@@ -104,14 +163,6 @@ class Machines(Site):
             self.start(name)
             self.await_up(name)
 
-    def others(self, *names):
-        return [name for name in self.entries if name not in names]
-
-    def minority(self):
-        """The machines of the last zones. No procedure changes those, so the changed ones are then needed."""
-        zones = {f"zone{self.zones - number}" for number in range(self.zones // 2)}
-        return [name for name, entry in self.entries.items() if entry["zone"] in zones]
-
     @contextmanager
     def cut_off(self, names):
         """They still reach each other, and clients reach them."""
@@ -123,9 +174,7 @@ class Machines(Site):
 
 
 def add_a_machine(site):
-    new = site.hosts[-1]
-    site.entries[new] = {"host": new, "zone": "zone1"}
-    site.edit([])
+    site.add(new := site.hosts[-1], "zone1")
     site.install(new)
     site.start(new)
     site.await_up(new)
@@ -182,7 +231,7 @@ def replace_a_dead_machine(site):
 
 def replace_a_dead_machine_by_another_host(site):
     site.lose([dead := site.hosts[1]])
-    site.edit([dead], name=dead, host=site.hosts[-1])
+    site.move_to_the_spare_host(dead)
     site.install(dead)
     site.start(dead)
     site.await_up(dead)
@@ -201,7 +250,7 @@ class Load:
 
     def __init__(self, site):
         self.site, self.written, self._numbers = site, {}, itertools.count()
-        self._store = site.client(site.hosts)
+        self._store = site.connect_to_every_host()
         self._store.create_branch("main")
 
     def write(self, store=None):
@@ -251,9 +300,9 @@ def fail_a_minority(site, load):
         load.check()
 
 
-def follow(folder, zones, course):
+def follow(kind, folder, zones, course):
     more, procedures = COURSES[course]
-    load = Load(site := Machines(folder, zones + more, zones))
+    load = Load(site := kind(folder, zones + more, zones))
     for _ in range(30):
         load.write()
     with load.running():
@@ -271,4 +320,4 @@ def follow(folder, zones, course):
 
 if __name__ == "__main__":
     network.enter()
-    follow(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3])
+    follow(Machines, Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3])

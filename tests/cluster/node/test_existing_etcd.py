@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 import pytest
 from old_rig import check_migrated, unpack
-from refs_rig import Rig, eventually, with_rig
+from refs_rig import Rig, answered, eventually, with_rig
 
 from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.etcd.version import find_etcd
@@ -27,7 +27,7 @@ def use(rig, **table):
 
 async def other_rig(rig, name, names):
     (rig.folder / name).mkdir()
-    return await rig.enter_async_context(Rig(rig.folder / name, names, is_steady=True))
+    return await rig.enter_async_context(Rig(rig.folder / name, names))
 
 
 async def plain_etcd(rig, data, port):
@@ -66,13 +66,13 @@ async def test_two_clusters_share_one_etcd_through_the_loss_of_a_member(rig):
             key=str(rig.secrets.key_path),
         )
         await user.serve()
-    await users[0].refs.commit({}, {"mine": b""})
+    await answered(users[0].refs.commit, {}, {"mine": b""})
     rig.kill("a")
     for user in users:
         await change_leader(user)
         await user.check()
         assert not list(user.folder.glob("*/arbiter"))
-    assert await users[1].refs.get("mine") == [None]
+    assert await answered(users[1].refs.get, "mine") == [None]
 
 
 @with_rig("abc")
