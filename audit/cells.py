@@ -19,6 +19,15 @@ class Moment(NamedTuple):
     op: str
     start: float
     end: float
+    token: str = ""
+    branch: str = ""
+
+
+class Race(NamedTuple):
+    """An order in which two calls that overlapped may have come."""
+
+    first: Moment
+    second: Moment
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,10 +57,10 @@ class Writing(NamedTuple):
 class Cell(NamedTuple):
     writings: frozenset[Writing] = frozenset()
     cuts: frozenset[Cut] = frozenset()
-    removed: frozenset[Content] = frozenset()  # last on this branch, or on one that was merged since
+    removed: Content = None  # what a replace starts from while nothing stands
 
     def union(self, other: "Cell") -> "Cell":
-        return Cell(self.writings | other.writings, self.cuts | other.cuts, self.removed | other.removed)
+        return Cell(self.writings | other.writings, self.cuts | other.cuts, self.removed)
 
     def holds(self, other: "Cell") -> bool:
         return other.writings <= self.writings and other.cuts <= self.cuts
@@ -94,15 +103,21 @@ def value(cell: Cell) -> Content:
     return next(iter(standing(cell)), None)
 
 
-def last_removed(cell: Cell) -> list[Content]:
-    """What an empty cell may have held last. After a merge of removals there are several."""
-    return sorted(cell.removed | {put.content for put in _live(cell)}, key=repr) or [()]
+def start(cell: Cell) -> Content:
+    """What stands, or else what was removed."""
+    return cell.removed if value(cell) is None else value(cell)
+
+
+def merged(ours: Cell, theirs: Cell) -> Cell:
+    """If both sides have removed a row, the target keeps its own starting point."""
+    removed = [side.removed for side in (ours, theirs) if side != EMPTY and value(side) is None]
+    return ours.union(theirs)._replace(removed=next(iter(removed), value(ours)))
 
 
 def remove(cell: Cell, content: Content, moment: Moment) -> Cell:
     if content is None:
         return cell
-    return Cell(cell.writings, cell.cuts | {Cut(content, names(cell, content), moment)}, frozenset([content]))
+    return Cell(cell.writings, cell.cuts | {Cut(content, names(cell, content), moment)}, content)
 
 
 def put(cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool = False) -> Cell:
@@ -135,7 +150,8 @@ def _is_late(writing: Writing, cut: Cut, choose: Choose) -> bool:
     wrote, removed = writing.moment, cut.moment
     if writing.how != "write" or cut in writing.put.over or wrote.end < removed.start:
         return False
-    return removed.end < wrote.start or choose(("which came later?", wrote, removed), (True, False))
+    late, early = Race(removed, wrote), Race(wrote, removed)
+    return removed.end < wrote.start or choose(late, (late, early)) == late
 
 
 def _late_work(cell: Cell, cut: Cut, choose: Choose) -> Iterator[Put]:
@@ -164,9 +180,7 @@ def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
 
 
 def join(ours: Cell, theirs: Cell, moment: Moment) -> Cell:
-    both = ours.union(theirs)
-    if standing(ours) and standing(theirs) and not standing(both):  # This merge is what removes ours.
-        both = both._replace(removed=both.removed | standing(ours))
+    both = merged(ours, theirs)
     if (_live(both), both.cuts) == (_live(ours), ours.cuts):
         return both
     return both.union(Cell(frozenset(Writing(name, moment, "merge") for name in _live(both))))
@@ -177,5 +191,5 @@ def settle(both: Cell, winner: Content, moment: Moment) -> Cell:
     if winner is not None:
         return both if standing(both) == {winner} else put(both, winner, moment, "prefer")
     for content in standing(both):
-        both = remove(both, content, moment)
+        both = remove(both, content, moment)._replace(removed=both.removed)
     return both

@@ -11,6 +11,7 @@ from datetime import datetime
 from . import model, samples
 from .cells import Moment
 from .client import family_of
+from .races import Races
 
 DENIALS = ("Unauthorized", "InvalidInput")
 UNSAVED = (*DENIALS, "Unavailable", "Crash")
@@ -32,7 +33,7 @@ def change(op):
     given = request.get("row") if request["do"] == "import" else request.get("value")
     return model.Change(
         request["do"],
-        Moment(op["id"], op["start"], op["end"]),
+        Moment(op["id"], op["start"], op["end"], op["by"], request["ref"]),
         dict.fromkeys(request.get("blocks", ()), model.Typed(*given) if isinstance(given, list) else given),
         request.get("keys", ()),
         request.get("replace", False),
@@ -71,6 +72,7 @@ class Checker:
         self.scans = defaultdict(set)  # commit id: the cells that its reads found
         self.chains, self.sightings = defaultdict(list), defaultdict(list)
         self.made, self.deleted, self.subsets = {}, {}, {}
+        self.races = Races()
 
     def demand(self, holds, promise, *evidence):
         if not holds:
@@ -83,6 +85,7 @@ class Checker:
         if not self.violations:  # contents make sense only on a sound history
             for step in (self.outcomes, self.deletes, self.reads, self.logs, self.gardens, self.stamps):
                 step()
+            self.demand(not (circle := self.races.circle()), "order", "these have no one order:", circle)
         return self.violations
 
     def errors(self):
@@ -286,6 +289,7 @@ class Checker:
             return bool(outcome.error), not is_read, len(outcome.counts.errors(*counts))
 
         best = min(outcomes, key=misfit) if len(outcomes) > 1 else outcomes[0]
+        self.races.note([each for each in outcomes if not any(misfit(each))])
         if self.demand(not best.error, "merges", "not refused:", best.error, best.rivals, op):
             self.demand(not best.counts.errors(*counts), "counts", best.counts.errors(*counts), op)
             is_forbidden = best.counts.needs_right and self.is_limited(op)
@@ -307,27 +311,29 @@ class Checker:
         for commit in (head, other or head):
             self.state(family, commit)
         asked = dataclasses.replace(change(op), is_protected=op["request"]["ref"] in self.protected)
-        return list(self.model(family).outcomes(asked, head, other))
+        return self.model(family).outcomes(asked, head, other)
 
     def refusals(self, op, during):
-        """Every refusal that some state during the call would justify."""
+        """Every refusal that some state during the call would justify, with the outcome that does."""
         request, family = op["request"], family_of(op["request"]["ref"])
         sources = self.heads(request["source"], during) if request["do"] == "merge" else [None]
         if any(False in self.exists(request.get(name, request["ref"]), during) for name in ("ref", "source")):
-            yield {"error": "NotFound"}
+            yield {"error": "NotFound"}, model.Outcome("NotFound")
         for head, source in itertools.product(self.heads(request["ref"], during), sources):
             for outcome in self.possible(op, head, source):
                 if self.is_limited(op) and (outcome.counts.needs_right or outcome.counts.may_need_right):
-                    yield {"error": "Unauthorized"}
+                    yield {"error": "Unauthorized"}, outcome
                 if outcome.error:
-                    yield refusal(family, outcome, op.get("answer", {}))
+                    yield refusal(family, outcome, op.get("answer", {})), outcome
 
     def outcomes(self):
         for op in sorted(self.ops.values(), key=lambda op: op["end"]):
             request, answer = op["request"], op.get("answer", {})
             family = family_of(request["ref"])
             for denial in op.get("denials", []):
-                allowed = request["do"] in COMMITS and denial["answer"] in self.refusals(op, denial)
+                allowed = request["do"] in COMMITS and any(
+                    fair == denial["answer"] for fair, _ in self.refusals(op, denial)
+                )
                 self.demand(
                     allowed, "access" if error(denial["answer"]) == "Unauthorized" else "errors", denial
                 )
@@ -343,7 +349,8 @@ class Checker:
                 self.demand(error(answer) in [None, *fair.get(request["do"], [])], "errors", op)
             elif error(answer):
                 fair = list(self.refusals(op, op))
-                self.demand(answer in fair, "merges", op, "but", fair[:3])
+                self.races.note(fitting := [outcome for each, outcome in fair if each == answer])
+                self.demand(fitting, "merges", op, "but", [each for each, _ in fair[:3]])
             elif answer:
                 self.state(family, answer["id"])
 
@@ -382,10 +389,8 @@ class Checker:
             )
             tally = Counter(key for _, found in state.scan() for key in found)
             counts = [tally[key] * size for key in ["", *samples.KEYS, samples.TYPED]]
-            wholes = self.model(event["family"]).commits[answer["head"]].wholes
-            held = {f"p/{key}" for each in (state, *wholes) for key in each.held_keys()}
-            unheld = set(answer["keys"]) - held
-            self.demand(not unheld, "contents", where, "has no value of", unheld)
+            keys = sorted(f"p/{key}" for key in self.model(event["family"]).commits[answer["head"]].schema())
+            self.demand(answer["keys"] == keys, "contents", where, "has", answer["keys"], "and not", keys)
             self.demand(answer["counts"] == counts, "contents", where, answer["counts"], "should be", counts)
             self.demand(answer.get("missing") in (None, counts[0] - counts[1]), "contents", where, "missing")
             for name, way in (

@@ -5,27 +5,20 @@ calls overlapped, an operation has several outcomes, and the store may give any 
 """
 
 import itertools
-from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, NamedTuple
 
-from . import cells
-from .cells import EMPTY, Cell, Choose, Content, Moment, value
+from . import cells, rights
+from .cells import EMPTY, Cell, Choose, Content, Moment, Race, value
 from .counts import Counts
-from .reverts import OPEN, Commit, Due, History, Reverts
-from .states import ROW, Block, Sample, Slot, State, payload_of, shown
+from .refusals import Refusals
+from .reverts import Commit, Due, History
+from .states import ROW, Block, Sample, Slot, State, Typed, payload_of, shown
 
 NOTHING = ""  # the id of an empty commit that every model has
 MOST_OUTCOMES = 512
-
-
-class Typed(NamedTuple):
-    """A value of a key whose type varies."""
-
-    type: str
-    value: Hashable
 
 
 @dataclass(frozen=True)
@@ -55,6 +48,7 @@ class Outcome:
     state: State = field(default_factory=State)
     counts: Counts = field(default_factory=Counts)
     was_reverted: bool = False  # Such a conflict lists one cell, with no id or key.
+    order: frozenset[Race] = frozenset()  # what it assumes
 
 
 def _every(run: Callable[[Choose], Iterator[Outcome]]) -> Iterator[Outcome]:
@@ -68,7 +62,15 @@ def _every(run: Callable[[Choose], Iterator[Outcome]]) -> Iterator[Outcome]:
 
     todo: list[dict[Hashable, Any]] = [{}]
     while todo:
-        yield from run(partial(choose, todo.pop(0)))
+        for outcome in run(partial(choose, answers := todo.pop(0))):
+            outcome.order = frozenset(each for each in answers.values() if isinstance(each, Race))
+            yield outcome
+
+
+def _would_lose_a_payload(winner: Cell, loser: Cell) -> bool:
+    """`prefer` does not speak for a row that never had a payload, against one that has."""
+    had_payload = any(payload_of(writing.put.content) is not None for writing in winner.writings)
+    return value(winner) is not None and not had_payload and payload_of(value(loser)) is not None
 
 
 class Draft:
@@ -78,10 +80,10 @@ class Draft:
         self.before, self.change, self.choose, self.size = head.state, change, choose, size
         self.samples: dict[Block, Sample] = {}
         self.rivals: list[Rivals] = []
-        self.is_not_found = self.is_refused = self.recalls = False
-        self.equal = 0
+        self.is_not_found = self.recalls = False
+        self.equal, self.overrules = 0, Due.NOT
         self.source: State | None = None
-        self.wholes = head.wholes
+        self.head, self.wholes = head, head.wholes
 
     def rule(self, block: Block, slot: Slot, offered: Content, ruling: Callable[[Cell], Cell]) -> None:
         cell = self._sample(block).get(slot, EMPTY)
@@ -135,8 +137,10 @@ class Draft:
 
     def write(self) -> None:
         change = self.change
-        if change.kind == "detach" and not self.before.held_keys() >= set(change.keys):
-            self.is_not_found = self.choose("is a key with no value not found?", (False, True))
+        if change.kind == "detach":
+            self.is_not_found = not all(
+                any(s.has_had(key) for s in (self.before, *self.wholes)) for key in change.keys
+            )
         for block, given in change.blocks.items():
             if change.kind == "import":
                 self._recall(block)
@@ -158,11 +162,7 @@ class Draft:
 
     def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
         """A replace changes only the columns that it gives, of the row that is there or was removed."""
-        start: Any = ()
-        if self.change.replace and cell != EMPTY:
-            start = value(cell)
-            if start is None:
-                start = self.choose(("which row was removed?", block), cells.last_removed(cell))
+        start: Any = (self.change.replace and cells.start(cell)) or ()
         return tuple(sorted(column for column in {**dict(start), **given}.items() if column[1] is not None))
 
     def revert(self, old: State, new: State) -> None:
@@ -174,6 +174,8 @@ class Draft:
                 if slot == ROW or self._has_had(block, slot.payload):
                     undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
                     self.rule(block, slot, before, undo)
+                    if slot not in self._sample(block) and cell is not old[block].get(slot):  # for `detach`
+                        self.samples[block] = self._sample(block) | {slot: EMPTY}
 
     def _has_had(self, block: Block, payload: Content) -> bool:
         """A key belongs to an id and a payload, so a commit from elsewhere may have keys that have no row here."""
@@ -191,48 +193,32 @@ class Draft:
     def _join(self, block: Block, slot: Slot, theirs: Cell, ours: Cell) -> Cell:
         if ours.holds(theirs):
             return ours
+        self.overrules = max(
+            self.overrules, rights.overrules(ours, theirs, self.change.moment, self.change.prefer)
+        )
         if not cells.is_contested(ours, theirs, self.choose):
             return cells.join(ours, theirs, self.change.moment)
         if not self.change.prefer:
             raise cells.Refused
         winner, loser = (ours, theirs) if self.change.prefer == "into" else (theirs, ours)
-        kept = self._kept_row(winner, loser) if slot == ROW else value(winner)
-        if len({side.type for side in (value(ours), value(theirs)) if isinstance(side, Typed)}) > 1:
-            self.is_refused |= self.choose("does prefer refuse rivals of two types?", (False, True))
-        return cells.settle(ours.union(theirs), kept, self.change.moment)
-
-    def _kept_row(self, winner: Cell, loser: Cell) -> Content:
-        """A row that never had a payload does not displace one that has. The documents do not say how not."""
-        ours: Any = value(winner)
-        theirs: Any = value(loser)
-        had_payload = any(payload_of(writing.put.content) is not None for writing in winner.writings)
-        if ours is None or had_payload or payload_of(theirs) is None:
-            return value(winner)
-        way = self.choose("what becomes of a row without a payload?", ("refused", "loses", "corrects"))
-        self.is_refused |= way == "refused"
-        return tuple(sorted((dict(theirs) | dict(ours)).items())) if way == "corrects" else value(loser)
+        if slot == ROW and _would_lose_a_payload(winner, loser):
+            raise cells.Refused
+        return cells.settle(cells.merged(ours, theirs), value(winner), self.change.moment)
 
     def _types_clash(self, after: State) -> bool:
-        """A column has one type. Whether hidden values hold it, or those that an attach replaces, is open."""
-
-        def clash(values: Iterator[tuple[Slot, Content]], *given: tuple[str, str]) -> bool:
-            types = {(slot.key, found.type) for slot, found in values if isinstance(found, Typed)}
-            return max(Counter(key for key, _ in types.union(given)).values(), default=0) > 1
-
-        def held(samples: Iterator[Sample]) -> Iterator[tuple[Slot, Content]]:
-            return ((slot, value(cell)) for sample in samples for slot, cell in sample.items())
-
-        change = self.change
-        given = [(key, v.type) for v in change.blocks.values() if isinstance(v, Typed) for key in change.keys]
-        if not given and not any(isinstance(v, Typed) for _, v in held(iter(self.samples.values()))):
+        """A column has one type, which hidden values do not hold. One that is only declared gives way to a merge."""
+        if not any(
+            isinstance(value(cell), Typed) for each in self.samples.values() for cell in each.values()
+        ):
             return False
-        if clash(pair for sample in after.samples() for pair in shown(sample).items()):
-            return True
-        may_clash = clash(held(after.samples())) or clash(held(self.before.samples()), *given)
-        if self.source is None:  # A type that a subset only declares gives way to a merge.
-            may_clash |= any(clash(held(itertools.chain(after.samples(), w.samples()))) for w in self.wholes)
-            may_clash |= any(clash(held(whole.samples()), *given) for whole in self.wholes)
-        return may_clash and self.choose("do these types clash?", (False, True))
+        declared = self.head.declared if self.source is None else {}
+        return any(len(types | {declared.get(key, "")} - {""}) > 1 for key, types in after.types().items())
+
+    def _gives_another_type(self) -> bool:
+        """An attach never changes a column's type, even if it replaces every value."""
+        given = {each.type for each in self.change.blocks.values() if isinstance(each, Typed)}
+        schema = self.head.schema() if given else {}
+        return any(given - {schema[key]} for key in self.change.keys if key in schema)
 
     def outcomes(self, history: History, head: str, other: str | None) -> Iterator[Outcome]:
         after = self.before.updated(self.samples)
@@ -240,34 +226,28 @@ class Draft:
             isinstance(r.into, Typed) and isinstance(r.source, Typed) and r.into.type != r.source.type
             for r in self.rivals
         )
-        types_clash = self._types_clash(after)
-        is_refused = self.is_refused or types_clash
-        if types_clash and self.change.kind == "attach":
+        if self._gives_another_type():
             yield Outcome("InvalidInput")
+            return
+        is_refused = self._types_clash(after)
         if self.is_not_found:
             yield Outcome("NotFound")
         if is_refused or mixes_types:
             yield Outcome("Conflict")
         counts = Counts(unchanged=self.equal if self.change.kind in ("import", "attach", "remove") else None)
         kept_out = history.kept_out(head, other, after) if other and self.source is not None else {}
-        if self.source and self.wholes:  # A subset has forgotten what its source had lost.
-            for block in self.source:
-                for slot, cell in self.source[block].items():
-                    if value(cell) not in (None, value(after[block].get(slot, EMPTY))):
-                        dues = kept_out.setdefault(block, {})
-                        dues.setdefault(slot, Due.MAY)
         for block in self.samples.keys() | kept_out.keys():
             source = None if self.source is None else self.source[block]
             sides = self.before[block], after[block], source
             counts.add(*sides, self.size(block), kept_out.get(block, {}), self.change.is_protected)
-        counts.needs_right |= self.recalls
+        counts.needs_right |= self.recalls or self.overrules is Due.MUST
+        counts.may_need_right = self.overrules is Due.MAY
         if other:
             if self.source is None:
                 changed = history.changed_by_revert(head, other, "this", after).values()
             else:
                 changed = history.changed_by_merge(head, other).values()
-            counts.needs_right |= any(made != OPEN for made in changed)
-            counts.may_need_right |= bool(changed)
+            counts.needs_right |= bool(changed)
         if self.rivals:
             yield Outcome("Conflict", self.rivals, counts=counts)
         elif not is_refused and not self.is_not_found:
@@ -278,7 +258,6 @@ class Model:
     def __init__(self, size: Callable[[Any], int]) -> None:
         self._size = size
         self.commits = History({NOTHING: Commit(State())})
-        self._subsets: set[str] = set()
 
     def add_root(self, commit: str) -> None:
         self.commits[commit] = Commit(State())
@@ -288,11 +267,10 @@ class Model:
         rows: dict[Block, Any] = {block: shown(whole[block]).get(ROW) for block in whole}
         kept = {block: whole[block] for block, row in rows.items() if row is not None and passes(dict(row))}
         of = self.commits[source]
-        self._subsets.add(commit)
         self.commits[commit] = Commit(
-            State().updated(kept),
+            state := State().updated(kept),
             (source,),
-            of.reverts,
+            declared={key: type for key, type in of.schema().items() if key not in state.types()},
             standing=of.standing,
             had=of.had,
             wholes=(*of.wholes, whole),
@@ -308,74 +286,29 @@ class Model:
     ) -> None:
         """`named` is the commit that it reverts, or the name that a merge was given."""
         reverted, source = (None, named) if len(parents) > 1 else (named, None)
-        reverts = dict(self.commits[parents[0]].reverts)
-        unknown = Reverts(frozenset(), None)
-        for merge, theirs in self.commits[parents[-1]].reverts.items():
-            if not theirs.commits <= (ours := reverts.get(merge, unknown).commits):
-                reverts[merge] = Reverts(ours | theirs.commits, None)
-        if merge := reverted or "":
-            stands = True
-            while earlier := self.commits[merge].reverted:
-                merge, stands = earlier, not stands
-            known = reverts.get(merge, unknown).commits
-            if len(self.commits[merge].parents) > 1:
-                line, chain = set(self.commits.first_parents(parents[0])), self._chain(reverted)
-                # Open only if it reverts another branch's merge once more, and finds nothing to undo.
-                undoes = state.has_other_values(self.commits[parents[0]].state)
-                is_own = reverted in line and known <= chain and (chain <= line or undoes or not stands)
-                reverts[merge] = Reverts(known | {commit}, stands if is_own else None)
         is_idle = len(parents) == 1 and not state.has_other_values(self.commits[parents[0]].state)
         stands_for = self.commits.last_change(parents[0]) if is_idle else None
         standing, had = self.commits.after(commit, parents, reverted, state)
-        wholes = self.commits[parents[0]].wholes
+        wholes, declared = self.commits[parents[0]].wholes, self._declared(parents[0], reverted, state)
         self.commits[commit] = Commit(
-            state, tuple(parents), reverts, reverted, source, branch, stands_for, standing, had, wholes
+            state, tuple(parents), reverted, source, branch, stands_for, standing, had, wholes, declared
         )
 
-    def _continues(self, commit: str, merge: str) -> bool:
-        """Whether it is the source of that merge, with further commits of the branch that was named."""
-        (_, merged), name = self.commits[merge].parents, self.commits[merge].source
-        commit = self.commits.last_change(commit)
-        while commit != merged and name and self.commits[commit].branch == name:
-            commit = self.commits[commit].parents[0]
-        return commit == merged
+    def _declared(self, head: str, reverted: str | None, state: State) -> dict[str, str]:
+        """A subset's empty column stays until it gets a value, or a revert takes back its type."""
+        declared = dict(self.commits[head].declared)
+        if reverted and self.commits[head].wholes:
+            before = self.commits[self.commits[reverted].parents[0]]
+            old, given, now = before.schema(), self.commits[reverted].schema(), self.commits[head].schema()
+            for key in [key for key, type in declared.items() if given.get(key) == type]:
+                if key in old:
+                    declared[key] = old[key]
+                else:
+                    del declared[key]
+            declared |= {key: type for key, type in before.declared.items() if key not in given | now}
+        return {key: type for key, type in declared.items() if key not in state.types()}
 
-    def _chain(self, revert: str | None) -> set[str]:
-        """A revert, the one that it reverted, and so on."""
-        return {revert} | self._chain(self.commits[revert].reverted) if revert else set()
-
-    def ancestors(self, commit: str, without: str | None = None, whole: bool = False) -> set[str]:
-        """Behind a subset lie commits of which it has only a part, or nothing. `whole` leaves those out."""
-        found, todo = set(), [commit]
-        while todo:
-            if (top := todo.pop()) not in found and top != without:
-                found.add(top)
-                todo += () if whole and top in self._subsets else self.commits[top].parents
-        return found
-
-    def _brings_reverted_work(self, head: str, source: str, choose: Choose) -> bool:
-        for merge, (reverts, stands) in self.commits[head].reverts.items():
-            if stands is False:
-                continue
-            target, merged = self.commits[merge].parents
-            work = self.ancestors(merged) - self.ancestors(target, whole=True)
-            own = work & self.ancestors(source, without=merge)
-            has_all = merged in self.ancestors(source, merge, whole=True) - self.ancestors(target)
-            is_further = merge not in self.ancestors(source) and source not in self.ancestors(head)
-            brought = self.commits[merge].state.has_other_values(self.commits[target].state)
-            is_same = self.commits.last_change(source) == self.commits.last_change(merged)
-            behind = self.ancestors(source)
-            may_be_again = (is_same or self._continues(source, merge)) and not reverts <= behind
-            is_again = may_be_again and not {merge, *reverts} & behind
-            if stands and (source == merged or is_again or (has_all and is_further and brought)):
-                return True
-            if (own or source == merged or may_be_again) and choose(
-                "is this the reverted work?", (False, True)
-            ):
-                return True
-        return False
-
-    def outcomes(self, change: Change, head: str, other: str | None = None) -> Iterator[Outcome]:
+    def outcomes(self, change: Change, head: str, other: str | None = None) -> list[Outcome]:
         """Each answer that a request may get at this head. `other` is the commit that is merged or reverted."""
 
         def run(choose: Choose) -> Iterator[Outcome]:
@@ -387,11 +320,10 @@ class Model:
                 draft.revert(self.commits[reverted.parents[0]].state, reverted.state)
             else:
                 draft.merge(self.commits[other])
-                refusals = [Outcome("Conflict")] * draft.is_refused
-                if self._brings_reverted_work(head, other, choose):
-                    refusals.append(Outcome("Conflict", was_reverted=True))
-                if refusals:
-                    return iter(refusals)
+                if Refusals(self.commits, head, choose).cover(other):
+                    return iter([Outcome("Conflict", was_reverted=True)])
             return draft.outcomes(self.commits, head, other)
 
-        return itertools.islice(_every(run), MOST_OUTCOMES)
+        found = list(itertools.islice(_every(run), MOST_OUTCOMES))
+        # Those that are left out may assume otherwise.
+        return found if len(found) < MOST_OUTCOMES else [replace(each, order=frozenset()) for each in found]

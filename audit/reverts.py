@@ -8,9 +8,8 @@ from .cells import EMPTY, Cell, Content, Cut, value
 from .states import ROW, Block, Sample, Slot, State, payload_of, shown
 
 UNDONE = ""
-OPEN = "?"
 Standing = Mapping[str, str]
-"""For each merge, the revert by which a branch refuses its source, or else `UNDONE` or `OPEN`."""
+"""For each merge, the revert by which a branch refuses its source, or else `UNDONE`."""
 
 
 class Due(IntEnum):
@@ -19,13 +18,6 @@ class Due(IntEnum):
     NOT = 0
     MAY = 1
     MUST = 2
-
-
-class Reverts(NamedTuple):
-    """The reverts of one merge, and of those reverts."""
-
-    commits: frozenset[str]
-    stands: bool | None  # None if that was decided on another branch
 
 
 class Revert(NamedTuple):
@@ -38,14 +30,17 @@ class Revert(NamedTuple):
 class Commit(NamedTuple):
     state: State
     parents: tuple[str, ...] = ()
-    reverts: Mapping[str, Reverts] = {}
     reverted: str | None = None
     source: str | None = None  # the name that a merge was given
     branch: str | None = None  # on which it was made
     stands_for: str | None = None  # Law 4: a commit that changed nothing is as good as its parent.
     standing: Mapping[str, str] = {}
     had: Mapping[str, Revert] = {}  # all in its history that concern a merge, on whichever branch
-    wholes: tuple[State, ...] = ()  # of the subsets among its first parents. It may still have their columns.
+    wholes: tuple[State, ...] = ()  # of the subsets among its first parents
+    declared: Mapping[str, str] = {}  # the types of the keys that it has from a subset, with no value
+
+    def schema(self) -> dict[str, str]:
+        return {**self.declared, **{key: min(types) for key, types in self.state.types().items()}}
 
 
 class History(dict[str, Commit]):
@@ -56,6 +51,23 @@ class History(dict[str, Commit]):
         while parents := self[commit].parents:
             yield commit
             commit = parents[0]
+
+    def is_subset(self, commit: str) -> bool:
+        return any(len(self[each].wholes) < len(self[commit].wholes) for each in self[commit].parents[:1])
+
+    def line(self, commit: str) -> set[str]:
+        """It and its first parents. A subset has not had what it left out, so this ends at the last one."""
+        subsets = len(self[commit].wholes)
+        return {commit, *(each for each in self.first_parents(commit) if len(self[each].wholes) == subsets)}
+
+    def ancestors(self, commit: str, whole: bool = False) -> set[str]:
+        """`whole` leaves out those that lie only behind a subset."""
+        found, todo = set(), [commit]
+        while todo:
+            if (top := todo.pop()) not in found:
+                found.add(top)
+                todo += () if whole and self.is_subset(top) else self[top].parents
+        return found
 
     def after(
         self, commit: str, parents: Sequence[str], reverted: str | None, state: State
@@ -80,14 +92,10 @@ class History(dict[str, Commit]):
         reverted, ours, changes = self[commit], self[head].standing, {}
         before = self[reverted.parents[0]].standing
         for merge, made in reverted.standing.items():
-            if made == OPEN or (made != before.get(merge) and ours.get(merge) == OPEN):
-                changes[merge] = OPEN
-            elif made != before.get(merge) and made in (UNDONE, ours.get(merge)):
+            if made != before.get(merge) and made in (UNDONE, ours.get(merge)):
                 changes[merge] = UNDONE if made else revert
         if len(reverted.parents) > 1 and (after.has_other_values(self[head].state) or not ours.get(commit)):
             changes[commit] = revert
-        elif ours.get(commit) == OPEN:
-            changes[commit] = OPEN
         return changes
 
     def changed_by_merge(self, head: str, source: str) -> Standing:
@@ -95,16 +103,11 @@ class History(dict[str, Commit]):
         ours, theirs, changes = self[head], self[source], {}
         for merge, made in theirs.standing.items():
             stands = ours.standing.get(merge, UNDONE)
-            if made == OPEN or (stands == OPEN and made == UNDONE):
-                if stands or merge in self.first_parents(head):
-                    changes[merge] = OPEN
-            elif made:
-                if made not in ours.had and merge in self.first_parents(head):
+            if made:
+                if made not in ours.had and merge in self.line(head):
                     changes[merge] = made
-            elif stands in theirs.had:
+            elif stands and (stands in theirs.had or ours.had[stands].is_idle):
                 changes[merge] = UNDONE
-            elif stands and ours.had[stands].is_idle:  # The source has undone another revert of that merge.
-                changes[merge] = OPEN
         return changes
 
     def kept_out(self, head: str, source: str, after: State) -> dict[Block, dict[Slot, Due]]:
@@ -124,12 +127,11 @@ class History(dict[str, Commit]):
     def _due(self, head: str, source: str, revert: str, block: Block, slot: Slot) -> Due:
         made = self[head].had[revert].merges
         merges = {merge for merge in made if made[merge] == revert}
-        is_open = OPEN in made.values()
-        if not (merges or is_open) or self._came_through(merges, source, block, slot):
+        if not merges or self._came_through(merges, source, block, slot):
             return Due.NOT
         work = self.last_change(source)
         earlier = [self.last_change(each) for each in self._sources_since(head, revert)]
-        return Due.NOT if work in earlier else Due.MAY if is_open else Due.MUST
+        return Due.NOT if work in earlier else Due.MUST
 
     def _sources_since(self, head: str, revert: str) -> Iterator[str]:
         """What a branch has merged while it had a revert, last first."""
@@ -145,13 +147,8 @@ class History(dict[str, Commit]):
         def held(each: str) -> Content:
             return value(self[each].state[block].get(slot, EMPTY))
 
-        def follows_a_merge(each: str) -> bool:
-            """A subset has not had what it left out, so this looks no further than the last one."""
-            subsets = len(self[each].wholes)
-            return any(len(self[m].wholes) == subsets for m in merges.intersection(self.first_parents(each)))
-
         content = held(commit)
-        while not follows_a_merge(commit):
+        while merges.isdisjoint(self.line(commit)):
             if not (holders := [each for each in self[commit].parents if held(each) == content]):
                 return False
             commit = holders[0]

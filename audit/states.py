@@ -15,6 +15,13 @@ class Slot(NamedTuple):
     key: str
 
 
+class Typed(NamedTuple):
+    """A value of a key whose type varies."""
+
+    type: str
+    value: Hashable
+
+
 ROW = Slot(None, "")  # Its content is the sorted (name, value) pairs of the columns that are not null.
 Block = Hashable
 Sample = dict[Slot, Cell]
@@ -66,10 +73,17 @@ class State:
             for slot, cell in self[block].items()
         )
 
-    def held_keys(self) -> set[str]:
-        """Those that have a value, shown or hidden."""
-        cells = (pair for sample in self.samples() for pair in sample.items())
-        return {slot.key for slot, cell in cells if value(cell) is not None}
+    def has_had(self, key: str) -> bool:
+        return any(slot.key == key for sample in self.samples() for slot in sample)
+
+    def types(self) -> dict[str, set[str]]:
+        """Those of each key that shows. The type of a key that has only one is empty."""
+        found: dict[str, set[str]] = {}
+        for sample in self.samples():
+            for slot, content in shown(sample).items():
+                if slot != ROW:
+                    found.setdefault(slot.key, set()).add(content.type if isinstance(content, Typed) else "")
+        return found
 
     def scan(self) -> Iterator[tuple[Any, dict[str, Any]]]:
         """Each block that shows, with its keys, and its row under the empty name."""

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from audit.cells import Moment, value
 from audit.model import NOTHING, Change, Model, Outcome
+from audit.races import Races
 from audit.states import ROW, State, shown
 from faults import samples
 from faults.history import MOVES, SNAPSHOTS, History, Operation
@@ -19,7 +20,7 @@ MOST_DOUBTS = 12
 
 
 def check_contents(history: History) -> None:
-    model = _replay(history)
+    model, races = _replay(history)
     for op in history.reads:
         reply = op.reply
         if op.request.kind in SNAPSHOTS and reply.id and reply.id in model.commits:
@@ -33,11 +34,13 @@ def check_contents(history: History) -> None:
             continue
         if op.reply.error == "NotFound" and not _may_be_missing(history, op, model):
             history.blame(6, f"{op} did not find what was there: {op.reply.message}")
-        if op.reply.error == "Conflict" and not any(_names(op, o) for o in _outcomes(history, op, model)):
-            history.blame(
-                5,
-                f"{op} named {op.reply.total} conflicts that no state of its refs had: {op.reply.cells[:4]}",
-            )
+        if op.reply.error == "Conflict":
+            races.note(fits := [each for each in _outcomes(history, op, model) if _names(op, each)])
+            if not fits:
+                named = f"{op.reply.total} conflicts that no state of its refs had: {op.reply.cells[:4]}"
+                history.blame(5, f"{op} named {named}")
+    if circle := races.circle():
+        history.blame(4, f"the merges that these calls met agree on no order of them: {circle}")
 
 
 def _change(op: Operation) -> Change:
@@ -74,9 +77,10 @@ class _Replay(NamedTuple):
     """Each with its commit and its promise."""
     doubts: list[tuple[str, int]]
     """The commits whose counts fit another outcome too, which left other hidden values, and that outcome's place."""
+    races: Races
 
 
-def _replay(history: History) -> Model:
+def _replay(history: History) -> tuple[Model, Races]:
     """If a commit does not fit, an earlier one may have had another of the outcomes that its counts allow."""
     picks: dict[str, int] = {}
     best = _replay_with(history, picks)
@@ -88,15 +92,15 @@ def _replay(history: History) -> Model:
             best, picks[commit] = trial, place
     for _, promise, what in best.blames:
         history.blame(promise, what)
-    return best.model
+    return best.model, best.races
 
 
 def _behind(model: Model, commit: str) -> set[str]:
-    return model.ancestors(commit) if commit in model.commits else set()
+    return model.commits.ancestors(commit) if commit in model.commits else set()
 
 
 def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
-    model, blames, doubts = replay = _Replay(Model(lambda block: block.size), [], [])
+    model, blames, doubts, races = replay = _Replay(Model(lambda block: block.size), [], [], Races())
     for line in history.lines.values():
         if line.heads and not line.created.request.source:
             model.add_root(line.heads[0])
@@ -109,7 +113,7 @@ def _replay_with(history: History, picks: dict[str, int]) -> _Replay:
         request, reply = op.request, op.reply
         if any(parent not in model.commits for parent in _rests_on(op)):
             continue
-        fits = _fitting(model, op)
+        races.note(fits := _fitting(model, op))
         outcome = fits[min(picks.get(commit, 0), len(fits) - 1)]
         doubts += [(commit, at) for at, each in enumerate(fits) if at and _differ(each.state, fits[0].state)]
         state = model.commits[reply.parents[0]].state if outcome.error else outcome.state
