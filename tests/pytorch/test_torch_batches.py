@@ -5,7 +5,6 @@ import hashlib
 import itertools
 import pickle
 from collections import Counter
-from contextlib import suppress
 from decimal import Decimal
 
 import numpy as np
@@ -290,11 +289,13 @@ def test_one_too_large_to_compare_is_refused_before_such_a_batch(seldom_shared, 
     for seed in range(8):
         before = numbers(Batches(seldom_shared, ["n"], max_duration=300, shuffle=seed, order=2))
         given = []
-        with suppress(InvalidInput):
+        has_twice = any(len(set(each)) < len(each) for each in before)
+        with pytest.raises(InvalidInput, match="order=3") if has_twice else contextlib.nullcontext():
             batches = Batches(seldom_shared, ["n"], max_duration=300, shuffle=seed)
             for batch in pickle.loads(pickle.dumps(batches)):
                 given.append(batch["n"].tolist())
         assert given == before[: len(given)] and all(len(set(each)) == len(each) for each in given)
+        assert has_twice or given == before
         under_way += 0 < len(given) < len(before)
     assert under_way
 
