@@ -74,9 +74,9 @@ class Refusals:
         """Follows the work back, each time to the first parent that has it. It may come from the reverting branch."""
         history, own = self.history, self.history.line(revert)
         while commit not in own and merge not in (line := history.line(commit)):
-            *others, last = history[commit].parents or [work]
             if work in line:
                 return True
+            *others, last = history[commit].parents
             has_work = (
                 each for each in others if work not in history.ancestors(last) or self._has(each, work)
             )

@@ -57,8 +57,10 @@ class History(dict[str, Commit]):
 
     def line(self, commit: str) -> set[str]:
         """It and its first parents. A subset has not had what it left out, so this ends at the last one."""
-        subsets = len(self[commit].wholes)
-        return {commit, *(each for each in self.first_parents(commit) if len(self[each].wholes) == subsets)}
+        found = {commit}
+        while self[commit].parents and not self.is_subset(commit):
+            found.add(commit := self[commit].parents[0])
+        return found
 
     def ancestors(self, commit: str, whole: bool = False) -> set[str]:
         """`whole` leaves out those that lie only behind a subset."""
