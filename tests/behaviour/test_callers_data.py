@@ -52,6 +52,24 @@ def test_numpy_strings_are_not_cut_at_a_nul(store, n):
     assert store.snapshot(n.main).get(np.array(ids[1:]))["id"].to_pylist() == ids[1:]
 
 
+def test_nor_are_they_in_other_wrappings(store, n):
+    main, value = store.create_branch(n.main), b"RIFF\0\1"
+    frame = pd.DataFrame({"id": ["a"], "payload": [value]}).astype({"payload": "S6"})
+    main.import_rows(frame)
+    main.import_rows(frame.assign(id="b").set_index("id"))
+    main.import_rows({"id": ["c"], "payload": frame["payload"]})
+    main.import_rows({"id": np.char.array(["d"]), "payload": np.char.array([value])})
+
+    assert scan(store, n.main).to_pydict() == {"id": list("abcd"), "payload": [value] * 4}
+    assert frame["payload"].dtype == "S6"
+
+
+@pytest.mark.parametrize("id", ["ab", np.str_("ab"), np.array("ab")], ids=repr)
+def test_one_text_is_no_column_of_its_letters(store, n, id):
+    with pytest.raises(hedgerow.InvalidInput, match="single value"):
+        store.create_branch(n.main).import_rows({"id": id})
+
+
 def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):
     main, objects = store.create_branch(n.main), pl.Series("o", [object()], dtype=pl.Object)
     for data in pl.DataFrame({"id": ["a"], "o": objects}), {"id": ["a"], "o": objects}:

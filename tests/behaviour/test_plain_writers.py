@@ -125,3 +125,14 @@ def test_enrich_cannot_give_its_extension_to_others_values(store, n, fork, plain
     fork(n.undo).detach("p", ids=["b"])
     store.merge(n.undo, n.main)
     assert plain.enrich(n.main, "p", ["k"], ones(pa.int8())).committed == 1
+
+
+def test_what_enrich_restored_on_a_job_takes_the_right_to_replace(store, n, fork, plain):
+    fork(n.team).attach("p", table("a", k=[1]))
+    store.merge(n.team, n.main)
+    store.branch(n.team).detach("p")
+    store.merge(n.team, n.main)
+    plain.create_branch(n.mine, n.main)
+    plain.enrich(n.mine, "p", ["k"], lambda rows: {"id": rows["id"], "k": [1]}, where="id == 'a'")
+    with pytest.raises(Unauthorized):
+        plain.merge(n.mine, n.main)

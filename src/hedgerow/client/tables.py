@@ -20,8 +20,11 @@ _VIEWS = types.is_string_view, types.is_binary_view, types.is_list_view, types.i
 
 def as_table(data: Any) -> pa.Table:
     try:
-        if index_names(data):
-            data = pa.Table.from_pandas(data, preserve_index=True)  # By default a range is no column.
+        if isinstance(data, _loaded("pandas", "DataFrame")):
+            strings = {name: object for name, dtype in data.dtypes.items() if _is_padded(dtype)}
+            frame = data.astype(strings) if strings else data
+            # By default an index that is a range is no column.
+            data = pa.Table.from_pandas(frame, preserve_index=bool(index_names(data)) or None)
         elif isinstance(data, _loaded("polars", "DataFrame")):
             for series in data:
                 _column(series)
@@ -60,10 +63,16 @@ def _loaded(module: str, name: str) -> Any:
     return getattr(sys.modules.get(module), name, ())
 
 
+def _is_padded(dtype: object) -> bool:
+    return isinstance(dtype, np.dtype) and dtype.kind in "SU"
+
+
 def _column(column: Any) -> Any:
-    """Arrow would cut NumPy's strings at their first NUL, and take the addresses of Polars' objects."""
-    if isinstance(column, np.ndarray) and column.dtype.kind in "SU":
-        return pa.array(column.astype(object), pa.binary() if column.dtype.kind == "S" else pa.string())
+    """Arrow would cut NumPy's strings at a NUL, and take one text's letters, or the addresses of Polars' objects."""
+    if _is_padded(getattr(column, "dtype", None)):
+        return pa.array(_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
+    if isinstance(column, str | bytes):
+        raise InvalidInput(f"a column must be a list, not the single value {column!r:.80}")
     if isinstance(column, _loaded("polars", "Series")) and column.dtype.is_object():
         raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
     return column

@@ -124,6 +124,7 @@ class Draft:
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
         self.supersedes = False
+        self._restores_freely = False
         """Whether it takes the right to replace. A merge works that out in full only for a protected branch."""
         self.revises_rows = self.spoils_plans = self.changes_values = False
         self.rests_on_all_values = self.rests_on_all_rows = False
@@ -213,6 +214,10 @@ class Draft:
         self.narrowed[column] = type
         self.rests_on_all_values = self.supersedes = True
         self.rests_on_all_rows |= not is_key_column(column)
+
+    def excuse_restores(self) -> None:
+        """Those made so far take no right to replace. A merge of them does, so it cannot reuse this plan."""
+        self._restores_freely, self.supersedes = self.supersedes, False
 
     def suppress(self, column: str, stored: I64) -> None:
         """Count the source's rows or values at these addresses as suppressed."""
@@ -347,7 +352,7 @@ class Draft:
     async def land(self, action: str, origin: Pointer | None = None, source: Source | None = None) -> Commit:
         plan = await self.finish(action, origin)
         named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
-        is_kept = not origin and not self.narrowed and named <= _MOST_REPLAYED_SEGMENTS
+        is_kept = not (origin or self.narrowed or self._restores_freely) and named <= _MOST_REPLAYED_SEGMENTS
         is_bulk, change = self.ground is not self.target, plan.change
         named += len(change.seen) + len(plan.premises.absent) + sum(map(len, change.masks.values())) // 256
         if is_bulk or named > MOST_QUEUED_SEGMENTS:

@@ -110,7 +110,7 @@ async def attach(
     if (
         policy == "fill"
     ):  # It takes no value away, even where it restores one. Its types are yet to be judged.
-        draft.supersedes = False
+        draft.excuse_restores()
     return await _land(draft, intake, f"the attach to {branch!r}")
 
 
