@@ -29,11 +29,6 @@ A search ran about 450 histories with and without a full collection after each d
 In one, `unchanged` was 2 without the collection and 0 with it. A merge stores a rerun's time if a removal came between the two writes on any branch, even a deleted one that is not yet collected.
 The next merge then counts that revision as unchanged. Both counts are true of what was stored. To make them equal, every rerun would have to be stored, so this was left.
 
-## Reverting a replacement of a key whose row the branch never had
-
-A search with more reverts of other branches' commits drew one complaint from the laws' witness. The commit had replaced a key of a payload that the reverting branch never had.
-The store passes over that key, as it does over one that the commit added, and the audit's model agrees. The witness and the plain model expect a `Conflict`. No later commit changed the value, so the store follows the manual. The two models were left as they are.
-
 ## Not tried
 
 Each was seen once, by a model that compared histories.

@@ -22,3 +22,5 @@ The price is independence: on these points the audit now shares the engine's cho
 Three narrow cases [stay open](../audit/README.md#where-either-answer-passes). An attempt to decide the second, by whether the source holds every revision of the work, was wrong in 5 of 1,482 histories, since the store goes by segments.
 
 The old model also raised a false alarm in one history of 385: it let a subset's branch take over the revert of a merge that was made before the subset.
+
+**Reverting a replaced key whose row the branch never had.** The store passes over it, as over a key that the commit added, since no later commit changed it. The laws' witness and the plain model expected a `Conflict`, and now demand the store's answer.

@@ -51,6 +51,15 @@ def test_a_row_removed_before_a_subset_refuses_a_merge_in_one_direction(tmp_path
     assert results[1, 0].named == {("b", None, None)}
 
 
+def test_a_revert_passes_over_a_replaced_key_whose_row_the_branch_never_had(tmp_path):
+    witness = Witness(hedgerow.connect(tmp_path))
+    job = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"A"]}))
+    for value in 1, 2:
+        job = witness.attach(job, "p", pa.table({"id": ["a"], "k": [value]}), replace=True)
+    other = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"B"]}))
+    assert witness.revert(other, job).outcome == other.outcome
+
+
 class Removing:
     """A job removes its x. The trunk had that x, and then got it anew. `late` has not seen any of it."""
 

@@ -209,14 +209,6 @@ class Witness:
         gone = [place.id for place, (_, new) in changes.items() if not place.column and new is None]
         point = self._run(f"revert({undone})", revert, head, undone=undone, past=recalled(head, gone, True))
         now = head.state.cells | point.recalled
-        since = {place.name for place, both in changes.items() if now.get(place) not in both}
-        if not point:
-            require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
-            named = point.named - self._type_clashes(point, head.state.types, before.types)
-            nulls = {p.name for p in changes if p.column in self.mixed and now.get(p) == NULL}
-            require(named <= since | nulls, "law 6: a revert is refused", named, point)
-            return point
-        require(not since, "law 6: a revert passes over a later change", since, point)
         wanted = {place: old for place, (old, _) in changes.items()}
         clips = {
             (place.id, payload_of(act.new))
@@ -232,6 +224,14 @@ class Witness:
         }
         # A commit from elsewhere may have had keys for a row that this branch never had.
         wanted = {p: value for p, value in wanted.items() if not p.column or (p.id, p.payload) in clips}
+        since = {place.name for place in wanted if now.get(place) not in changes[place]}
+        if not point:
+            require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
+            named = point.named - self._type_clashes(point, head.state.types, before.types)
+            nulls = {p.name for p in changes if p.column in self.mixed and now.get(p) == NULL}
+            require(named <= since | nulls, "law 6: a revert is refused", named, point)
+            return point
+        require(not since, "law 6: a revert passes over a later change", since, point)
         self._check_changes(point, wanted, "revert", "law 6")
         self._check_protection(point, revert)
         return point

@@ -273,12 +273,12 @@ class Content:
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
             if was in (made, cell.value):
                 continue
-            if cell.value != made:
-                clashes.add(place)
-                continue
             row = changed.get(Place(place.id)) or self.cell(Place(place.id))
             if place.producer and all(dict(each.value).get("payload") != place.payload for each in row.said):
                 continue  # The commit is from elsewhere, and this branch never had the key's row.
+            if cell.value != made:
+                clashes.add(place)
+                continue
             cell = cell if made is GONE else cell.removed(made, turn)
             changed[place] = cell if was is GONE else cell.given(was)
         return self._result(changed, clashes)
