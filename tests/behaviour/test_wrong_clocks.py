@@ -72,3 +72,13 @@ def test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other(store, clo
         store.snapshot("main", at=START + 4 * MINUTE)
     found = [store.snapshot("main", at=START + at * MINUTE).id for at in (2, 5, 6)]
     assert found == [first.id, second.id, slow.id]
+
+
+@pytest.mark.parametrize("ahead", [timedelta(seconds=8), YEAR])
+def test_a_reader_with_a_fast_clock_dates_no_commit(store, clock, ahead):
+    clock.time = START + MINUTE + ahead
+    assert list(store.log("main", since=START))
+    commit = write(store, clock, START + MINUTE, "after")
+    assert commit.time - clock.time < timedelta(seconds=1)
+    for clock.time in (START + MINUTE + timedelta(seconds=1), START + 2 * YEAR):
+        assert store.snapshot("main", at=START + MINUTE + timedelta(seconds=1)).id == commit.id

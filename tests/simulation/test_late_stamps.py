@@ -86,11 +86,14 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
         processes, answers = [await world.start(is_home=at == 0) for at in range(3)], {}
         history = await with_main(world, processes[0])
 
+        written = asyncio.Event()
+
         async def poll():
             reader = await world.start()
             reader.latency = 0.001
-            while True:
-                asked = FindCommit("main", await now(reader))
+            is_last = False
+            while not is_last:
+                is_last, asked = written.is_set(), FindCommit("main", await now(reader))
                 answers[asked] = await reader.request(asked)
 
         async def write(process):
@@ -100,8 +103,8 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
         polling = [asyncio.create_task(poll()) for _ in range(3)]
         async with asyncio.timeout(20):
             await asyncio.gather(*map(write, processes))
-        for each in polling:
-            each.cancel()
+            written.set()
+            await asyncio.gather(*polling)
         assert len(set(answers.values())) > 1
         for asked, answer in list(answers.items()):
             assert await processes[0].request(asked) == answer

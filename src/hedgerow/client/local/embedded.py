@@ -5,6 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Coroutine
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -76,12 +77,17 @@ class Embedded:
     async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
-        if isinstance(request, FindCommit) and not (
-            may_write(self._path, self._path / "refs.sqlite") and is_local(self._path)
-        ):
-            request = msgspec.structs.replace(
-                request, may_seal=False
-            )  # Another host may keep the turn to write.
+        if isinstance(request, FindCommit):
+            # On a shared file system, another host may keep the turn to write.
+            if may_write(self._path, self._path / "refs.sqlite") and is_local(self._path):
+                with suppress(
+                    Unavailable
+                ):  # Reads go on when the disk is full, or a paused writer has the lock.
+                    return await self._ask_engine(request, data)
+            request = msgspec.structs.replace(request, may_seal=False)
+        return await self._ask_engine(request, data)
+
+    async def _ask_engine(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         async with self._opening:
             folder = await self._ready_for(request)
         # A process that only reads leaves the collecting to others, unless it meets a collection left undone.

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 
@@ -45,7 +45,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     author: str
     message: str
     time: datetime
-    """The earliest that its commit may have. The process that lands it adds only how long it has waited there."""
+    """The earliest that its commit may have. Only a wait in the queue, or a seal, makes it later."""
     plan: Plan
     segments: dict[int, bytes]
     """Those that it wrote, with their seals."""
@@ -113,7 +113,7 @@ async def build(
     By the `id` of each proposal, `came` has the monotonic time at which it came.
     """
     now = time.monotonic()
-    waited = {key: timedelta(seconds=now - at) for key, at in came.items() if now - at > MOST_LATE_SECONDS}
+    waited = {key: timedelta(seconds=now - at) for key, at in came.items()}
     accepted, chain, nodes = await _chain(commits, ref, _agreeing(proposals, revision), waited)
     if not accepted:
         return None
@@ -164,6 +164,16 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
     return agreeing
 
 
+def _clock(proposal: Proposal, waited: timedelta, sealed: datetime | None) -> datetime:
+    """The time of its commit by the writers' clocks. A seal that is far ahead of those only has it stamped anew."""
+    planned = proposal.clock or proposal.time
+    clock = planned + waited if waited.total_seconds() > MOST_LATE_SECONDS else planned
+    if not sealed:
+        return clock
+    now = max(planned + waited, datetime.fromtimestamp(time.time(), UTC))
+    return max(clock, (sealed if sealed - now <= CLOCKS_AGREE else now) + TICK)
+
+
 async def _chain(
     commits: Commits, ref: Ref, proposals: list[Proposal], waited: Mapping[int, timedelta]
 ) -> tuple[list[Proposal], list[StoredCommit], list[Node]]:
@@ -193,16 +203,14 @@ async def _chain(
             if line in forks or line in ref.origins
         }
         # What has landed since it was planned may be later by a right clock too.
-        follows = max(
-            p.time, parent.time if parent_id == p.ref.head else p.ref.updated, p.ref.sealed or p.time
-        )
-        clock = (p.clock or p.time) + waited.get(id(p), timedelta())
+        follows = max(p.time, parent.time if parent_id == p.ref.head else p.ref.updated)
+        clock = _clock(p, waited.get(id(p), timedelta()), ref.sealed)
         parent = StoredCommit(
             parents=(parent_id, p.source) if p.source else (parent_id,),
             op_id=p.op_id,
             author=p.author,
             message=p.message,
-            time=max(p.time, clock, max(parent.time, ref.sealed or parent.time) + TICK),
+            time=max(p.time, clock, parent.time + TICK),
             added=counts.added,
             unchanged=counts.unchanged,
             line=ref.line,
