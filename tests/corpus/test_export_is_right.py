@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import shutil
 from pathlib import Path
 
 import pyarrow as pa
@@ -165,6 +166,46 @@ def test_one_that_failed_can_be_run_again(clips, format, step, error, monkeypatc
         export(clips, format, shard_bytes=1, on_progress=fail if step == "write" else None)
     assert not [*clips.out.iterdir(), *clips.out.parent.glob(".*")]
     assert export(clips, format).added == 3
+
+
+def contents(folder):
+    return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("format", FORMATS)
+@pytest.mark.parametrize("error", [KeyboardInterrupt, AlreadyExists])
+def test_files_that_were_put_there_meanwhile_are_kept(clips, format, error):
+    names = ["audio/own.wav", "part-00000.parquet", "shard-00000.tar", "manifest.jsonl", "cuts.jsonl.gz"]
+    theirs = dict.fromkeys(names if error is KeyboardInterrupt else names[1:], b"the only copy")
+
+    def meanwhile(_):
+        for name, data in theirs.items():
+            (clips.out / name).parent.mkdir(exist_ok=True)
+            (clips.out / name).write_bytes(data)
+        if error is KeyboardInterrupt:
+            raise error
+
+    with pytest.raises(error):
+        export(clips, format, on_progress=meanwhile)
+    assert contents(clips.out) == theirs
+
+
+@pytest.mark.parametrize("format", FORMATS)
+@pytest.mark.parametrize("at", [1, 3])
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_one_that_stalled_leaves_its_successor_alone(clips, format, at, is_finished):
+    theirs = {}
+
+    def stall(report):
+        if report.done == at and not theirs:
+            shutil.rmtree(clips.out)
+            export(clips, format, shard_bytes=1, where="id == 'a'")
+            write(clips.out, {} if is_finished else {".export.unfinished": ""})
+            theirs.update(contents(clips.out))
+
+    with pytest.raises(OSError):
+        export(clips, format, shard_bytes=1, on_progress=stall)
+    assert theirs and contents(clips.out) == theirs
 
 
 def test_what_a_killed_one_left_is_named(clips):

@@ -40,15 +40,18 @@ class Output:
     has_audio: Callable[[], bool]
     _names: list[str] = field(default_factory=list)
     _clips: int = 0
+    # All is written in this hidden folder. No other run has its name, so it proves that the claim still holds.
+    _draft: str = field(default_factory=lambda: f".{os.urandom(8).hex()}.partial")
 
     @contextmanager
     def writing(self) -> Iterator[None]:
-        """Publishes what the block writes, or else leaves the folder empty for another try."""
+        """Publishes what the block writes, or else deletes it, and nothing more."""
         self.claim()
         try:
             syncing.sync_folder(self.folder)
             yield
             _sync_all(self.folder.resolve())
+            (self.folder / self._draft).stat()  # or else the folder is no longer this run's to move
         except BaseException:
             self._discard()
             raise
@@ -63,37 +66,42 @@ class Output:
             raise _taken(self.folder) from None
         try:
             require_empty(self.folder, but=UNFINISHED)
-        except AlreadyExists:
+            (self.folder / self._draft).mkdir()
+        except (AlreadyExists, OSError) as error:
             (self.folder / UNFINISHED).unlink()
-            raise _taken(self.folder) from None
+            raise _taken(self.folder) if isinstance(error, AlreadyExists) else error from None
 
-    def _discard(self) -> None:
-        """Empties the claimed folder of what this export wrote. The mark goes last, and stays if anything else does."""
+    def _discard(self, published: Sequence[str] = ()) -> None:
+        """Deletes the draft, and then the mark. If the draft has gone, the mark is another run's."""
         with suppress(OSError):
-            for name in self._names:
-                (self.folder / name).unlink(missing_ok=True)
-                (self.folder / f".{name}.partial").unlink(missing_ok=True)
-            if (self.folder / "audio").exists():
-                shutil.rmtree(self.folder / "audio")
+            for name in published:
+                if not self._drafted(name).exists():
+                    (self.folder / name).rename(self._drafted(name))
+            shutil.rmtree(self.folder / self._draft)
             syncing.sync_folder(self.folder)
             (self.folder / UNFINISHED).unlink()
+
+    def _drafted(self, name: str) -> Path:
+        return self.folder / self._draft / f".{name}.partial"
 
     def file(self, name: str) -> Path:
         """Where to write a shard or a manifest, which is hidden until the end."""
         self._names.append(name)
-        return self.folder / f".{name}.partial"
+        return self._drafted(name)
 
     def clip(self, sample: str, data: bytes) -> str:
         """Saves audio and returns its path within the folder. Its number makes that unique."""
         folder, number = divmod(self._clips, CLIPS_PER_FOLDER)
+        if not self._clips:
+            self._drafted("audio").mkdir()
         if number == 0:
-            (self.folder / f"audio/{folder:05}").mkdir(parents=True)
+            (self._drafted("audio") / f"{folder:05}").mkdir()
         self._clips += 1
         name = re.sub(r"[^A-Za-z0-9_-]+", "_", sample)[:100]
-        path = f"audio/{folder:05}/{number:03}-{name}.{sound.suffix_of(data) or 'bin'}"
-        with open(f"{self.folder}/{path}", "xb") as file:
+        path = f"{folder:05}/{number:03}-{name}.{sound.suffix_of(data) or 'bin'}"
+        with open(f"{self._drafted('audio')}/{path}", "xb") as file:
             file.write(data)
-        return path
+        return f"audio/{path}"
 
     def _publish(self) -> None:
         """Files get their names one by one, so the folder is moved aside meanwhile, and returns in one step."""
@@ -102,15 +110,23 @@ class Output:
             aside = folder.rename(folder.parent / f".export-{os.urandom(6).hex()}")
         except OSError:  # It is a mount point, or its parent is not ours.
             aside = folder
+        moved, published = replace(self, folder=aside), []
         try:
-            for name in self._names:
-                (aside / f".{name}.partial").rename(aside / name)
+            for name in ["audio"] * bool(self._clips) + self._names:
+                if os.path.lexists(aside / name):
+                    raise AlreadyExists(f"{self.folder / name} has appeared; an export never overwrites")
+                published.append(name)
+                if name == "audio":  # Some mounted buckets rename only files.
+                    shutil.move(moved._drafted(name), aside / name)
+                else:
+                    moved._drafted(name).rename(aside / name)
             syncing.sync_folder(aside)
         except BaseException:
-            replace(self, folder=aside)._discard()
+            moved._discard(published)
             if aside != folder:
                 aside.rename(folder)
             raise
+        (aside / self._draft).rmdir()
         (aside / UNFINISHED).unlink()
         syncing.sync_folder(aside)
         if aside != folder:
