@@ -6,13 +6,13 @@
 
 **Cause.** Only the tries of one call shared their doubt, and those refusals are not recorded.
 
-**Fix.** Before it reports such a refusal, the client *bars* the op id's tries and sends the request again. Barring writes `barred/OP_ID`, and every transaction of an operation is guarded by that key's revision, its ticket.
+**Fix.** Before it reports such a refusal, the client *bars* the call's tries and sends the request again. Barring writes a key under `barred/`, and every transaction of an operation is guarded by that key's revision, its ticket.
 A try with another ticket is told the right one, which only a client that still waits can use. So a try that has not even been read yet is barred too, by no clock, and the op id stays free.
 It does so for any op id that it did not just draw, since another process may have tried it. If it cannot bar, and this process has a try in doubt, it raises `Unavailable`.
 
 **Weighed.** Answering `Unavailable` until something is recorded would never end on a protected branch. Recording the refusal would take an op id that is promised to stay free.
 
-**Cost.** One more key in each operation's read and guards. A refused call with an op id of its own is sent twice, and leaves one empty key until that op id has an outcome. Its next use is sent twice too, and needs a client of 0.6.0.
+**Cost.** One more key in each operation's read and guards. A refused call with an op id of its own is sent twice, and leaves one empty key until that call has an outcome. Its next use is sent twice too, and needs a client of 0.6.0.
 
 **Open.** A token that is revoked, expired or may not write the ref can bar nothing, and a new process knows of no doubt. It gets `Unauthorized`, though an earlier process's try may have landed or may yet.
 Letting it bar would let anyone write to the store. Answering `Unavailable` would do so for every mistyped token.

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
+import pyarrow as pa
 import pytest
 
 import hedgerow
@@ -20,7 +21,7 @@ from hedgerow.client.local.embedded import Embedded
 from hedgerow.client.reading import streams
 from hedgerow.client.reading.streams import Source
 from hedgerow.errors import Barred, Unreached
-from hedgerow.service.messages import BarTries, Operation, Protect
+from hedgerow.service.messages import BarTries, ImportRows, Operation, Protect
 from hedgerow.service.uploads import ImportKeyed, PutPart
 
 
@@ -232,3 +233,24 @@ def test_a_try_that_runs_out_of_time_after_its_upload_is_not_cut(monkeypatch, is
         with pytest.raises(Unavailable) as raised:
             remote.send(Protect("main", True, op_id="op"), None, time.monotonic() + 60)
     assert isinstance(raised.value, transport.Cut) == is_cut
+
+
+OTHER_REQUESTS = {
+    "another ref": lambda store: store.branch("empty").import_rows({"name": ["x"]}, op_id="op"),
+    "another call": lambda store: store.branch("main").attach("p", {"name": ["x"]}, op_id="op"),
+}
+
+
+@pytest.mark.parametrize("other", OTHER_REQUESTS)
+def test_a_refusal_bars_no_other_request_with_its_op_id(own, other):
+    with pytest.raises(InvalidInput):
+        OTHER_REQUESTS[other](own)
+    earlier_try = ImportRows("main", op_id="op"), pa.table({"id": ["new"]})
+    assert own.session._transport().send(*earlier_try, math.inf)[0].added == 1
+
+
+def test_a_call_that_is_barred_again_and_again_ends_and_says_why(own, monkeypatch):
+    failing(monkeypatch, *map(Barred, range(1, 100)), AssertionError("it went on"), kinds=Operation)
+    with pytest.raises(Unavailable, match="another call with this op id") as raised:
+        OPERATIONS["import"](hedgerow.connect(own.session.target, timeout=0))
+    assert raised.value.op_id == "op"

@@ -13,6 +13,7 @@ from world import simulate
 from hedgerow.errors import Barred
 from hedgerow.format import records
 from hedgerow.service import messages
+from hedgerow.service.fingerprints import fingerprint
 
 OPERATIONS = {
     "import": (messages.ImportRows("job", op_id="it"), pa.table({"id": ["b"]})),
@@ -36,7 +37,9 @@ def test_a_try_is_barred_before_each_of_its_calls(kind, guesses):
 
         async def bar(*_):
             if next(calls) == stop_at:
-                tickets.append(await other.request(messages.BarTries("it", "job")))
+                tickets.append(
+                    await other.request(messages.BarTries("it", request.target, fingerprint(request, "")))
+                )
 
         paused.before_call = bar
         with suppress(Barred):
@@ -50,3 +53,14 @@ def test_a_try_is_barred_before_each_of_its_calls(kind, guesses):
         return any(tickets)
 
     assert list(takewhile(bool, (simulate(at, partial(story, stop_at=at)) for at in count())))
+
+
+def test_a_bar_for_one_ref_stops_no_try_on_another():
+    request, data = OPERATIONS["import"]
+
+    async def story(world):
+        await History(world, [process := await world.start()]).branch("job")
+        assert await process.request(messages.BarTries("it", "other", fingerprint(request, "")))
+        assert (await process.request(request, data)).added == 1
+
+    simulate(0, story)

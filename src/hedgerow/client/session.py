@@ -15,6 +15,7 @@ from hedgerow.api.request import Request
 from hedgerow.client import keyring, op_ids, uploads
 from hedgerow.client.transport import Cut, Transport
 from hedgerow.errors import Barred, HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
+from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.messages import BarTries, ImportRows, Operation
 from hedgerow.util.names import public
 
@@ -72,7 +73,7 @@ class Session:
         except (Unavailable, OpIdReused):
             raise
         except HedgerowError as refusal:
-            if op_ids.is_drawn_here(request.op_id) and (self.target, request.op_id) not in _in_doubt:
+            if op_ids.is_drawn_here(request.op_id) and self._call_key(request) not in _in_doubt:
                 raise
             outcome = self._submit_alone(request, data, refusal)
         if isinstance(outcome, Failure):
@@ -86,9 +87,9 @@ class Session:
 
     def _submit_alone(self, request: Operation, data: pa.Table | None, refusal: HedgerowError) -> Any:
         """A refusal that is not recorded is final only once no earlier call's try can land. So bar those first."""
-        key = self.target, request.op_id
+        key = self._call_key(request)
         try:
-            if ticket := self.call(BarTries(request.op_id, request.target)):
+            if ticket := self.call(BarTries(request.op_id, request.target, fingerprint(request, ""))):
                 _in_doubt.discard(key)
         except Unavailable as error:
             raise Unavailable(
@@ -109,21 +110,24 @@ class Session:
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
-        deadline = time.monotonic() + self.timeout
+        deadline, bars = time.monotonic() + self.timeout, 0
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:
             try:
                 reply = self._transport().send(request, data, deadline)
-                if isinstance(request, Operation) and isinstance(reply[0], Outcome):
-                    _in_doubt.discard((self.target, request.op_id))
+                if _in_doubt and isinstance(request, Operation) and isinstance(reply[0], Outcome):
+                    _in_doubt.discard(self._call_key(request))
                 return reply
             except Barred as barred:
+                if (bars := bars + 1) > 1 and time.monotonic() > deadline:
+                    message = "another call with this op id is refused again and again, which stops this one's tries"
+                    raise Unavailable(message, getattr(request, "op_id", None)) from None
                 request = msgspec.structs.replace(request, ticket=barred.ticket)
                 continue
             except Unavailable as error:
                 if isinstance(request, Operation) and not isinstance(error, Unreached):
                     doubted.add(request.op_id)
-                    _in_doubt.add((self.target, request.op_id))
+                    _in_doubt.add(self._call_key(request))
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
                     deadline = max(deadline, error.moved_at + self.timeout)
                 if (left := deadline - time.monotonic()) <= pause:
@@ -136,6 +140,9 @@ class Session:
             request = _failing_over(request)
             time.sleep(min(left, random.uniform(0, pause)))
             pause = min(pause * 2, _LONGEST_PAUSE_SECONDS)
+
+    def _call_key(self, request: Operation) -> tuple[str, str, bytes]:
+        return self.target, request.op_id, fingerprint(request, "")
 
     def _transport(self) -> Transport:
         token = keyring.own_token(self.target, self.handle) if self.handle else None
@@ -184,5 +191,5 @@ def _for_a_child(session: Session) -> tuple[Any, ...]:
 
 ForkingPickler.register(Session, _for_a_child)
 _transports: dict[tuple[int, str, str | None, str | None], Transport] = {}
-_in_doubt: set[tuple[str, str]] = set()
-"""The stores and op ids of this process's tries that got no answer, until they are answered or barred."""
+_in_doubt: set[tuple[str, str, bytes]] = set()
+"""The stores, op ids and calls of this process's tries that got no answer, until they are answered or barred."""

@@ -38,7 +38,7 @@ UPLOAD = "upload/"
 LEASE = "lease/"
 """For each slow operation, the oldest epoch that it wants kept open."""
 BARRED = "barred/"
-"""An empty value for an op id that was refused and has no outcome. See `engine.operations.barring`."""
+"""An empty value for a call that was refused and has no outcome. See `engine.operations.barring`."""
 UNHELD = "unheld/"
 """For a line that was deleted by force since the last full collection, or a day of uploads, when that was."""
 STOPPED = "enrich/stopped/"
@@ -166,10 +166,17 @@ def request_hash(kind: str, arguments: Mapping[str, object], data_digest: str = 
     return blake3(msgspec.msgpack.encode([kind, arguments, data_digest], order="sorted")).digest(16)
 
 
-def recording(op_id: str, ticket: int, record: OpRecord) -> tuple[dict[str, int], dict[str, bytes | None]]:
-    """The guards and changes that give an op id its outcome."""
-    spent = {BARRED + op_id: None} if ticket else {}
-    return {OP + op_id: 0, BARRED + op_id: ticket}, {OP + op_id: encode(record), **spent}
+def barred_key(op_id: str, ref: str | None, call: bytes) -> str:
+    """`call` is the hash of a request without its data. The ref is the one that the token was let in for."""
+    return f"{BARRED}{op_id}\t{request_hash('bar', {'ref': ref, 'call': call}).hex()}"
+
+
+def recording(
+    op_id: str, record: OpRecord, confirmation: Mapping[str, int]
+) -> tuple[dict[str, int], dict[str, bytes | None]]:
+    """The guards and changes that give an op id its outcome, and spend the ticket among those guards."""
+    spent = {key: None for key, ticket in confirmation.items() if ticket and key.startswith(BARRED)}
+    return {**confirmation, OP + op_id: 0}, {OP + op_id: encode(record), **spent}
 
 
 def ref_in(entry: Entry | None) -> Ref | None:

@@ -205,12 +205,14 @@ class TryMerge(Request[Commit], frozen=True):
 
 
 class BarTries(Request[int | None], frozen=True):
-    """Keep the tries of an op id that are under way from landing. It gives the next ticket, unless one has landed."""
+    """Keep the tries of a call that are under way from landing. It gives the next ticket, unless one has landed."""
 
     answer = int | None
     cost = Cost("ref", NAMES_BYTES)
     op_id: str
     ref: str | None
+    call: bytes
+    """The request's fingerprint, without its data."""
 
     @property
     def access(self) -> Access:

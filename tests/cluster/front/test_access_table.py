@@ -165,7 +165,7 @@ CHANGES = {
         WRITERS,
         REPLACERS,
     ),
-    "bar earlier tries": (lambda t: messages.BarTries(uuid4().hex, t.name), None, WRITERS, WRITERS),
+    "bar earlier tries": (lambda t: messages.BarTries(uuid4().hex, t.name, b""), None, WRITERS, WRITERS),
     "join a run": (Trunk.sync, None, WRITERS, WRITERS),
     "note an early stop": (lambda t: protocol.NoteStop(t.job(), "ValueError"), None, WRITERS, WRITERS),
 }

@@ -74,8 +74,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
         return [pack.split(self.reverted)[0]] if self.reverted and self.plan.change.reverts else []
 
     @property
-    def ticket(self) -> int:
-        return self.guesses.get(records.BARRED + self.op_id, 0)
+    def has_guessed(self) -> bool:
+        return any(key.startswith(records.REF) for key in self.guesses)
 
 
 @dataclass(frozen=True)
@@ -137,14 +137,14 @@ async def stage(
 ) -> tuple[dict[str, int], dict[str, bytes | None]]:
     """The changes that publish the pack, and their guards, all but that of the ref."""
     merges = [(p.merged, depth) for depth, p in enumerate(batch.proposals, batch.first_depth)]
-    are_new = is_first_try and all(proposal.guesses for proposal in batch.proposals)
+    are_new = is_first_try and all(proposal.has_guessed for proposal in batch.proposals)
     guards, merged = await merge_records.stage(refs, batch.moved.line, batch.ancestors, merges, are_new)
     packed = await commits.packs.stage(batch.pack.name, batch.pack.data)
     changes: dict[str, bytes | None] = {**merged, **packed}
     for proposal in batch.proposals:
         record = OpRecord(proposal.request, batch.commits[id(proposal)], list(proposal.segments))
-        is_free, recorded = records.recording(proposal.op_id, proposal.ticket, record)
-        guards |= proposal.guesses | is_free
+        is_free, recorded = records.recording(proposal.op_id, record, proposal.guesses)
+        guards |= is_free
         changes |= recorded
     guards |= min(proposal.fence for proposal in batch.proposals).guard()
     guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))

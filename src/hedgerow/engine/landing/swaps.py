@@ -88,7 +88,7 @@ class Swaps:
         while proposals:
             fence = min(proposal.fence for proposal in proposals)
             ops = [records.OP + proposal.op_id for proposal in proposals]
-            guessed = [key for p in proposals for key in (*p.guesses, records.BARRED + p.op_id)]
+            guessed = [key for p in proposals for key in p.guesses]
             current, posted, is_open, reign, *rest = await self._refs.get(
                 records.REF + name, RESERVED + name, *fence.guard(), REIGN, *ops, *guessed
             )
@@ -103,7 +103,6 @@ class Swaps:
                 p
                 for p, record in zip(proposals, done, strict=True)
                 if not record
-                and satisfies(entries[records.BARRED + p.op_id], p.ticket)
                 and (is_open or p.fence != fence)
                 and (not p.reign or (reign and p.reign == reign.revision))
                 and all(satisfies(entries[key], at) for key, at in p.guesses.items())

@@ -1,7 +1,8 @@
-"""Barring the tries of an op id that are under way, so that a refusal is final and the op id stays free.
+"""Barring the tries of a call that are under way, so that a refusal is final and the op id stays free.
 
-Every try has a *ticket*, at first 0, and lands only if that is the revision of its op id's `BARRED` key. Any other is
+Every try has a *ticket*, at first 0, and lands only if that is the revision of its call's `BARRED` key. Any other is
 told the right one. Its client sends it again at once, unless it has given up on that try, which so comes to nothing.
+A call is a request without its data, of which a refused one may have no hash.
 """
 
 from hedgerow.api import limits
@@ -9,7 +10,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.format import records
 
 
-async def bar(engine: Engine, op_id: str) -> int | None:
+async def bar(engine: Engine, op_id: str, ref: str | None, call: bytes) -> int | None:
     """The new ticket, or None if the op id has an outcome."""
     limits.check_name("the op id", op_id)
     while True:
@@ -17,5 +18,5 @@ async def bar(engine: Engine, op_id: str) -> int | None:
         if stored is not None:
             return None
         guards = {records.OP + op_id: 0, **fence.guard()}
-        if ticket := await engine.refs.commit(guards, {records.BARRED + op_id: b""}):
+        if ticket := await engine.refs.commit(guards, {records.barred_key(op_id, ref, call): b""}):
             return ticket

@@ -64,6 +64,12 @@ class Intent(msgspec.Struct, frozen=True):
     is_failover: bool = False
     ticket: int = 0
     repeats: str = ""
+    call: bytes = b""
+    """The hash of the request without its data."""
+
+    @property
+    def barred_key(self) -> str:
+        return records.barred_key(self.op_id, self.permit.target, self.call)
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -107,7 +113,7 @@ class Attempt(msgspec.Struct, frozen=True):
 
     async def confirmation(self, but: str | None = None) -> dict[str, int]:
         """The guards under which its ticket is good, and a guess is as good as a read."""
-        ticket = {records.BARRED + self.intent.op_id: self.intent.ticket} if self.intent.ticket else {}
+        ticket = {self.intent.barred_key: self.intent.ticket}
         if self.archived is None:
             return ticket
         if await self.archived is not None:
@@ -132,11 +138,11 @@ class Attempt(msgspec.Struct, frozen=True):
     ) -> Outcome:
         """Record the outcome under the op id, atomically with these changes."""
         intent = self.intent
-        is_free, record = records.recording(intent.op_id, intent.ticket, OpRecord(intent.request, outcome))
         confirmation = await self.confirmation()
+        is_free, record = records.recording(intent.op_id, OpRecord(intent.request, outcome), confirmation)
         if any(guards.get(guarded, revision) != revision for guarded, revision in confirmation.items()):
             raise Unread
-        guards = {**guards, **confirmation, **self.fence.guard(), **reign_guard(self.reign), **is_free}
+        guards = {**guards, **self.fence.guard(), **reign_guard(self.reign), **is_free}
         if not (revision := await self.engine.refs.commit(guards, {**changes, **record})):
             raise Stale
         for name in self.entries:
@@ -185,7 +191,7 @@ async def _attempts(
             except Unread:
                 pass
         while earlier < _MAX_ATTEMPTS:
-            others = [op_lease.key, records.BARRED + intent.op_id]
+            others = [op_lease.key, intent.barred_key]
             others += [] if earlier else [REIGN, *(records.HEAD_PACK + n for n in names)]
             fence, found, (leased, barred, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]

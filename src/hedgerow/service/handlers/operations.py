@@ -34,6 +34,7 @@ def intent_of(
         request.is_failover,
         request.ticket,
         repeats=request.repeats,
+        call=fingerprint(request, "") if data_digest else exact,
     )
 
 
@@ -183,7 +184,7 @@ async def try_merge(engine: Engine, permit: Permit, request: messages.TryMerge) 
 
 @handler
 async def bar_tries(engine: Engine, request: messages.BarTries) -> int | None:
-    return await barring.bar(engine, request.op_id)
+    return await barring.bar(engine, request.op_id, request.ref, request.call)
 
 
 @handler
