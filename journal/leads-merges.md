@@ -29,6 +29,11 @@ A search ran about 450 histories with and without a full collection after each d
 In one, `unchanged` was 2 without the collection and 0 with it. A merge stores a rerun's time if a removal came between the two writes on any branch, even a deleted one that is not yet collected.
 The next merge then counts that revision as unchanged. Both counts are true of what was stored. To make them equal, every rerun would have to be stored, so this was left.
 
+## A raced merge that counted `suppressed` 0, and 1 alone
+
+No race is needed. That history was made again one commit at a time, in 120 orders with the same parents. The 8 that gave 0 all had a rerun of an attach come after a detach on another branch, and the other 112 gave 1.
+So the order of writes across branches decides, as above, and the replay that showed it did not keep that order. Whether the manual settles both counts was not judged. About 100 new races of two or four samples had no count that differed.
+
 ## Not tried
 
 Each was seen once, by a model that compared histories.
