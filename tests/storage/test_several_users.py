@@ -167,6 +167,9 @@ OPEN, TEAMS, STAFFS, LISTED = (0o755, STAFF), (0o770, TEAM), (0o770, STAFF), (0o
         (OPEN, LISTED, OPEN, STAFFS, 0o700),
         (OPEN, STAFFS, OPEN, LISTED, 0o700),
         (OPEN, LISTED, OPEN, LISTED, 0o770),
+        (OPEN, (0o705, TEAM), OPEN, OPEN, 0o700),
+        ((0o705, TEAM), OPEN, OPEN, OPEN, 0o700),
+        (OPEN, (0o705, TEAM), OPEN, (0o705, TEAM), 0o705),
     ],
 )
 def test_copies_are_closed_to_just_those_who_cannot_reach_the_store(

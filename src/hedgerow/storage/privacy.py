@@ -20,8 +20,10 @@ def keep_private(copy: Path, source: Path | None) -> None:
         stat.S_IRWXO: {frozenset()} if first.is_open else set(),
     }
     guards = _doors(source) if source else []
+    shut_out = {who for guard in guards for who in guard.shut_out}
     denied = 0
     for bits, people in classes.items():
+        people |= set(filter(first.lets_in, (person | {who} for person in people for who in shut_out)))
         for door in above:
             people = {through for person in people for through in door.ways_in(person)}
         if not source_mode & bits & 0o111 or not all(it.lets_in(each) for it in guards for each in people):
@@ -45,8 +47,11 @@ class _Door:
         self._owner = rights.USER, found.st_uid
         self._listed = rights.granted(folder)
         self.admitted = {who for who, granted in self._listed.items() if granted & 1}
+        self.shut_out = self._listed.keys() - self.admitted - {self._owner}
 
     def lets_in(self, person: _Person) -> bool:
+        if any(kind == rights.USER for kind, _ in person & self.shut_out):
+            return False
         if self._owner in person or not person.isdisjoint(self.admitted):
             return True
         return self.is_open and person.isdisjoint(self._listed)
