@@ -1,11 +1,17 @@
-# A copied revert of earlier work leaves other hidden values (open)
+# A copied revert of earlier work left other hidden values
 
 **Found by** the search in `tests/client/admin/two_stores.py`, in about 2% of its histories.
 
-**It shows** when a row is restored in the other store. If the revert took a value, the value of the row's earlier payload is gone there. If it took a row with its keys, those keys return there.
+**It showed** when a row was restored in the other store. If the revert took a value, the value of the row's earlier payload was gone there. If it took a row with its keys, those keys returned there. Hidden values that it restored or changed back were not carried.
 
-**Cause.** A commit from before the last copy has no image to revert, so its revert is repeated from the diff. A detach also takes the values of earlier payloads, and a removal only hides keys.
+**Cause.** A commit from before the last copy has no image to revert, so its revert was repeated from the diff. That shows no hidden value, and a detach takes those of all payloads.
 
-**Why it is open.** It was found too late to test a fix, and none was tried. The first needs a detach of one payload's value. The second needs the diff of detached values for reverts that remove rows.
+**Fix.** Only a revert can change one payload's value, or a hidden one. So `undoing.py` makes the opposite change on a spare branch, where the row has that payload, and reverts that commit on the copy's branch. The hidden cells come from the reverted commit's diff. Values that were hidden already when that commit detached them come from their samples' histories.
 
-**Test.** The last expected failure in `tests/client/admin/test_copy_keeps_pasts.py`.
+A refusal was weighed. The revert stays in the history, so it would stop every later pin of that branch.
+
+**Cost.** The values that such a revert took are written once more, on the spare branch. Where they are hidden, their payloads are sent too.
+
+**Limit.** A hidden value is still missed if the reverted commit is unknown, or is a merge or revert that brought the value while it was hidden.
+
+**Test.** `tests/client/admin/test_copy_of_reverts.py`.

@@ -320,22 +320,3 @@ def test_what_the_receiver_restored_after_one_pin_stays_after_the_next(stores, r
     put(receiver.branch("main"), "a", restored := 2 if removal is REMOVALS["revert"] else 1)
     send(sender, receiver)
     assert keys(receiver) == {"a": restored, "b": 2}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a revert is repeated from its diff")
-@pytest.mark.parametrize("stores", ["from the lab"], indirect=True)
-@pytest.mark.parametrize("id", ["b", "c"])
-def test_a_revert_of_work_before_the_last_copy_leaves_the_same_hidden_values(stores, id):
-    """`b` had a value for its earlier payload, and `c` came with its value in one merge."""
-    lab, laptop = stores
-    lab.branch("main").import_rows({"id": ["b"], "payload": [b"other"]}, replace=True)
-    job = lab.create_branch("new", "main")
-    job.import_rows({"id": ["c"], "payload": [b"C"]})
-    put(job, "c", 1)
-    work = {"b": put(lab.branch("main"), "b", 2), "c": lab.merge("new", "main")}
-    send(lab, laptop, "before")
-    lab.revert(work[id].id, "main")
-    send(lab, laptop)
-    for store in stores:
-        store.branch("main").import_rows({"id": [id], "payload": [id.upper().encode()]}, replace=True)
-    assert keys(laptop) == keys(lab)

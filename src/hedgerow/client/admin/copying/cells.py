@@ -60,6 +60,11 @@ class Stage:
             if len(cells := within(pa.table(batch).filter(which), self.among)):
                 yield cells
 
+    def detached(self) -> pa.Table:
+        """The values that were detached, be they shown or hidden. Each payload's has a cell."""
+        cells = changes.diff(self.source.session, self.old, self.new, detached=True).read_all()
+        return within(cells.filter(self.which), self.among)
+
 
 def within(cells: pa.Table, among: Iterable[Among]) -> pa.Table:
     for ids in among:

@@ -67,17 +67,17 @@ def _was_copied(commit: Commit, until: datetime) -> bool:
 def _is_later(
     route: Route, removal: Commit, target: Store, head: str, place: Place, copied: datetime
 ) -> bool:
-    writes = (each for each in _writes(target, head, place) if each.commit.time > removal.time)
+    writes = (each for each in standing_writes(target, head, place) if each.commit.time > removal.time)
     own = (each for each in writes if not _was_copied(each.commit, copied))
     later = [each for each in own if not _was_no_news(route, removal, each.commit, place)]
     if not (later and _removes(route, removal, place)):
         return False
-    steps = (STEP.fullmatch(each.commit.message) for each in _origins(target, head, place))
+    steps = (STEP.fullmatch(each.commit.message) for each in origins(target, head, place))
     if any(step and step["removal"] == removal.id for step in steps):
         return False  # Another pin has brought this very removal.
     if place[1]:  # A value may be hidden on either side, and then only its history has it.
         had, has = (
-            _values(route.source, place[0], _writes(route.source, each, place))
+            _values(route.source, place[0], standing_writes(route.source, each, place))
             for each in (removal.parents[0], route.pin)
         )
         if _values(target, place[0], later) & (had - has):
@@ -95,15 +95,15 @@ def _was_no_news(route: Route, removal: Commit, write: Commit, place: Place) -> 
         return False
     if (head := route.source.snapshot(found["pin"]).id) not in route.twins:
         return False
-    seen = {each.commit.id for each in _origins(route.source, route.pin, place) if each.state != "left out"}
-    writes = (each.commit for each in _writes(route.source, head, place))
+    seen = {each.commit.id for each in origins(route.source, route.pin, place) if each.state != "left out"}
+    writes = (each.commit for each in standing_writes(route.source, head, place))
     return all(each.time <= removal.time or each.id in seen for each in writes)
 
 
-def _writes(store: Store, commit: str, place: Place) -> Iterator[Origin]:
+def standing_writes(store: Store, commit: str, place: Place) -> Iterator[Origin]:
     """Those that stand, shown or hidden."""
     states = ("current", "equal", "removed")
-    return (each for each in _origins(store, commit, place) if each.state in states and not each.is_removal)
+    return (each for each in origins(store, commit, place) if each.state in states and not each.is_removal)
 
 
 def _values(store: Store, id: str, writes: Iterable[Origin]) -> set[tuple[str, str | None]]:
@@ -113,16 +113,16 @@ def _values(store: Store, id: str, writes: Iterable[Origin]) -> set[tuple[str, s
 
 def _removes(route: Route, commit: Commit, place: Place) -> bool:
     return commit.id in route.reverts or any(
-        each.is_removal and each.commit.id == commit.id for each in _origins(route.source, commit.id, place)
+        each.is_removal and each.commit.id == commit.id for each in origins(route.source, commit.id, place)
     )
 
 
-def _origins(store: Store, commit: str, place: Place) -> Iterator[Origin]:
+def origins(store: Store, commit: str, place: Place) -> Iterator[Origin]:
     try:
-        origins = store.history(commit, place[0])
+        history = store.history(commit, place[0])
     except NotFound:
-        origins = []
-    return (each for each in origins if (each.producer, each.key) == place[1:])
+        history = []
+    return (each for each in history if (each.producer, each.key) == place[1:])
 
 
 def _content(store: Store, commit: str, place: Place) -> str | None:

@@ -32,6 +32,7 @@ from hedgerow.client.admin.copying.cells import (
 from hedgerow.client.admin.copying.ids import held, without
 from hedgerow.client.admin.copying.route import Route, reverted_by
 from hedgerow.client.admin.copying.scratch import Scratch
+from hedgerow.client.admin.copying.undoing import Undone
 from hedgerow.client.admin.copying.writing import Line, Writer
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
@@ -43,7 +44,10 @@ _HIDDEN_ASKED = 16
 def entangled(route: Route, target: Store) -> pa.Array:
     """The ids of which the net difference does not tell all. Of those that neither pin has, only the target's own."""
     taken = joined(route.taken.values())
-    if not (len(taken) or route.joins_twins()):
+    own = {each.id for each in route.commits}
+    reverts = (each for each in route.writes if reverted_by(each) and reverted_by(each) not in own)
+    unseen = joined(Undone.by(each, route.stage(each)).hidden_cells() for each in reverts)
+    if not (len(taken) or len(unseen) or route.joins_twins()):
         return pa.array([], pa.string())
     counts = pc.value_counts(changes := labels(taken, "change"))
     once = counts.field("values").filter(pc.equal(counts.field("counts"), 1))
@@ -53,7 +57,7 @@ def entangled(route: Route, target: Store) -> pa.Array:
     merged_in = net.filter(pc.invert(pc.is_in(labels(net, "change"), changes)))
     withdrawn = taken.filter(IS_ROW)["id"].unique()
     hidden = route.given_way.filter(~IS_ROW & pc.field("id").isin(withdrawn))
-    ids = joined([taken.filter(pc.invert(is_told)), hidden, merged_in, *undone])["id"].unique()
+    ids = joined([taken.filter(pc.invert(is_told)), hidden, merged_in, unseen, *undone])["id"].unique()
     withdrawn = withdrawn.filter(pc.is_in(withdrawn, ids))
     for snapshot in _holders(route, target) if len(withdrawn) else ():
         if not len(withdrawn := without(withdrawn, held(snapshot, withdrawn))):
@@ -154,11 +158,17 @@ class Replay:
     def _write(self, number: int, commit: Commit, parent: _Image) -> _Image:
         stage, reverted = self._stage(commit, 0, parent.bases), reverted_by(commit)
         hidden = self.route.taken.get(commit, joined([])).filter(IS_DETACHED & stage.which)
-        if self.among is not None and not (len(hidden) or reverted in self._made or any(stage.cells())):
+        if self.among is not None and not (len(hidden) or reverted or any(stage.cells())):
             return parent
-        line = self._line(commit, parent)
-        if not (reverted in self._made and line.revert(number, commit.id, self._made[reverted])):
-            line.write(number, stage, hidden, undoes=commit.id in self.route.reverts)
+        line, undoes = self._line(commit, parent), commit.id in self.route.reverts
+        if reverted in self._made and line.revert(number, commit.id, self._made[reverted]):
+            pass
+        elif (reverted or undoes) and parent.commit:
+            undone = Undone.by(commit, stage)
+            opposites = undone.opposites(self.writer, self.scratch, parent.commit, self._tag(commit))
+            line.write(number, stage, hidden.filter(~undone.places()), undoes, opposites=opposites)
+        else:
+            line.write(number, stage, hidden, undoes)
         return self._finish(number, commit, line, parent)
 
     def _merge(self, number: int, commit: Commit, into: _Image, source: _Image) -> _Image:

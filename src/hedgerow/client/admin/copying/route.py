@@ -28,7 +28,6 @@ from hedgerow.client.admin.copying.cells import (
     within,
 )
 from hedgerow.client.admin.copying.ids import held, known, removed, without
-from hedgerow.client.reading import changes
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
@@ -151,11 +150,11 @@ class Route:
         return {commit: cells for commit, cells in found if len(cells)}
 
     def _taken_by(self, commit: Commit) -> pa.Table:
-        cells = joined(Stage(self.source, commit.parents[0], commit.id).cells(~IS_ADDED))
+        stage = Stage(self.source, commit.parents[0], commit.id)
+        cells = joined(stage.cells(~IS_ADDED))
         shown = len(cells.filter(pc.field("change") == "removed"))
         if commit.removed > shown and not len(cells.filter(IS_ROW)):
-            detached = changes.diff(self.source.session, commit.parents[0], commit.id, detached=True)
-            cells = joined([cells, detached.read_all()])
+            cells = joined([cells, stage.detached()])
         return within(cells, self._among[commit.id])
 
     @cached_property

@@ -57,9 +57,12 @@ class Scratch:
         """Deletes the branches, but for any at this commit."""
         for name in sorted(self._made):
             if self.head(name) != sparing:
-                self._made.remove(name)
-                with suppress(Unauthorized):  # It does no harm where it is.
-                    self.target.delete_branch(name, force=True)
+                self.drop(name)
+
+    def drop(self, name: str) -> None:
+        self._made.remove(name)
+        with suppress(Unauthorized):  # It does no harm where it is.
+            self.target.delete_branch(name, force=True)
 
     def tidy(self) -> None:
         """Deletes the branches that others hold, such as those of the jobs that were merged."""

@@ -123,7 +123,13 @@ class Line:
         self._resumed = self._reached
 
     def write(
-        self, number: int, stage: Stage, hidden: pa.Table | None = None, undoes: bool = False, part: int = 0
+        self,
+        number: int,
+        stage: Stage,
+        hidden: pa.Table | None = None,
+        undoes: bool = False,
+        part: int = 0,
+        opposites: Iterable[str] = (),
     ) -> None:
         """An undoing has a stage of its own, so that a rerun does not remove what took the place of the undone."""
         undoing, writing = _PHASES * number + 1, _PHASES * number + 1 + max(part, 1)
@@ -132,6 +138,9 @@ class Line:
             return
         at = partial(self._writer.step, self.branch, stage.source.snapshot(stage.new), repeats=stage.new)
         if reached <= undoing:
+            for commit in opposites:
+                self._writer.progress(0)
+                at(0, undoing).send(messages.Revert, commit, self.branch.name)
             for producer, key, _, ids in _grouped([] if hidden is None else [hidden]):
                 at(0, undoing).detach_hidden(producer, key, ids)
             if undoes:
@@ -307,6 +316,20 @@ class _Step:
                 ids = ids.filter(pc.invert(pc.is_in(ids, absent)))
                 meant = [id for id in ids.to_pylist() if self.writer.took_away(id, producer, key)]
                 self.detach(producer, key, pa.chunked_array([meant], pa.string()))
+
+    def set_values(self, cells: Iterable[pa.Table]) -> None:
+        """Whatever stands in their places, or is kept out of them."""
+        for producer, key, change, ids in _grouped(cells):
+            if change == "removed":
+                self.detach(producer, key, ids)
+                continue
+            for table in self.read(ids, ["id", column := key_column(producer, key)]):
+                self._write(producer, _as_keys(table, [column]), replace=True)
+
+    def set_payloads(self, ids: pa.ChunkedArray) -> None:
+        """The rows have no other column then."""
+        for table in self.read(ids, [name for name in ("id", "payload") if name in self.wanted.schema.names]):
+            self._write(None, table, replace=True)
 
     def declare(self) -> None:
         """Empty writes, for the order and the types of columns that may have no values."""

@@ -1,0 +1,85 @@
+"""The revert of work from before the last copy changes the same values in both stores, hidden ones too."""
+
+import pytest
+
+import hedgerow
+from tests.client.admin.copies import copy_with_stops
+
+
+def cut(branch, payload):
+    return branch.import_rows({"id": ["a"], "payload": [payload]}, replace=True)
+
+
+def put(branch, value):
+    return branch.attach("p", {"id": ["a"], "k": [value]}, replace=True)
+
+
+def merged(main, payload):
+    job = main.store.create_branch("job", "main")
+    cut(job, payload)
+    put(job, 2)
+    return main.store.merge("job", "main")
+
+
+# Each returns the commit to revert. `a` starts with the payload 1 and the value 1.
+WORK = {
+    "a value": lambda main: cut(main, b"2") and put(main, 2),
+    "a replacement": lambda main: cut(main, b"2") and put(main, 2) and put(main, 3),
+    "a detach": lambda main: main.detach("p", ids=["a"]),
+    "a detach of two payloads' values": lambda main: cut(main, b"2") and put(main, 2) and main.detach("p"),
+    "a row with its value": lambda main: main.remove(["a"]) and merged(main, b"2"),
+    "a payload with its value": lambda main: merged(main, b"2"),
+}
+SINCE = {
+    "nothing": lambda main: None,
+    "removed": lambda main: main.remove(["a"]),
+    "cut again": lambda main: cut(main, b"3") and put(main, 4),
+}
+CASES = [(work, since) for work in WORK for since in SINCE if since == "nothing" or "with its" not in work]
+
+
+def values_by_payload(store):
+    branch, found = store.create_branch("look", "main"), {}
+    for payload in b"1", b"2", b"3":
+        cut(branch, payload)
+        found[payload] = store.snapshot("look").get(["a"]).to_pylist()[0].get("p/k")
+    return found
+
+
+def revert_and_compare(folder, work, since, is_return, copy):
+    lab, laptop = (hedgerow.connect(folder / name) for name in ("lab", "laptop"))
+    main = lab.create_branch("main")
+    cut(main, b"1")
+    put(main, 1)
+    lab.pin("main", "run")
+    lab.copy("run", laptop)
+    laptop.create_branch("main", "run")
+    sender, receiver = (laptop, lab) if is_return else (lab, laptop)
+
+    def send(name, copy):
+        sender.pin("main", name)
+        copy(sender, name, receiver)
+        receiver.merge(name, "main")
+
+    commit = WORK[work](sender.branch("main"))
+    send("before", hedgerow.Store.copy)
+    SINCE[since](sender.branch("main"))
+    sender.revert(commit.id, "main")
+    send("after", copy)
+    assert values_by_payload(receiver) == values_by_payload(sender)
+    for name in receiver.branches():
+        if name.startswith("copy/after/"):
+            receiver.delete_branch(name)  # It is merged.
+
+
+@pytest.mark.parametrize("is_return", [False, True])
+@pytest.mark.parametrize(("work", "since"), CASES)
+def test_a_revert_of_work_before_the_last_copy_leaves_the_same_hidden_values(
+    tmp_path, work, since, is_return
+):
+    revert_and_compare(tmp_path, work, since, is_return, hedgerow.Store.copy)
+
+
+@pytest.mark.parametrize("since", ["nothing", "cut again"])
+def test_the_copy_of_such_a_revert_may_stop_anywhere(tmp_path, since):
+    revert_and_compare(tmp_path, "a replacement", since, True, copy_with_stops)
