@@ -17,7 +17,8 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
   are repeated only for the samples that it does not explain. The two are merged, and the net difference's values come last. The net difference then removes nothing of those samples, since it might remove another value than the source did.
 - A write that only added needs no diff, and the commits' counts show which those are. With 300 merged jobs, a later pin takes 0.3 s of CPU, where a diff of each write took 4.9 s.
 - A repeated removal is named after the source's commit, so two copies that share it make it once. That lets a client choose a name, but not a past: ending a removal still takes the right to replace.
-- Samples that went only with another subset have their commits repeated on that one, which is then merged in.
+- Samples that went only with another subset have their commits repeated on that one, which is then merged in. So do those of an older pin that was sent after the twin.
+- A revert whose commit has no image [reverts the opposite change](bugs/copied_revert_leaves_other_hidden_values.md), made on a spare branch.
 - A job that was forked before the twin has no base in the target. The twin stands in, and the cells in which the two differ are written after the job's merge.
 - `tests/client/admin/two_stores.py` does random work in two stores and in one, and compares every branch after every step, hidden values too.
 - Rows are scanned in the order of their addresses, so a slow branch can merge rows in among the twin's. Removing and restoring them would
@@ -27,7 +28,7 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
 - If the twin cannot take a write, as when it keeps a column in an old type, its branch only takes away, and the whole copy brings what is new.
   Samples with more to tell then have their whole histories repeated on an empty branch.
 - If the result still differs from the pin, and there was anything to correct or remove, the copy is refused, and its branches are deleted.
-- Two copies of one commit are twins too. A whole copy of corrected work says so in its pin's message, and is refused by a store that has the original.
+- Two copies of one commit are twins too, and so is a copy of a copy. A whole copy of corrected work says so in its pin's message, and is refused by a store that has the original.
 
 **What it cannot do.** No client can date a write or a removal, so some merges conflict that one store would settle. What happened before the first copy stays behind,
 and so does the removal of a sample that the target never had. If the target imports that one later, it keeps it, and copying it back is refused.

@@ -35,7 +35,10 @@ from hedgerow.errors import HedgerowError, NotFound
 from hedgerow.service.questions import MAX_COMMITS_ASKED, MadeRemoval, OnlyAdd
 
 _KEPT_MESSAGE_CHARACTERS = 800
+_LAST_STORES_NOTED = 3
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
+_COMES_FROM = re.compile(rf"^Copy of commit ({limits.COMMIT_ID.pattern})$", re.M)
+"""A copy of a copy has such a line for each store on its way."""
 _REVERT = re.compile(rf"Revert ({limits.COMMIT_ID.pattern})")
 _LACKS = re.compile(rf"^Lacks the corrections since commit ({limits.COMMIT_ID.pattern})$", re.M)
 
@@ -260,29 +263,41 @@ def find_route(
 ) -> Route | None:
     """Raises if the pin's work came here through a store that had no twin, and so has lost what the target needs."""
     heads = {pin.head for pin in ours}
-    copies = {original: head for head, original in _noted(theirs, _COPY_OF)}
-    there = copies | {pin.head: pin.head for pin in theirs}
+    own = {pin.head: pin.head for pin in theirs}
+    direct = {original: head for head, original in _noted(theirs, _COPY_OF)}
+    copies = {original: head for head, original in _noted(theirs, _COMES_FROM)} | direct
+    there, near = copies | own, direct | own
     lacking = {head: there[original] for head, original in _noted(ours, _LACKS) if original in there}
     if lost := _route(source, snapshot, lacking):
         raise HedgerowError(
             f"the pin came here without its corrections and removals since the other store's commit {lost.twin}, "
             "so a merge would ignore them. Copy it directly, or by way of a store that got that commit's pin first"
         )
-    received = {head: there[original] for head, original in _noted(ours, _COPY_OF) if original in there}
     sent = {original: head for original, head in copies.items() if original in heads}
+    origins = (each for each in _noted(ours, _COMES_FROM) if each[0] not in sent)
+    received = {head: there[original] for head, original in origins if original in there}
+    received |= {head: near[original] for head, original in _noted(ours, _COPY_OF) if original in near}
     return _route(source, snapshot, received | sent, received) or _from_a_subset(source, snapshot, sent)
 
 
 def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None) -> str:
     """The copy's message, from which later copies learn its origin."""
     snapshot = source.snapshot(pin.head)
-    lines = [_LACKS.sub("", pin.message)[:_KEPT_MESSAGE_CHARACTERS], f"Copy of commit {pin.head}"]
-    if not route:
-        own = _route(source, snapshot, dict(_noted(ours, _COPY_OF)))
-        lost = own if own and own.takes_away() else _route(source, snapshot, dict(_noted(ours, _LACKS)))
-        if lost:
-            lines.insert(1, f"Lacks the corrections since commit {lost.twin}")
-    return "\n".join(lines).lstrip()
+    lines = []
+    for line in () if route else (_COMES_FROM, _LACKS):
+        noted = _noted(ours, line)
+        if (lost := _route(source, snapshot, dict(noted))) and (line is _LACKS or lost.takes_away()):
+            since = [original for head, original in noted if head == lost.start]
+            lines += [f"Lacks the corrections since commit {each}" for each in _ends(since)]
+            break
+    lines += [f"Copy of commit {each}" for each in _ends([*_COMES_FROM.findall(pin.message), pin.head])]
+    text = _COMES_FROM.sub("", _LACKS.sub("", pin.message)).strip()
+    return "\n".join([text[:_KEPT_MESSAGE_CHARACTERS], *lines]).lstrip()
+
+
+def _ends(commits: list[str]) -> list[str]:
+    """The first and the last few, since a message's length is limited."""
+    return commits[:1] + commits[1:][-_LAST_STORES_NOTED:]
 
 
 def _route(
@@ -328,12 +343,21 @@ def subsets_among(source: Store, twins: Collection[str]) -> list[Commit]:
 
 
 def from_subset(source: Store, snapshot: Snapshot, twins: dict[str, str], subset: Commit) -> Route | None:
-    """None, unless it was taken from an ancestor of the snapshot."""
+    """None, unless it was taken from an ancestor of the snapshot, perhaps by way of other subsets."""
     whole = subset.parents[0]
-    if not (route := _route(source, snapshot, {whole: twins[subset.id]})):
-        return None
+    while not (route := _route(source, snapshot, {whole: twins[subset.id]})):
+        if not (parent := next(source.log(whole, limit=1))).is_subset:
+            return None
+        whole = parent.parents[0]
     covered = dict.fromkeys([*route.covered, whole], subset.id)
     return replace(route, start=subset.id, twins=twins, covered=covered, whole=whole)
+
+
+def from_twin(source: Store, snapshot: Snapshot, twins: dict[str, str], twin: Commit) -> Route | None:
+    """A route that passes over all others."""
+    if twin.is_subset and (route := from_subset(source, snapshot, twins, twin)):
+        return route
+    return _route(source, snapshot, {twin.id: twins[twin.id]})
 
 
 def _until_covered(
@@ -361,4 +385,4 @@ def _until_covered(
 
 def _noted(pins: Collection[RefInfo], line: re.Pattern[str]) -> list[tuple[str, str]]:
     """The head of each pin whose message has this line, and the commit that it names."""
-    return [(pin.head, found[1]) for pin in pins if (found := line.search(pin.message))]
+    return [(pin.head, found[1]) for pin in pins for found in line.finditer(pin.message)]

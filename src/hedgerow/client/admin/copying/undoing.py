@@ -82,8 +82,8 @@ class Undone:
         """Commits whose reverts do the same on a branch from `start`. A shown value is taken, but not put back."""
         source, target = writer.source, scratch.target
 
-        def opposite(start: str, cells: pa.Table, values: str) -> Iterator[str]:
-            spare = scratch.branch(start, f"{start} undone for {tag} as in {values}")
+        def opposite(start: str, cells: pa.Table, values: str, purpose: str) -> Iterator[str]:
+            spare = scratch.branch(start, f"{tag} undone, {purpose}")
             writer.step(spare, source.snapshot(values), 0).set_values([cells])
             undone = scratch.head(spare.name)
             writer.step(spare, target.snapshot(start), 0).set_values(Stage(target, undone, start).cells())
@@ -92,14 +92,14 @@ class Undone:
 
         for cells, payloads, values in self.hidden:
             if len(cells) and len(ids := known(target.snapshot(start), cells["id"].unique())):
-                showing = scratch.branch(start, f"{tag} with the payloads of {payloads} for {values}")
+                showing = scratch.branch(start, f"{tag} showing {payloads} for {values}")
                 writer.step(showing, source.snapshot(payloads), 0).set_payloads(pa.chunked_array([ids]))
                 yield from opposite(
-                    scratch.head(showing.name), cells.filter(pc.field("id").isin(ids)), values
+                    scratch.head(showing.name), cells.filter(pc.field("id").isin(ids)), values, showing.name
                 )
                 scratch.drop(showing.name)
         if len(self.shown):
-            yield from opposite(start, self.shown, writer.snapshot.id)
+            yield from opposite(start, self.shown, writer.snapshot.id, "shown")
 
 
 def _returned(revert: Commit, reverted: Stage, shown: pa.Table) -> list[_Hidden]:

@@ -1,0 +1,11 @@
+# Work on a copy of a copy lost its removals
+
+**Found by** a model that tested the changes to `copy`.
+
+**It showed** when a pin went from a lab to a server, and on to a laptop. Work that went straight back merged without its removals and detaches. So did the lab's later pins on the laptop.
+
+**Cause.** A copy's message names the commit of each store on its way, but only the last was read.
+
+**Fix.** All are read, and a direct twin goes first. The message keeps the first store's commit and the last three, however long the user's text is. The note that a copy lacks corrections names them too.
+
+**Test.** The last three tests of `tests/client/admin/test_copy_finds_twins.py`.
