@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 from corpora import jsonl, wav
 
+from hedgerow import InvalidInput
 from hedgerow.corpus import export_snapshot
 
 FORMATS = ["parquet", "webdataset", "lhotse", "nemo"]
@@ -47,6 +48,34 @@ def test_a_permuted_tensor_comes_back(lab, format):
     lab.store.create_branch("main").import_rows({"id": ["a"], "payload": [wav()], **tensors((1, 2, 0))})
     assert round_trip(lab, format) == lab.rows()
     assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+
+
+@pytest.mark.parametrize("format", FORMATS)
+@pytest.mark.parametrize("axes", [None, (1, 0)])
+@pytest.mark.parametrize(
+    ("item", "flat"),
+    [(pa.timestamp("s"), list(range(6))), (pa.list_(pa.int64()), [[n, -n] for n in range(6)])],
+    ids=["seconds", "lists"],
+)
+def test_so_does_a_tensor_of_other_items(lab, format, axes, item, flat):
+    kind = pa.fixed_shape_tensor(item, (2, 3), permutation=axes)
+    column = pa.ExtensionArray.from_storage(kind, pa.array([flat, None], kind.storage_type))
+    lab.store.create_branch("main").import_rows({"id": ["a", "b"], "payload": [wav()] * 2, "t": column})
+    assert round_trip(lab, format) == lab.rows()
+    assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+
+
+@pytest.mark.parametrize("shape", ["tensor", "list", "inside"])
+def test_parquet_refuses_what_has_a_fixed_size_of_zero(lab, shape):
+    column = pa.array([[]], pa.list_(pa.int64(), 0))
+    if shape != "list":
+        column = pa.ExtensionArray.from_storage(pa.fixed_shape_tensor(pa.int64(), (2, 0)), column)
+    if shape == "inside":
+        column = pa.StructArray.from_arrays([column], ["t"])
+    lab.store.create_branch("main").import_rows({"id": ["a"], "t": column})
+    with pytest.raises(InvalidInput, match="column 't'"):
+        round_trip(lab, "parquet")
+    assert round_trip(lab, "webdataset") == lab.rows()
 
 
 def test_so_does_one_that_0_5_0_exported_as_it_is_stored(lab, tmp_path):

@@ -5,7 +5,7 @@ from __future__ import annotations
 import base64
 from collections.abc import Callable
 from decimal import Decimal
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -24,7 +24,7 @@ def to_json(column: pa.Array) -> list[Any]:
     if isinstance(kind, pa.FixedShapeTensorType):
         shape, axes = kind.shape, kind.permutation or range(len(kind.shape))
         return _each(
-            lambda flat: np.array(flat, object).reshape(shape).transpose(axes).tolist(),
+            lambda flat: np.fromiter(flat, object).reshape(shape).transpose(axes).tolist(),
             to_json(column.storage),
         )
     if isinstance(kind, pa.BaseExtensionType):
@@ -77,8 +77,9 @@ def _reader(kind: pa.DataType, as_stored: bool = False) -> _Convert | None:
         flat = _reader(kind.storage_type, as_stored)
         if not isinstance(kind, pa.FixedShapeTensorType):
             return lambda value: _one(flat, value)
-        axes = None if as_stored else kind.permutation
-        return lambda value: _one(flat, _flattened(value, axes))
+        axes = (not as_stored and kind.permutation) or list(range(len(kind.shape)))
+        shape = [kind.shape[axis] for axis in axes]
+        return lambda value: _one(flat, _flattened(value, shape, axes))
     if types.is_map(kind):
         key, item = _reader(kind.key_type, as_stored), _reader(kind.item_type, as_stored)
         return lambda pairs: [(_one(key, a), _one(item, b)) for a, b in pairs]
@@ -93,10 +94,14 @@ def _reader(kind: pa.DataType, as_stored: bool = False) -> _Convert | None:
     return _leaf(kind)[1]
 
 
-def _flattened(tensor: list[Any], axes: list[int] | None) -> list[Any]:
-    """In the order in which Arrow stores it, which a flat list has already."""
-    array = np.array(tensor, object)
-    return list((array.transpose(np.argsort(axes)) if axes and array.ndim > 1 else array).ravel())
+def _flattened(tensor: Any, shape: list[int], axes: list[int]) -> list[Any]:
+    """In the order in which Arrow stores it. Its items may be lists themselves."""
+    items = [tensor]
+    for size in shape:
+        if any(not isinstance(each, list) or len(each) != size for each in items):
+            raise ValueError(f"a tensor does not have the shape {shape}")
+        items = list(chain.from_iterable(items))
+    return list(np.fromiter(items, object).reshape(shape).transpose(np.argsort(axes)).ravel())
 
 
 def has_permutation(kind: pa.DataType) -> bool:

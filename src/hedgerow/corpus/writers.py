@@ -20,6 +20,7 @@ from hedgerow.corpus.model import BadRow, Problem
 from hedgerow.corpus.output import Output
 from hedgerow.corpus.stamp import Stamp
 from hedgerow.errors import InvalidInput
+from hedgerow.values import bare_type
 
 ROW_GROUP_BYTES = 32 << 20
 
@@ -52,11 +53,19 @@ def _json(value: object) -> bytes:
     return json.dumps(value, ensure_ascii=False).encode()
 
 
+def _has_size_zero(kind: pa.DataType) -> bool:
+    if pa.types.is_fixed_size_list(kind) and not kind.list_size:
+        return True
+    return any(_has_size_zero(kind.field(at).type) for at in range(kind.num_fields))
+
+
 def _write_parquet(schema: pa.Schema, batches: Batches, output: Output) -> None:
     import pyarrow.parquet as pq
 
     for field in schema:
         try:
+            if _has_size_zero(bare_type(field.type)):  # It would be written, and never be read.
+                raise pa.ArrowInvalid("it has a list or tensor whose fixed size is 0")
             pq.write_table(pa.Table.from_batches([], pa.schema([field])), pa.MockOutputStream())
         except (OSError, pa.ArrowException) as error:
             raise InvalidInput(

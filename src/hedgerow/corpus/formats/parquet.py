@@ -172,9 +172,12 @@ def _as_exported(column: pa.Array, kind: pa.DataType) -> pa.Array:
     with suppress(
         ValueError, pa.ArrowException
     ):  # Arrow's own cast breaks nested columns that have a null type
-        cells = to_json(values.canonical(column))
-        if repr(to_json(restored := from_json(cells, kind))) == repr(cells):
-            return restored
+        found = values.canonical(column)
+        # A tensor whose items change type is read as a flat list.
+        wanted = values.bare_type(kind) if values.bare_type(found.type) == found.type else kind
+        cells = to_json(found)
+        if repr(to_json(restored := from_json(cells, wanted))) == repr(cells):
+            return restored if wanted == kind else restored.view(kind)
     return _plain(column, None)
 
 
