@@ -9,6 +9,6 @@
 **Fix.** Both use `Held.withdrawals`, which leaves out rows that only reverts took. A merge that took many rows is followed into its source, whose latest diffs answer for all.
 Where history does not give a removed row's value, `--replace` now stops, since the row may be another corpus's.
 
-**Cost.** Rows that were removed long ago, a few at a time, or by the revert of a restore still take a request each.
+**Cost.** Rows that were removed long ago, a few at a time, or by both a revert and another write still take a request each.
 
 **Tests.** `test_an_id_column_gives_new_ids_after_a_revert` and the two after it in `tests/corpus/test_corpus_upgraded_commands.py`.

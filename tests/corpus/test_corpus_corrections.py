@@ -100,3 +100,52 @@ def test_the_advice_for_times_in_a_whole_recording_works(lab, columns, cells, ad
     named = ",".join(word for word in advice.split() if word.startswith("payload_"))
     row = lab.load({"f.csv": f"id,{columns},{named}\na,{cells},{more}\n"}, "f.csv", replace=True)["a"]
     assert row["payload_duration"] == (0.5 if more == "0.5" else None)
+
+
+@pytest.mark.parametrize(
+    ("start", "stop", "old", "is_end"),
+    [
+        ("start_ms", "end_ms", 500, True),
+        ("onset_ms", "offset_ms", 500, True),
+        ("start_ms", "dur_ms", 250, False),
+    ],
+)
+def test_a_new_start_before_the_same_end_changes_the_length(lab, start, stop, old, is_end):
+    files = {"t.csv": f"id,path,{start},{stop}\na,r.wav,250,{old}\n", "r.wav": wav(0, 1)}
+    before = lab.load(files, whole_recordings=True)
+    after = lab.load({"f.csv": f"id,{start},payload_start\na,375,0.375\n"}, "f.csv", replace=True)
+    assert (after == before) == is_end == lab.complaints().endswith("a column payload_duration in seconds")
+    fix = f"id,{start},payload_start,payload_duration\na,375,0.375,0.125\n"
+    assert lab.load({"f.csv": fix}, "f.csv", replace=True)["a"]["payload_duration"] == 0.125
+
+
+def test_a_cut_with_no_supervisions_left_has_no_words_or_speaker(lab):
+    said = {"text": "old", "speaker": "ann", "language": "en", "gender": "f"}
+    cut = {"id": "a", "duration": 0.5, "supervisions": [SAID | said]}
+    lab.load({"c.jsonl": jsonl(cut)}, audio=False)
+    row = lab.load({"c.jsonl": jsonl(cut | {"supervisions": []})}, audio=False, replace=True)["a"]
+    assert [row.get(name) for name in said] == [None] * 4
+
+
+@pytest.mark.parametrize("line", [SAID, {"id": "a", "duration": 0.5, "supervisions": [SAID]}])
+def test_new_rows_under_replace_make_the_columns_that_they_leave_empty(lab, line):
+    for name in "main", "plain":
+        lab.store.create_branch(name).import_rows({"id": ["other"]})
+    assert lab.load({"c.jsonl": jsonl(line)}, audio=False, replace=True) == lab.load(
+        {}, "", "plain", audio=False
+    )
+
+
+@pytest.mark.parametrize("id", ["a", "new"])
+@pytest.mark.parametrize("column", ["speaker", "Speaker"])
+def test_a_field_that_no_line_gives_is_no_clash_of_types(lab, id, column):
+    lab.store.create_branch("main").import_rows({"id": ["a"], column: [7]})
+    rows = lab.load({"s.jsonl": jsonl(SAID | {"id": id, "text": "hi"})}, audio=False, replace=True)
+    assert (rows["a"][column], rows[id]["text"]) == (7, "hi")
+
+
+def test_a_field_that_a_line_omits_does_not_contradict_another_file(lab):
+    lab.load({"s.jsonl": jsonl(SAID)}, audio=False)
+    files = {"s.jsonl": jsonl(SAID | {"text": "hi"}), "t.jsonl": jsonl(SAID | {"speaker": "ann"})}
+    row = lab.load(files, audio=False, replace=True)["a"]
+    assert (row["text"], row["speaker"], lab.report.left_out) == ("hi", "ann", 0)

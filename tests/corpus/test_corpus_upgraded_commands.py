@@ -208,6 +208,52 @@ def test_rows_that_a_merge_took_are_not_asked_about_one_by_one(lab, monkeypatch,
     assert not asked or how == "restored and reverted"
 
 
+def many_clips(lab):
+    lines = "".join(f"c\t{n}.wav\tsay {n}\n" for n in range(20))
+    clips = {f"clips/{n}.wav": wav(n) for n in range(20)}
+    lab.load({"validated.tsv": "client_id\tpath\tsentence\n" + lines} | clips)
+    return [commit for commit in lab.store.log("main") if commit.added][-1].id
+
+
+@pytest.mark.parametrize("reverted_on", ["main", "team"])
+@pytest.mark.parametrize("through", ["main", "team"])
+@pytest.mark.parametrize("reads_all", [True, False])
+def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(
+    lab, monkeypatch, reverted_on, through, reads_all
+):
+    if not reads_all:
+        monkeypatch.setattr("hedgerow.corpus.held._STEPS_A_REQUEST", 0)
+    first = many_clips(lab)
+    lab.store.create_branch("team", "main")
+    lab.store.create_branch("job", "main").remove(["3"])
+    lab.store.revert(first, reverted_on)
+    lab.store.merge("job", through)
+    lab.store.merge("team", "main")
+    assert list(Held(lab.store, "main").removed_payloads(map(str, range(20)))) == ["3"]
+    assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n != 3}
+    assert [problem.id for problem in lab.report.problems] == ["3"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removing a reverted row records nothing")
+def test_a_row_that_is_removed_after_its_revert_stays_out(lab):
+    lab.store.revert(many_clips(lab), "main")
+    lab.store.branch("main").remove(["3"])
+    assert "say 3" not in lab.load({}, id_column="sentence")
+
+
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_row_with_no_value_keeps_its_usual_id_beside_rows_that_do(lab, replace):
+    said = {"recording_id": "r", "duration": 0.1}
+    lines = jsonl(said | {"id": "a", "start": 0.0, "speaker": "ann"}, said | {"id": "b", "start": 1.0})
+    before = lab.load({"s.jsonl": lines}, audio=False)
+    assert lab.load({}, audio=False, id_column="speaker", replace=replace) == before
+    assert (lab.report.unchanged, lab.report.left_out) == (2, 0)
+    lab.store.create_branch("other").import_rows({"id": ["b"], "n": [1]})
+    rows = lab.load({}, into="other", audio=False, id_column="speaker", replace=replace)
+    assert set(rows) == {"ann", "b"} and rows["b"]["start"] is None
+    assert "it has no id" in lab.complaints()
+
+
 def test_a_removed_row_whose_past_is_unknown_is_not_restored_on_a_guess(lab, monkeypatch):
     lab.load(supervisions("r"), audio=False)
     lab.store.branch("main").remove(["a", "b"])

@@ -14,7 +14,7 @@ from hedgerow.corpus.held import Held, cells_of
 from hedgerow.corpus.model import Chunk, Head, Problem, Segment
 from hedgerow.corpus.names import PART_COLUMNS, folded, is_audio_file
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.times import start_column, stop_columns
+from hedgerow.corpus.times import span_columns
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 
@@ -97,31 +97,37 @@ def without_stale_places(
     items: Iterable[Chunk | Problem], held: Held, has_audio: bool
 ) -> Iterator[Chunk | Problem]:
     """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
-    start = start_column(held.types) if "payload_start" in held.types else None
-    times = {start: "payload_start"} if start else {}
-    times |= dict.fromkeys(stop_columns(held.types) if start else (), "payload_duration")
+    start, ends, durations = span_columns(held.types if "payload_start" in held.types else ())
+    times = []  # each time, a place that it changes, and the columns that must be filled for it to do so
+    if start:
+        times = [(start, "payload_start", ["payload_start"])]
+        times += [(start, "payload_duration", ["payload_duration", end]) for end in ends]
+        times += [(name, "payload_duration", ["payload_duration"]) for name in ends + durations]
     for item in items:
         if isinstance(item, Problem) or not times:
             yield item
             continue
         given = set(item.table.column_names) - item.places
-        places = {name: place for name, place in times.items() if name in given and place not in given}
+        places = [
+            (name, place, filled) for name, place, filled in times if name in given and place not in given
+        ]
         rows = {
             row: id for row, id in enumerate(item.ids()) if places and not (has_audio and item.audio[row])
         }
-        theirs = held.look_up(set(rows.values()), [*places, *set(places.values())])
-        ours = cells_of(item.table.select(list(places))) if theirs else []
+        names = list({name for name, _, _ in places})
+        theirs = held.look_up(set(rows.values()), list(set(names).union(*(filled for *_, filled in places))))
+        ours = cells_of(item.table.select(names)) if theirs else []
         causes = {}
         for row, id in rows.items():
             if moved := [
-                name
-                for name, place in (places.items() if id in theirs else ())
-                if theirs[id].get(place) is not None
+                (name, place)
+                for name, place, filled in (places if id in theirs else ())
+                if None not in map(theirs[id].get, filled)
                 and theirs[id].get(name) != ours[row][name]
                 and not (item.defaults and folded(name) in item.defaults[row])
             ]:
-                cause = _STILL_PLACED if all(ours[row][name] is None for name in moved) else _STALE
-                needed = dict.fromkeys(f"a column {places[name]}" for name in moved)
+                cause = _STILL_PLACED if all(ours[row][name] is None for name, _ in moved) else _STALE
+                needed = dict.fromkeys(f"a column {place}" for _, place in moved)
                 causes[row] = cause.format(" and ".join(needed))
         yield from item.without(causes)
 
@@ -133,7 +139,7 @@ def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[C
             yield item
             continue
         ids, groups = item.ids(), dict[frozenset[str], list[int]]()
-        known = held.among(ids).union(held.removed(ids))
+        known = held.knows(ids)
         for row, sample in enumerate(ids):
             groups.setdefault(item.defaults[row] if sample in known else frozenset(), []).append(row)
         for names, rows in groups.items():

@@ -6,7 +6,7 @@ import re
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
-from itertools import islice
+from itertools import islice, repeat
 from typing import Any
 
 import pyarrow as pa
@@ -21,6 +21,8 @@ from hedgerow.service.questions import ListRemoved, NamePayloads
 Cells = dict[str, Any]
 _IDS_AT_ONCE = 1 << 15
 _FEW = 16
+_STEPS_A_REQUEST = 100  # A step costs what one commit of a log does.
+_CELLS_A_STEP = 100  # of a diff
 _NAME_BYTES = 16
 _REVERT = re.compile(r"Revert [0-9a-f]{16,}")  # in earlier formats, only its default message marks one
 
@@ -31,6 +33,8 @@ class Held:
         self.types: dict[str, pa.DataType] = {}
         self.rows = 0
         self._lost: dict[str, Commit] = {}
+        self._withdrawn: set[str] = set()
+        self._has_all_withdrawn = False
         self._merged: dict[str, Held] = {}
         self._store, self._prefix, self.exists = store, prefix, False
         with suppress(NotFound):
@@ -52,6 +56,10 @@ class Held:
         """Those of the rows that are there."""
         scans = (self._snapshot.scan(["id"], where=pc.field("id").isin(part)) for part in _in_parts(ids))
         return {sample for scan in scans for batch in scan for sample in batch["id"].to_pylist()}
+
+    def knows(self, ids: Collection[str]) -> set[str]:
+        """Those of the rows that are there, or were removed."""
+        return self.among(ids).union(self.removed(ids))
 
     def look_up(self, ids: Collection[str], columns: Sequence[str]) -> dict[str, Cells]:
         """Those of the rows that are there, as `cells_of` gives them."""
@@ -96,9 +104,12 @@ class Held:
         """
         removed, found = list(self.removed(ids)), dict[str, Commit | None]()
         last = self._last_removals(removed)
+        if reverted := [sample for sample, commit in last.items() if _is_revert(commit)]:
+            for sample in self._may_be_withdrawn(reverted):
+                del last[sample]
         for sample in removed:
             removals = [last[sample]] if sample in last else self._removals(sample)
-            if not removals or not all(each.reverted or _REVERT.fullmatch(each.message) for each in removals):
+            if not removals or not all(map(_is_revert, removals)):
                 found[sample] = removals[0] if removals else None
         return found
 
@@ -111,7 +122,7 @@ class Held:
         return ((Held(self._store, commit), samples) for commit, samples in by_commit.items())
 
     def _last_removals(self, ids: list[str]) -> dict[str, Commit]:
-        """The write that last removed each of many rows, where the latest commits show it and it tells all."""
+        """The write by which the branch last lost each of many rows, where the latest commits show it."""
         for commit in islice(self._log, len(ids)) if len(set(ids) - self._lost.keys()) > _FEW else ():
             if commit.removed and commit.parents and not commit.is_subset:
                 self._lost = dict.fromkeys(self._rows_lost(commit), commit) | self._lost
@@ -122,16 +133,38 @@ class Held:
             by_commit.setdefault(self._lost[sample], []).append(sample)
         found: dict[str, Commit] = {}
         for commit, own in by_commit.items():
+            if len(commit.parents) == 1:
+                found |= dict.fromkeys(own, commit)
+                continue
             with suppress(NotFound):
-                if len(commit.parents) > 1:
-                    found |= self._source_of(commit)._last_removals(own)
-                    continue
-                earlier = set[str]()
-                if commit.reverted:  # A row that the reverted commit only restored has an earlier removal.
-                    start = next(self._store.log(commit.reverted, 1)).parents[0]
-                    earlier.update(Held(self._store, start).removed(own))
-                found |= {sample: commit for sample in own if sample not in earlier}
+                found |= self._source_of(commit)._last_removals(own)
         return found
+
+    def _may_be_withdrawn(self, ids: list[str]) -> Collection[str]:
+        """Those that a write other than a revert removed, on any branch that was merged, before or since.
+
+        Only all of history rules that out. It is read for as long as asking about each row would take.
+        """
+        for _ in islice(self._search, len(ids) * _STEPS_A_REQUEST):
+            pass
+        return self._withdrawn.intersection(ids) if self._has_all_withdrawn else ids
+
+    @cached_property
+    def _search(self) -> Iterator[None]:
+        """Fills `_withdrawn`, and yields once for each step of the work ahead."""
+        with suppress(NotFound):
+            for commit in self._store.log(self._snapshot.id, merged=True):
+                yield
+                if (
+                    commit.removed
+                    and len(commit.parents) == 1
+                    and not (commit.is_subset or _is_revert(commit))
+                ):
+                    yield from repeat(
+                        None, _STEPS_A_REQUEST + (commit.added + commit.removed) // _CELLS_A_STEP
+                    )
+                    self._withdrawn.update(self._rows_lost(commit))
+            self._has_all_withdrawn = True
 
     def _source_of(self, merge: Commit) -> Held:
         if merge.id not in self._merged:
@@ -159,6 +192,10 @@ class Held:
         for before, samples in self.before(writes):
             found |= dict.fromkeys(before.among(samples)) | before.payloads(samples)
         return {sample: each for sample, each in found.items() if each is not None}
+
+
+def _is_revert(commit: Commit) -> bool:
+    return bool(commit.reverted or _REVERT.fullmatch(commit.message))
 
 
 def _in_parts(ids: Iterable[str]) -> Iterator[list[str]]:

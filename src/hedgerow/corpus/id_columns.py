@@ -56,16 +56,17 @@ def required(items: Iterable[Item], path: Path, column: str) -> Iterator[Item]:
 def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
     """A row keeps its format's id if the branch has or has removed it under that, with the same value in the column.
 
+    Having no value counts as the same only beside a row that matches by one.
     Releases up to 0.5.0 ignored the option, and a rerun of their commands must add nothing.
     """
     prefix, column = reading.options.prefix_for(source.path), str(reading.options.id_column)
-    kept, changed = set[tuple[str, str]](), None
+    kept, blank, changed, has_match = set[tuple[str, str]](), set[tuple[str, str]](), None, False
     with reading_of(source.path):
         items = FORMATS[source.format].read(source.path, reading)
         names = (_both_names(item, column) for item in items if isinstance(item, Row) and not reading.exact)
-        names = (pair for pair in names if pair[1] and is_text("".join(pair)))
+        names = (pair for pair in names if is_text("".join(pair)))
         while pairs := list(islice(names, CHUNK_ROWS)):
-            ids = {prefix + each for pair in pairs for each in pair}
+            ids = {prefix + each for pair in pairs for each in pair if each}
             present = _names_held(held, ids, column)
             known = present.keys() | set(held.removed(ids - present.keys()))
             asked = {prefix + own for own, given in pairs if own == given or prefix + given not in known}
@@ -74,9 +75,14 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
             for before, samples in held.before(lost):
                 theirs |= _names_held(before, samples, column)
             for own, given in pairs:
-                if row := theirs.get(prefix + own):
+                row = theirs.get(prefix + own)
+                if not given:
+                    if row and row[0] != own and not row[1]:
+                        blank.add((own, given))
+                elif row:
                     if row[0] != own and row[1] == given:
                         kept.add((own, given))
+                        has_match = True
                     elif prefix + given not in known:
                         changed = changed or prefix + own
                 elif prefix + own in lost:  # History does not say.
@@ -92,7 +98,7 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
             f"another {column!r}; {_DECIDE}"
         )
     if kept:
-        reading.own_ids[source.path] = kept
+        reading.own_ids[source.path] = kept | blank if has_match else kept
         reading.note("--id-column was not applied to rows that the branch knows by their usual ids")
 
 
@@ -101,7 +107,7 @@ def _both_names(row: Row, column: str) -> tuple[str, str]:
 
 
 def _name(value: object) -> str:
-    """It is empty if there is no value, and then matches nothing."""
+    """It is empty if there is no value."""
     return "" if value is None or value == [] else str(value)
 
 

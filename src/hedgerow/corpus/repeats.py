@@ -6,10 +6,11 @@ from collections.abc import Iterable, Iterator
 
 import xxhash
 
-from hedgerow.corpus.held import cells_of
+from hedgerow.corpus.held import Held, cells_of
 from hedgerow.corpus.json_values import to_json
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Chunk, Problem, Reading
+from hedgerow.corpus.names import folded
 from hedgerow.errors import InvalidInput
 
 STRAY_SHARE = 0.01  # of rows that may contradict an earlier one about the same clip; they are reported singly
@@ -52,7 +53,9 @@ class Repeats:
                     if first[0] != here[0] or strays > max(1, STRAY_SHARE * self._guessed_rows):
                         raise self._refusal(chunk.file, line, row[0], first[2])
 
-    def agreeing(self, items: Iterable[Chunk | Problem], by_column: bool) -> Iterator[Chunk | Problem]:
+    def agreeing(
+        self, items: Iterable[Chunk | Problem], held: Held, by_column: bool
+    ) -> Iterator[Chunk | Problem]:
         """Reports each row that differs from an earlier one of its id, however far back.
 
         `by_column` says that a row gives only its own columns, as a correction or a line of keys does.
@@ -64,10 +67,13 @@ class Repeats:
                     continue
                 causes, rows = {}, self._repeated.among(item.ids())
                 part = item if len(rows) == len(item) else item.take(rows)
+                known = held.knows(part.ids()) if any(part.defaults) else ()
                 for row, cells in zip(rows, cells_of(part.table), strict=True):
                     sample, place = cells.pop("id"), ascii(f"{item.file}:{item.lines[row]}")[1:-1]
                     nulls = {name for name, cell in cells.items() if cell is None}
                     absent = nulls & {"payload", *item.places} if by_column else nulls
+                    if sample in known:  # It does not get its format's defaults.
+                        absent |= {name for name in nulls if folded(name) in item.defaults[row]}
                     said = {name: _digest(cell) for name, cell in cells.items() if name not in absent}
                     if firsts.add(sample, [place, said]):
                         continue

@@ -93,12 +93,18 @@ def start_column(names: Collection[str]) -> str | None:
     return next((column.name for column in _columns(names, _ROLE_WORDS["start"])), None)
 
 
-def stop_columns(names: Collection[str]) -> list[str]:
-    """The ends and the durations."""
-    ends, durations = (
-        [column.name for column in _columns(names, _ROLE_WORDS[role])] for role in ("end", "duration")
-    )
-    return ends + [name for name in durations if not ends or "dur" in name.lower()]
+def _by_role(names: Collection[str]) -> tuple[list[_Column], list[_Column], list[_Column]]:
+    starts, ends, durations = (_columns(names, words) for words in _ROLE_WORDS.values())
+    if any("onset" in column.name.lower() for column in starts):  # then an offset is where a sound ends
+        ends += (offsets := _columns(names, ("offset",)))
+        starts = [column for column in starts if column.name not in {each.name for each in offsets}]
+    return starts, ends, durations
+
+
+def span_columns(names: Collection[str]) -> tuple[str | None, list[str], list[str]]:
+    """The start, the ends and the durations."""
+    starts, ends, durations = ([column.name for column in role] for role in _by_role(names))
+    return next(iter(starts), None), ends, [name for name in durations if not ends or "dur" in name.lower()]
 
 
 class TimeColumns:
@@ -108,10 +114,7 @@ class TimeColumns:
         """Each column comes with one of its values, or None."""
         options = reading.options
         names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
-        starts, ends, durations = (_columns(names, words) for words in _ROLE_WORDS.values())
-        if any("onset" in column.name.lower() for column in starts):  # then an offset is where a sound ends
-            ends += (offsets := _columns(names, ("offset",)))
-            starts = [column for column in starts if column.name not in {each.name for each in offsets}]
+        starts, ends, durations = _by_role(names)
         if options.time_columns:
             starts, ends = ([_column(name)] if name in names else [] for name in options.time_columns)
             durations = []

@@ -81,7 +81,7 @@ def import_corpus(
         items = without_stale_places(items, held, has_audio)
     if has_audio:
         items = with_payloads(items, jobs, corpus.bounds)
-    items = corpus.known.rename(corpus.repeats.agreeing(items, by_column=replace))
+    items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
     items = without_defaults(items, held)
     durations = Durations(store, branch, message, restores=replace)
 
@@ -154,7 +154,7 @@ def attach_file(
     if not report.columns and report.total == 0:
         raise InvalidInput("there are no keys to attach: the file has no rows")
     tally = Tally(report, on_problem, on_progress)
-    for batch in _batches(corpus.repeats.agreeing(corpus, by_column=True), tally):
+    for batch in _batches(corpus.repeats.agreeing(corpus, held, by_column=True), tally):
         by_keys: dict[tuple[str, ...], list[Chunk]] = {}
         for chunk in batch:
             by_keys.setdefault(tuple(chunk.table.column_names), []).append(chunk)

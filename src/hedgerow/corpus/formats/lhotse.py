@@ -167,12 +167,12 @@ def read_shar(path: Path, reading: Reading) -> Iterator[Item]:
 def _as_given(row: Row, record: dict[str, Any], reading: Reading) -> Row:
     """A correction changes nothing that its line does not speak of."""
     if reading.corrected:
-        said = (name for each in record.get("supervisions", ()) for name in SAID_COLUMNS if name in each)
+        supervisions = record.get("supervisions", ())
+        said = [
+            name for name in SAID_COLUMNS if supervisions == [] or any(name in one for one in supervisions)
+        ]
         omitted = row.fields.keys() - {*record, *said}
-        row.defaults = _DEFAULTED.intersection(omitted)
-        for name in omitted - _DEFAULTED:
-            if row.fields[name] is None:
-                del row.fields[name]
+        row.defaults = frozenset(name for name in omitted if name in _DEFAULTED or row.fields[name] is None)
     return row
 
 
