@@ -11,7 +11,7 @@ Readers who poll could starve a writer, so a queue that has lost twice to seals 
 
 **Cost.** Each such question writes the ref. A write that it meets makes one more pack. A time up to 2 s ahead of the store's clock is waited for.
 
-**Open.** A reader with no right to write to a folder, or on a shared file system, where another host may keep the turn for hours, does not seal. Nor does one whose seal fails, on a full disk or after 5 s behind a paused writer's lock. It waits until the time is 2 s past, and a writer that pauses for longer in its swap can still land before it.
+**Open.** A reader with no right to write to a folder, or on a shared file system, where another host may keep the turn for hours, does not seal. Nor does one on a full disk. It waits until the time is 2 s past, and a writer that pauses for longer in its swap can still land before it.
 Refusing would fail every `log(since=)` of such a reader. A store that only releases before 0.6.0 have written is not sealed either, since they would not heed it.
 
 **Tests.** `tests/client/test_the_past_stays.py` and `tests/simulation/test_late_stamps.py`, where the reader who cannot seal is an expected failure.

@@ -82,3 +82,12 @@ def test_a_reader_with_a_fast_clock_dates_no_commit(store, clock, ahead):
     assert commit.time - clock.time < timedelta(seconds=1)
     for clock.time in (START + MINUTE + timedelta(seconds=1), START + 2 * YEAR):
         assert store.snapshot("main", at=START + MINUTE + timedelta(seconds=1)).id == commit.id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reader's fast clock")
+def test_a_writer_with_a_slow_clock_changes_no_answer(store, clock):
+    clock.time = asked = START + 2 * MINUTE
+    answer = store.snapshot("main", at=asked).id
+    write(store, clock, START + MINUTE, "late")
+    clock.time = asked + MINUTE
+    assert store.snapshot("main", at=asked).id == answer

@@ -61,12 +61,15 @@ def test_that_holds_after_a_fast_clock(tmp_path, monkeypatch, is_writer):
         assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
 
 
-def test_a_question_is_answered_when_the_refs_cannot_be_written(tmp_path, monkeypatch):
+def test_a_question_that_cannot_seal_is_answered_only_on_a_full_disk(tmp_path, monkeypatch):
     store = hedgerow.connect(tmp_path, timeout=0)
     commit = store.create_branch("main").import_rows({"id": ["a"]})
 
-    async def full(*_):
-        raise hedgerow.Unavailable("the disk is full")
+    async def refuse(*_):
+        raise hedgerow.Unavailable("a paused writer has the lock, or the disk is full")
 
-    monkeypatch.setattr(SqliteRefs, "commit", full)
+    monkeypatch.setattr(SqliteRefs, "commit", refuse)
+    with pytest.raises(hedgerow.Unavailable):
+        store.snapshot("main", at=datetime.now(UTC))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
     assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id

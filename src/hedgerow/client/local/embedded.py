@@ -2,10 +2,10 @@
 
 import asyncio
 import os
+import shutil
 import threading
 import weakref
 from collections.abc import Coroutine
-from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -31,6 +31,7 @@ T = TypeVar("T")
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
+_FULL_BYTES = 1 << 20
 
 _Write = Operation | BarTries | DeleteBranches | HoldUpload | PutPart
 
@@ -80,10 +81,11 @@ class Embedded:
         if isinstance(request, FindCommit):
             # On a shared file system, another host may keep the turn to write.
             if may_write(self._path, self._path / "refs.sqlite") and is_local(self._path):
-                with suppress(
-                    Unavailable
-                ):  # Reads go on when the disk is full, or a paused writer has the lock.
+                try:
                     return await self._ask_engine(request, data)
+                except Unavailable:
+                    if shutil.disk_usage(self._path).free >= _FULL_BYTES:
+                        raise  # A paused writer may have the lock, and its commit is already stamped.
             request = msgspec.structs.replace(request, may_seal=False)
         return await self._ask_engine(request, data)
 
