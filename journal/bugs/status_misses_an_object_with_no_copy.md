@@ -11,7 +11,7 @@ The note goes when the object is back or deleted, or when its epoch's ledger sho
 
 `check` has the last word: it adds the notes that are missing, as after the loss of whole disks, and drops those of garbage. It also marks the parts and segments that are gone and that no ref shows. Those are still reported, but hold back no failure.
 
-**Cost.** Garbage that vanishes on every node counts until the next `check`. A ref that is made to show a marked part again counts from the next `check`. A bucket has no keepers, so only `check` finds its losses.
+**Cost.** Garbage that vanishes on every node counts until the next `check`. A bucket has no keepers, so only `check` finds its losses.
 
 **Left as it is.** A *damaged* part that only history names still allows no failure. Earlier commits are readable, and each copy may hold the last of some pages, so no failure is known to be safe.
 

@@ -26,7 +26,7 @@ def test_it_allows_no_failure_while_a_ref_shows_audio_that_is_gone(tmp_path):
     cluster = local.up(tmp_path, 3, cores=1)
     try:
         store = hedgerow.connect(cluster["url"], cluster["token"])
-        (main := store.create_branch("main")).import_rows(rows := clips(1, 3 << 20))
+        before = store.create_branch("main").import_rows(rows := clips(1, 3 << 20)).id
         store.create_branch("other", "main")
         while len(paths := holders(tmp_path, clip := rows["payload"][0].as_py())) < 3:
             store.check()
@@ -41,9 +41,19 @@ def test_it_allows_no_failure_while_a_ref_shows_audio_that_is_gone(tmp_path):
         main.remove(["c0"])
         assert store.check().missing == 1
         until(store, 0, 1, 0)
-        store.branch("other").remove(["c0"])
+        removal = store.branch("other").remove(["c0"])
         assert store.check().missing == 1
         until(store, 1, 1, 1)
+        for show, hide in [
+            (lambda: store.create_branch("fork", before), lambda: store.delete_branch("fork", force=True)),
+            (lambda: store.revert(removal.id, "other"), lambda: store.branch("other").remove(["c0"])),
+        ]:
+            show()
+            assert store.status()["spare_failures"] == 0
+            hide()
+            until(store, 1, 1, 1)
+        store.pin(before, "old")
+        assert store.status()["spare_failures"] == 0
         store.create_branch("healing").import_rows(rows)
         until(store, 1, 0, 0)
 

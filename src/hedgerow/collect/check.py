@@ -102,7 +102,7 @@ class _Check:
         past = set[str]()
         if self._gone and self._is_complete:
             with suppress(Unavailable):
-                past = await lost_parts.only_in_history(self._engine, self._gone)
+                past = await lost_parts.Past(self._engine, self._gone).names()
         found: dict[str, Verdict] = dict.fromkeys(noted if self._is_complete else (), "not lost")
         for name in sorted(self._lost, key=lambda it: (it not in noted, it in past, it))[
             : len(noted) + MAX_FINDINGS

@@ -1,5 +1,6 @@
 """Which rows have their audio in parts that are lost, and whether any branch or pin still shows one."""
 
+import asyncio
 from collections.abc import Container
 
 import numpy as np
@@ -11,6 +12,7 @@ from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.operations import directory
 from hedgerow.format import payloads, records
 from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.pack import Pointer
 from hedgerow.format.payloads import APART
 from hedgerow.format.records import Ref, decode
 from hedgerow.format.segment import Segment
@@ -51,18 +53,45 @@ class LostAudio:
         return addresses, parts
 
 
-async def only_in_history(engine: Engine, lost: Container[str]) -> set[str]:
-    """The parts and segments among these objects of which no branch or pin shows anything."""
-    audio = LostAudio(lost)
-    async for number, segment in logparts.entries(engine, 1):
-        audio.meet(number, segment)
-    addresses, parts = await audio.rows(engine.segments)
-    is_shown = np.zeros(len(addresses), bool)
-    async for page in keys.pages(directory.Listing(engine), records.REF):
-        for head in {decode(entry.value, type=Ref).head for _, entry in page}:
-            version = await engine.commits.version(head)
-            if (await version.are_live(audio.segments)).any():
-                return set()  # It may name any of the parts.
-            is_shown |= await version.holds(addresses)
-    shown = {audio.parts[number] for number in parts[is_shown].tolist()}
-    return {*audio.parts.values(), *audio.segments.values()} - shown
+class Past:
+    """Tells which of some lost objects only earlier commits need.
+
+    It can be asked again, or after a cancellation, and then reads only the entries and heads that are new to it.
+    """
+
+    def __init__(self, engine: Engine, lost: Container[str]) -> None:
+        self.lost = lost
+        self._engine = engine
+        self._audio = LostAudio(lost)
+        self._met = 0
+        self._rows: tuple[I64, I64] | None = None
+        self._shown: dict[Pointer, set[str]] = {}
+        self._lock = asyncio.Lock()
+
+    async def names(self) -> set[str]:
+        """The parts and segments of which no branch or pin shows anything now."""
+        async with self._lock:
+            heads = {
+                decode(entry.value, type=Ref).head
+                async for page in keys.pages(directory.Listing(self._engine), records.REF)
+                for _, entry in page
+            }
+            async for number, segment in logparts.entries(self._engine, self._met + 1):
+                self._audio.meet(number, segment)
+                self._met = number
+                if number in self._audio.naming:
+                    self._rows = None
+            rows = self._rows = self._rows or await self._audio.rows(self._engine.segments)
+            self._shown = {head: self._shown[head] for head in heads & self._shown.keys()}
+            for head in heads - self._shown.keys():
+                self._shown[head] = await self._shown_by(head, *rows)
+            return self._all().difference(*self._shown.values())
+
+    def _all(self) -> set[str]:
+        return {*self._audio.parts.values(), *self._audio.segments.values()}
+
+    async def _shown_by(self, head: Pointer, addresses: I64, parts: I64) -> set[str]:
+        version = await self._engine.commits.version(head)
+        if (await version.are_live(self._audio.segments)).any():
+            return self._all()  # It may name any of the parts.
+        return {self._audio.parts[number] for number in parts[await version.holds(addresses)].tolist()}

@@ -35,6 +35,7 @@ from hedgerow.cluster.node.loads import Loads
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.collect.lost_parts import Past
 from hedgerow.engine.coordination.turns import caller_waits
 from hedgerow.engine.core import Engine
 from hedgerow.engine.operations.allowance import briefly, here_or_by_deputy
@@ -43,7 +44,8 @@ from hedgerow.format import records
 from hedgerow.service import messages, wire
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
-from hedgerow.storage.objects import Bytes
+from hedgerow.storage.copies import NotingLosses
+from hedgerow.storage.objects import Bytes, Lost
 from hedgerow.storage.silence import probe
 from hedgerow.util.pace import pace
 from hedgerow.util.tasks import offload, spawn
@@ -81,6 +83,7 @@ class Front:
         self._me = me
         self._secrets = Secrets(cluster.secrets)
         self._survey = Survey(cluster, peers)
+        self._past: Past | None = None
         self._coordinator = ClusterCoordinator(cluster, peers)
         self.engine: Engine | None = None
         """None until the refs can be reached."""
@@ -112,6 +115,18 @@ class Front:
     def refuse(self, reason: str) -> None:
         """Say why there is no engine yet. Clients go on to the other nodes, which may be set up rightly."""
         self._refusal = f"{self._me.name} refuses to serve: {reason}"
+
+    async def _count_needed(self) -> int:
+        engine = self._ready()
+        assert isinstance(engine.objects, NotingLosses)
+        lost = await engine.objects.losses()
+        if not self._past or self._past.lost != lost:
+            self._past = Past(engine, lost)
+        try:
+            return len(lost - await self._past.names())
+        except Lost:  # What it remembers may have been collected.
+            self._past = None
+            raise
 
     async def _show_life(self) -> None:
         """Tell each waiting client that its request is still being worked on.
@@ -214,7 +229,7 @@ class Front:
         caller = await self._tokens.caller(secret := http.head.authorization.removeprefix("Bearer "))
         visit.token = caller.token
         if path == _STATUS_PATH:
-            return [wire.encode(await self._survey.status() | {"kept": self._kept()}, None)]
+            return [wire.encode(await self._survey.status(self._count_needed) | {"kept": self._kept()}, None)]
         kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
             raise wire.no_such_request(path)

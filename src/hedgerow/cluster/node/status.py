@@ -71,7 +71,7 @@ class NodeReport(msgspec.Struct):
     beyond_repair: int | None = None
     """Those of the missing copies of which no node has an intact one. They are no fault of this node."""
     only_in_history: int | None = None
-    """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
+    """Those of these of which no node has any, and that no branch or pin shows, now or at the last `check`."""
 
     def is_repairing(self) -> bool:
         return not self.whole or (self.missing_copies or 0) > (self.beyond_repair or 0)
@@ -86,7 +86,8 @@ class Survey:
         self._peers = peers
         self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
 
-    async def status(self) -> dict[str, Any]:
+    async def status(self, count_needed: Callable[[], Awaitable[int]] | None = None) -> dict[str, Any]:
+        """`count_needed` says how many of the objects that are gone some branch or pin may show now."""
         reports = await asyncio.gather(*map(self._report, self._cluster.nodes))
         newest = max(max(report.index_position or 0, report.refs_segments or 0) for report in reports)
         pairs = list(zip(self._cluster.nodes, reports, strict=True))
@@ -94,6 +95,11 @@ class Survey:
             *(self._judge_index(node, it, newest) for node, it in pairs if node.index and it.up),
             *(self._judge_reach(node, it, _needed_ports(node, it, pairs)) for node, it in pairs),
         )
+        if any(it.only_in_history for it in reports) and not _is_harmed(reports):
+            needed = await _answer(count_needed) if count_needed else None
+            for it in reports:  # A pin, a fork or a revert may have come since the `check`.
+                if it.only_in_history:
+                    it.only_in_history = 0 if needed is None else max(it.only_in_history - needed, 0)
         spare = spare_failures(self._cluster, reports)
         return {"nodes": reports, "spare_failures": spare, "survives": self._cluster.survives()}
 
@@ -222,8 +228,11 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     # The cluster serves on without etcd, and round a broken link. Only the next failure would need them.
     at_risk = max(len(it | cut_off) for it in (without_copies, without_index, without_refs | without_etcd))
     spare = minority - max(failed, min(at_risk, minority))
-    is_harmed = any((it.beyond_repair or 0) > (it.only_in_history or 0) for it in reports)
-    return min(spare, 0) if is_harmed or any(it.same_file is False for it in reports) else spare
+    return min(spare, 0) if _is_harmed(reports) or any(it.same_file is False for it in reports) else spare
+
+
+def _is_harmed(reports: list[NodeReport]) -> bool:
+    return any((it.beyond_repair or 0) > (it.only_in_history or 0) for it in reports)
 
 
 async def _answer(question: Callable[[], Awaitable[T]]) -> T | None:
