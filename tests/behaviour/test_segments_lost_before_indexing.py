@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 
 import pyarrow.compute as pc
 import pytest
@@ -127,6 +128,29 @@ def test_a_saved_index_remembers_what_it_lacks_until_the_object_is_back(tmp_path
     assert store.check().findings == []
 
 
+@pytest.mark.parametrize("writes", [1, 2])
+@pytest.mark.parametrize("lost", ["rows", "values"])
+def test_a_merge_brings_no_lost_segment_to_its_target(tmp_path, lost, writes):
+    store = anew(path := tmp_path / "store")
+    store.create_branch("main").import_rows(table("ax"))
+    job, before = store.create_branch("job", "main"), segments(path)
+    job.import_rows(table("y")) if lost == "rows" else STEPS["values"](job)
+    (file,) = segments(path) - before
+    if writes == 2:
+        job.import_rows(table("z"))
+    store.create_branch("well", "main").import_rows(table("w"))
+    shutil.move(file, tmp_path / "aside")
+    store, hasty = anew(path), hedgerow.connect(path, timeout=1)
+    assert store.snapshot("well").get(["a"]).num_rows == 1
+
+    with pytest.raises(Unavailable, match="is lost"):
+        hasty.merge("job", into="main")
+    assert store.merge("well", into="main").added == 1
+    assert store.snapshot("main").get(["a", "w"]).num_rows == 2
+    shutil.move(tmp_path / "aside", file)
+    assert store.merge("job", into="main").added
+
+
 def test_a_cluster_serves_the_other_branches(tmp_path):
     cluster = local.up(tmp_path, 3, cores=1)
     try:
@@ -140,11 +164,17 @@ def test_a_cluster_serves_the_other_branches(tmp_path):
         cluster = local.up(tmp_path, 3, cores=1)
         store = hedgerow.connect(cluster["url"], cluster["token"])
 
+        hasty, deadline = hedgerow.connect(cluster["url"], cluster["token"], timeout=2), time.monotonic() + 60
+        refusal = ""
+        while "is lost" not in refusal:  # Once the index has come by the segment.
+            assert time.monotonic() < deadline
+            try:
+                hasty.merge("job", into="main", dry_run=True)
+            except Unavailable as error:
+                refusal = str(error)
         assert store.branch("main").import_rows(table("ax")).added == 1
         assert ids(store, "main") == ["a", "x"]
         with pytest.raises(Unavailable, match="is lost"):
-            hedgerow.connect(cluster["url"], cluster["token"], timeout=2).branch("job").import_rows(
-                table("x")
-            )
+            hasty.branch("job").import_rows(table("x"))
     finally:
         local.down(tmp_path)

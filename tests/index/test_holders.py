@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import shutil
 from collections import Counter
 from types import SimpleNamespace
 
@@ -287,6 +288,49 @@ def test_a_shard_that_was_cut_off_does_not_wait_for_claims_that_it_missed(simula
         await asyncio.sleep(3)
         network.kill("b0")
         await network.work([front])
+
+    simulate(story, zones=(1, 1))
+
+
+def test_a_shard_copies_no_runs_that_lack_a_segment_which_is_back(simulate, monkeypatch):
+    monkeypatch.setattr("hedgerow.cluster.indexing.server._MAX_LAG", 20)
+    monkeypatch.setattr("hedgerow.cluster.indexing.copying._LEAST_SEGMENTS", 1)
+    monkeypatch.setattr("hedgerow.cluster.indexing.server._CATCH_UP_SECONDS", 0)
+
+    async def story(network):
+        async def follow(first, upto):
+            return await network.read(first, 4)
+
+        async def packed_claims(segment, slots):
+            if segment.object in lost:
+                raise Unavailable("it is lost")
+            return await read_claims(segment, slots)
+
+        async def is_lost(segment):
+            return segment.object in lost
+
+        async def copy():
+            copies.append(shard.position)
+
+        await network.work([network.front()], 30)
+        lost, copies, read_claims = {network.log[-1].object}, [], network.packed_claims
+        network.follow, network.packed_claims, network.is_lost = follow, packed_claims, is_lost
+        network.kill("a0")
+        await asyncio.sleep(5)
+        shutil.rmtree(network.folder / "a0")
+        network.boot("a0")
+        shard, network.servers["a0"]._copier.copy = network.servers["a0"]._shard, copy
+        await shard.reach(last := len(network.log))
+        await asyncio.sleep(5)
+        assert await shard.lacking() == {last}
+
+        lost.clear()
+        copies.clear()
+        await shard._retry_lost([last])
+        assert shard.position == 0
+        while shard.position < last:
+            await asyncio.sleep(0.1)
+        assert not copies and not await shard.lacking()
 
     simulate(story, zones=(1, 1))
 

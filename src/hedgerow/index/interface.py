@@ -52,6 +52,10 @@ class Index(ABC):
     async def rebuild(self) -> None:
         """Forget everything, and read the log again."""
 
+    @abstractmethod
+    async def lacking(self) -> set[int]:
+        """The segments that it has found lost. This costs next to nothing, never fails, and may be out of date."""
+
     def copies(self) -> Mapping[str, "Index"]:
         """Each copy that may answer a probe, by a name for people."""
         return {"the index": self}

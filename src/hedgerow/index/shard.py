@@ -71,12 +71,14 @@ class Shard(Index):
         *,
         checkpointed: bool = True,
         is_lasting: bool = False,
+        on_rebuild: Callable[[], None] = lambda: None,
     ) -> None:
         """Each process that starts must fill a table again, so only a lasting one has large tables."""
         self._folder = folder
         self._feed = feed
         self._slots = slots
         self._is_lasting = is_lasting
+        self._on_rebuild = on_rebuild
         self._is_checkpointed = checkpointed
         self._is_tied = not checkpointed
         self._unremovable: set[Path] = set()
@@ -158,6 +160,10 @@ class Shard(Index):
             self._unlink(path)
         self._runs, self._cover, self._families = {}, Cover(self._slots, []), Families()
         self._spare = set()
+        self._on_rebuild()
+
+    async def lacking(self) -> set[int]:
+        return set(self._lost(self._cover.sources))
 
     async def warm(self) -> None:
         """Read the files through, which fills the page cache far sooner than probes would."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import math
 from collections.abc import Iterator, Mapping
 from functools import partial
 from typing import TypeAlias
@@ -26,6 +27,8 @@ _Share: TypeAlias = tuple[Part, Probe, I64 | None]
 """A part's share of some claims, and where those lie among them all."""
 
 _CROWD_HEDGE_SECONDS = 1.5
+_LACKING_FRESH_SECONDS = 2
+_LACKING_WAIT_SECONDS = 0.25
 
 
 class ClusterIndex(Index):
@@ -40,6 +43,8 @@ class ClusterIndex(Index):
         """For each slot, the position of its part."""
         for position, part in enumerate(self._parts):
             self._owners[members(part.slots)] = position
+        self._lacking: set[int] = set()
+        self._lacking_asked_at = -math.inf
         # An announcement is dropped unless its connection is open.
         spawn(protocol.POSITION.each(peers, [share.node for share in protocol.shares(cluster)], None))
 
@@ -59,6 +64,19 @@ class ClusterIndex(Index):
         nodes = {node.name: node for part in self._parts for node in part.holders}.values()
         await asyncio.gather(*(protocol.REBUILD.call(self._peers, node, None) for node in nodes))
 
+    async def lacking(self) -> set[int]:
+        async def ask() -> None:
+            nodes = [self._peers.healthy_first(list(part.holders), "index")[0] for part in self._parts]
+            answers = await protocol.LACKING.each(self._peers, nodes, None)
+            self._lacking = set[int]().union(
+                *answers.values(), self._lacking if any(it.name not in answers for it in nodes) else ()
+            )
+
+        if (now := asyncio.get_running_loop().time()) > self._lacking_asked_at + _LACKING_FRESH_SECONDS:
+            self._lacking_asked_at = now
+            await asyncio.wait([spawn(ask())], timeout=_LACKING_WAIT_SECONDS)
+        return self._lacking
+
     def announce(self, segment: Segment, data: Bytes) -> None:
         """Send the claims while the segment is being stored, so that no later write waits for them."""
         self._batches.announce(segment, data)
@@ -75,6 +93,8 @@ class ClusterIndex(Index):
                 if answer is None:
                     return None
                 found.append(answer.matches(claims, places))
+                if answer.lacking:
+                    self._lacking.update(found[-1].lacking.tolist())
         return await _join(found)
 
     async def crowd(self, claims: Claims, upto: int, left_out: I64 | None) -> Matches:

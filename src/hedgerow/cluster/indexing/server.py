@@ -57,7 +57,7 @@ class ShardServer:
         self._slots = next(share.slots for share in protocol.shares(cluster) if share.node == me)
         folder = Path(me.data, "index", history)
         self._feed = HearingFeed(log, self._slots)
-        self._shard = Shard(folder, self._feed, self._slots, is_lasting=True)
+        self._shard = Shard(folder, self._feed, self._slots, is_lasting=True, on_rebuild=self._stop_copying)
         self._copier = Copier(cluster, me, peers, self._shard, folder)
         self._furthest = 0
         self._may_copy = True
@@ -70,7 +70,8 @@ class ShardServer:
             **protocol.ASK.served_by(self._answer),
             **protocol.CROWD.served_by(self._crowd),
             **protocol.POSITION.served_by(self._position),
-            **protocol.REBUILD.served_by(self._rebuild),
+            **protocol.REBUILD.served_by(lambda _: self._shard.rebuild()),
+            **protocol.LACKING.served_by(lambda _: self._shard.lacking()),
             **self._copier.handlers(),
         }
 
@@ -118,9 +119,8 @@ class ShardServer:
         self._is_watched.set()
         return self._shard.position
 
-    async def _rebuild(self, _: None) -> None:
-        await self._shard.rebuild()
-        # The others may be wrong too, so nothing is copied from them until it has caught up.
+    def _stop_copying(self) -> None:
+        """The others may be wrong too, or lack a segment that is back. So it catches up from the log alone."""
         self._furthest, self._may_copy = 0, False
 
     async def _answer(self, asked: Questions) -> Answers:

@@ -22,6 +22,7 @@ from hedgerow.format.claims import (
     claim_ids,
     distinct,
 )
+from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import addresses_of
 from hedgerow.format.states import LIVE, MASKED, ROWS, SEEN
 from hedgerow.util.pace import pace
@@ -73,8 +74,23 @@ async def complete_for(matches: Matches, *versions: Version, with_past: bool = F
     flags = LIVE | SEEN * with_past
     for version in versions if len(matches.lacking) else ():
         if len(held := matches.lacking[await version.states(matches.lacking) & flags != 0]):
-            raise Unavailable(f"segment {held[0]}, which this needs, is lost: run `hedgerow check`")
+            raise _lost(held[0])
     return matches
+
+
+async def refuse_lost(engine: Engine, source: Pointer, target: Pointer) -> None:
+    """Refuse if a merge would bring a segment that is known to be lost, which would stop the target's look-ups."""
+    if lacking := await engine.index.lacking():
+        numbers = np.array(sorted(lacking), np.int64)
+        ours, theirs = [await (await engine.commits.version(it)).states(numbers) for it in (source, target)]
+        brought = numbers[(ours & LIVE != 0) & (theirs & (LIVE | SEEN) == 0)]
+        for number, segment in (await engine.log.get(brought.tolist())).items():
+            if await engine.log.is_lost(segment):
+                raise _lost(number)
+
+
+def _lost(number: int) -> Unavailable:
+    return Unavailable(f"segment {number}, which this needs, is lost: run `hedgerow check`")
 
 
 async def probe_each(engine: Engine, version: Version, claims: Sequence[Claims]) -> list[Matches]:

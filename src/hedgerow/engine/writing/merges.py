@@ -106,6 +106,7 @@ class Merge:
         ref, _ = attempt.branch(self._into)
         commits = attempt.engine.commits
         source_id = await attempt.resolve(self._source)
+        await lookup.refuse_lost(attempt.engine, source_id, ref.head)
         head = await commits.get(source_id)
         if head.plan and not attempt.is_retry and head.forks.get(ref.line) == head.depth - 1:
             # The usual merge is of one write on a fork of the target. It was planned there, and its plan is kept.
@@ -123,6 +124,7 @@ class Merge:
     async def trial(self, attempt: Attempt) -> tuple[Pointer, Counts]:
         """The source's commit, and the counts that the merge would have now."""
         source_id = await attempt.resolve(self._source)
+        await lookup.refuse_lost(attempt.engine, source_id, attempt.branch(self._into)[0].head)
         plan = await (await self._plan(attempt, source_id)).finish(self._action, source_id)
         attempt.intent.permit.require(attempt.branch(self._into)[0].protected, plan.change.supersedes)
         return source_id, plan.counts
