@@ -155,3 +155,21 @@ def test_only_a_backup_that_lacks_nothing_is_called_whole(store, tmp_path, lost)
         )
         assert result.exit_code == 0
         assert ("is whole" in result.output, "lacks 1 " in result.output) == (not lost, bool(lost))
+
+
+@pytest.mark.parametrize("lost", [None, "history", "garbage", "mended"])
+def test_a_restore_in_place_counts_what_one_elsewhere_does(store, tmp_path, lost):
+    write(store.create_branch("dropped"), "x")
+    store.delete_branch("dropped", force=True)
+    store.branch("main").remove(["b", "twin"])
+    kept = {path: path.read_bytes() for path in objects(tmp_path / "store").values()}
+    if lost:
+        lose(tmp_path / "store", "x" if lost == "garbage" else "b")
+    store.backup(folder := tmp_path / "backup")
+    for path in kept if lost == "mended" else ():
+        if not path.exists():
+            path.write_bytes(kept[path])
+    store.backup(folder)
+
+    counts = [hedgerow.restore(folder, it).lost for it in (tmp_path / "new", folder)]
+    assert counts == [hedgerow.connect(folder).check().missing] * 2 == [int(lost == "history")] * 2

@@ -98,6 +98,11 @@ def test_an_object_that_both_have_lost_fails_every_run(store, tmp_path):  # noqa
 
 
 def test_only_verify_reads_more_than_packs(store, tmp_path, monkeypatch):  # noqa: F811
+    """Only its packs tell what a ref reaches, and all of that must be there before the refs are published.
+
+    So a run reads exactly those that are new, or all after a full collection, and none if nothing has changed.
+    """
+
     async def noting(self, name, span=None):
         read.add(name)
         return await get(self, name, span)

@@ -25,13 +25,15 @@ CHECKED = "checked"
 """In a backup, the sums by which `checked` tells which files have changed since the last whole run."""
 LACKING = "lacking"
 """In a backup, if some of its refs have rows whose audio the store had lost."""
+LACKING_OBJECTS = LACKING + "-objects"
+"""In a backup, how many lost objects its commits name."""
 RESTORED = "restored"
 """In a restored store, the fingerprint of the cut that filled it."""
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
     *(records.UPLOAD, records.BARRED, RESERVED),
-    *(CHECKED, LACKING, SPARED, GIVEN_UP),  # They speak of the files beside them.
+    *(CHECKED, LACKING, LACKING_OBJECTS, SPARED, GIVEN_UP),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     keys.UNCHANGED,  # It means something only by its revision.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.

@@ -88,7 +88,8 @@ class Copier:
     needed: Names = field(default_factory=Names)
     """By the last pass."""
     lost: int = 0
-    lacks_audio: bool = False
+    lacked: int = 0
+    """Those of the lost objects that the copy's commits still name."""
     harm: str = ""
     """Which refs lack audio in the copy, and why, if any do."""
 
@@ -136,7 +137,7 @@ class Copier:
                 excused.update(audio.segments.values())
             rest = await _Pass(self, cut, excused).without_lost() if excused else None
             if rest and not await (last := _Pass(self, rest, excused)).run(None):
-                self.lacks_audio = True
+                self.lacked = len(excused)
                 if refs := await lost_audio.refs_showing(
                     await lost_audio.find(excused, rest, last), rest, last
                 ):

@@ -55,7 +55,7 @@ async def restore(
         await reopen()
     elif is_harmed and await is_harmed():  # An earlier run finished.
         await copier.copy(cut)
-        if not copier.lacks_audio and await is_harmed():
+        if not copier.lacked and await is_harmed():
             raise HedgerowError(
                 "the store was restored, and has since lost objects: run `hedgerow check` on it"
             )

@@ -8,7 +8,16 @@ from hedgerow.api.outcomes import Copied
 from hedgerow.backup import contents, leftovers, operations
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.contents import Readable
-from hedgerow.backup.cut import CHECKED, LACKING, UNTIDY, Cut, Values, changes_between, read_all
+from hedgerow.backup.cut import (
+    CHECKED,
+    LACKING,
+    LACKING_OBJECTS,
+    UNTIDY,
+    Cut,
+    Values,
+    changes_between,
+    read_all,
+)
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
 from hedgerow.collect import sparing
@@ -64,13 +73,9 @@ async def save(
             raise WrongStore(f"it is too damaged to tell what it holds, since {error}. {_KEEP}") from None
     if folder:
         await folder.sync_all()
-    await _publish(
-        refs,
-        objects,
-        before,
-        cut,
-        {**_decided(cut, copier.needed), **({LACKING: copier.harm.encode()} if copier.harm else {})},
-    )
+    notes = {LACKING: copier.harm, LACKING_OBJECTS: copier.lacked}
+    noted = {key: str(value).encode() for key, value in notes.items() if value}
+    await _publish(refs, objects, before, cut, {**_decided(cut, copier.needed), **noted})
     if earlier := base_for(cut):
         await _delete_tables(objects, earlier, cut)
     else:
@@ -81,18 +86,18 @@ async def save(
     return copier.copied()
 
 
-async def promote(refs: Refs, objects: Objects) -> str:
-    """Make a backup a store of its own, in a new history. Returns what its refs lack, if anything."""
+async def promote(refs: Refs, objects: Objects) -> tuple[str, int]:
+    """Make a backup a store of its own, in a new history. Returns what its refs lack, and its count of lost objects."""
     if (found := await identity.read(refs)) and found.role == records.RESTORING:
         raise WrongStore("the store's restore is not finished: run `hedgerow restore` again, from its backup")
     if found and found.role == records.BACKUP:
         given_up = await sparing.giving_up(refs, objects)
         await identity.stamp(refs, objects, found.store, accept=True, salvaged=True, beside=given_up)
-        (lacking,) = await refs.get(LACKING)
-        await refs.commit({}, {records.ROLE: None, UNTIDY: None, CHECKED: None, LACKING: None})
-        if lacking:
-            return lacking.value.decode() or "audio of some branches or pins"
-    return ""
+        lacking, lost = await refs.get(LACKING, LACKING_OBJECTS)
+        await refs.commit({}, dict.fromkeys([records.ROLE, UNTIDY, CHECKED, LACKING, LACKING_OBJECTS]))
+        harm = (lacking.value.decode() or "audio of some branches or pins") if lacking else ""
+        return harm, int(lost.value) if lost else 0
+    return "", 0
 
 
 async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> Values:

@@ -65,11 +65,11 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
             raise NotFound(f"there is no backup in {folder}")
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
         with _alone_in(folder) as (refs, objects):
-            harm = _run(saving.promote(refs, objects))
+            harm, lost = _run(saving.promote(refs, objects))
         histories.remove_all(folder / "index")
         if harm:
             raise HedgerowError(f"the store is made, but lacks {harm}: run `hedgerow check` on it")
-        return Copied()
+        return Copied(lost=lost)
 
     async def reopen() -> None:
         if target.is_remote:
