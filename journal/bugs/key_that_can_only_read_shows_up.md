@@ -6,7 +6,7 @@
 
 **Cause.** The node only tried a read.
 
-**Fix.** It also writes the empty key `marks/writable`, which is not named like a mark.
+**Fix.** It also writes a key in `marks/`, which is not named like a mark.
 
 **Cost.** One small write for each node, when `status`, `/health` or the metrics are asked for, at most once a second.
 

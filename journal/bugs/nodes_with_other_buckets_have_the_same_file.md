@@ -8,6 +8,6 @@
 
 **Fix.** `status` compares a second digest, which covers the etcd's endpoints and the bucket's endpoint, name and prefix. The first stays, since nodes have saved it. A node refuses to start while another runs with a different bucket or prefix.
 
-**Cost.** Nodes that reach one bucket by different endpoints now allow no failure. They still start, since nothing shows whether two endpoints are one server, and so do two nodes that start at the same moment.
+**Cost.** Nodes that reach one bucket by different endpoints now allow no failure. They still start, since nothing shows whether two endpoints are one server.
 
 **Tests.** The last two in `tests/cluster/node/test_status_of_links.py`.

@@ -60,6 +60,7 @@ _MARKS = "marks"
 _FIRST = "0"
 """The store's names are hex. A foreign key that goes on with "/" or "." sorts before, and would fail the listing."""
 _PAGE_KEYS = 1000
+_MOST_TRIED_BYTES = 8 << 20
 
 
 class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
@@ -77,7 +78,10 @@ class S3Objects(Lagging):
         credentials: Path,
         ca: Path | None = None,
         proxy: str | None = None,
+        refusal: Path | None = None,
     ) -> None:
+        """Processes share the file `refusal`. It has the size of the last object that a quota refused."""
+        self._refusal = refusal
         options: ClientConfig = {
             "allow_http": endpoint.startswith("http://"),
             "connect_timeout": timedelta(seconds=2),
@@ -131,7 +135,7 @@ class S3Objects(Lagging):
         }
 
     async def put(self, name: str, data: Bytes) -> None:
-        async with self._calling():
+        async with self._writing(len(data)):
             in_parts = len(data) > SINGLE_PUT_BYTES
             store = self._uploaders[_size_class(len(data))]
             upload = partial(store.put_async, _key(name), data, use_multipart=in_parts, chunk_size=PART_BYTES)
@@ -197,6 +201,38 @@ class S3Objects(Lagging):
 
     async def delete_marks(self, names: Sequence[str]) -> None:
         await self._delete([f"{_MARKS}/{name}" for name in names])
+
+    async def try_write(self, name: str) -> None:
+        """Add a key among the marks, and delete it. A quota refuses only what adds to the bucket.
+
+        It has one byte. After a refusal, it is as large as what was refused, until that fits.
+        """
+        size_bytes = 1
+        with suppress(OSError, ValueError):
+            size_bytes = min(int(self._refusal.read_text()), _MOST_TRIED_BYTES) if self._refusal else 1
+        key, is_refused = f"{_MARKS}/{name}", False
+        try:
+            async with self._calling():
+                await self._store.put_async(key, bytes(size_bytes), use_multipart=False)
+        except Unavailable as error:
+            is_refused = _is_quota(error)
+            raise
+        finally:
+            if self._refusal and size_bytes > 1 and not is_refused:  # A slow link must not fail for good.
+                with suppress(OSError):
+                    self._refusal.unlink()
+        await self._delete([key])
+
+    @asynccontextmanager
+    async def _writing(self, size_bytes: int) -> AsyncIterator[None]:
+        try:
+            async with self._calling():
+                yield
+        except Unavailable as error:
+            if self._refusal and _is_quota(error):
+                with suppress(OSError):
+                    self._refusal.write_text(str(size_bytes))
+            raise
 
     async def _get_whole(self, key: str) -> memoryview:
         """The start of the answer tells the size, and so how long the rest may take."""
@@ -274,6 +310,11 @@ def _ignoring_environment() -> Iterator[None]:
         yield
     finally:
         os.environ.update(hidden)
+
+
+def _is_quota(error: Unavailable) -> bool:
+    """Servers differ in the status and the code that they give for it."""
+    return "quota" in str(error).lower()
 
 
 def _size_class(size_bytes: int) -> float:

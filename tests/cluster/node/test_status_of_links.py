@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 import tomllib
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, contextmanager, suppress
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -22,11 +22,16 @@ from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
 from hedgerow.cluster.etcd.version import find_etcd
+from hedgerow.cluster.node import supervisor
+from hedgerow.cluster.node.changes import Changes
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.node.reach import REACH, Prober
 from hedgerow.cluster.node.status import NodeReport, Survey, spare_failures
-from hedgerow.cluster.replicas.store import open_bucket
+from hedgerow.cluster.replicas.store import open_bucket, open_objects
 from hedgerow.cluster.settings import config, ports, setup
-from hedgerow.errors import Unavailable
+from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.storage.objects import object_name
 
 sys.path.append(str(Path(__file__).parents[2] / "storage"))
 from garage_server import GARAGE, _run, garage
@@ -203,6 +208,60 @@ def test_a_node_with_another_prefix_is_refused_and_one_with_another_endpoint_is_
                 node.terminate()
         assert [it["same_file"] for it in found["nodes"]] == [True, True, False]
         assert found["spare_failures"] == 0
+
+
+@pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
+@pytest.mark.parametrize("quota", [("--max-size", "1"), ("--max-objects", "1"), ("--max-size", "50000")])
+def test_a_bucket_at_its_quota_is_no_bucket(tmp_path, quota):
+    with garage(tmp_path) as ([table], _):
+        cluster = msgspec.structs.replace(create(tmp_path, "a"), s3=table)
+        Path((me := cluster.nodes[0]).data).mkdir(exist_ok=True)
+
+        async def failure():
+            handler = Prober(cluster, me, None, open_objects(cluster, me, None)).handlers()[REACH.name]
+            return REACH.answer_in(await handler(msgspec.msgpack.encode([]))).bucket
+
+        async def is_refused():
+            data = os.urandom(30_000)
+            with suppress(Unavailable):
+                await open_objects(cluster, me, None).put(object_name(1, data), data)
+                return False
+            return True
+
+        assert not asyncio.run(is_refused()) and asyncio.run(failure()) == ""
+        _run(tmp_path / "garage0.toml", "bucket", "set-quotas", *quota, "samples")
+        eventually(lambda: asyncio.run(is_refused()))
+        assert all("quota" in asyncio.run(failure()) for _ in range(2))
+        _run(tmp_path / "garage0.toml", "bucket", "set-quotas", quota[0], "none", "samples")
+        assert asyncio.run(failure()) == ""
+        assert asyncio.run(open_bucket(cluster).marks()) == []
+
+
+def test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused(tmp_path, monkeypatch):
+    async def admit(changes, supervisors):
+        """Both listen before either asks, and both ask before either goes on."""
+        await both.wait()
+        with suppress(InvalidInput):
+            await changes._check_bucket(supervisors)
+            admitted.append(changes)
+        await both.wait()
+        raise InvalidInput("it goes no further")
+
+    async def start(node):
+        table = config.S3(endpoint="http://127.0.0.1:1", bucket=node.name, credentials="unused")
+        its = msgspec.structs.replace(cluster, s3=table)
+        async with Supervisors(secrets.client_context()) as supervisors:
+            with pytest.raises(InvalidInput, match="no further"):
+                await supervisor._Supervisor(its, node, supervisors, []).run([])
+
+    async def run():
+        await asyncio.gather(*map(start, cluster.nodes[:2]))
+
+    cluster, both, admitted = create(tmp_path, "abc"), asyncio.Barrier(2), []
+    (secrets := Secrets(cluster.secrets)).certify(["127.0.0.1"])
+    monkeypatch.setattr(Changes, "admit", admit)
+    asyncio.run(run())
+    assert len(admitted) < 2
 
 
 def test_files_that_name_other_etcds_differ(tmp_path):

@@ -144,8 +144,8 @@ class Changes:
     async def _check_bucket(self, supervisors: Supervisors) -> None:
         """A copy of the bucket has its marks, and would pass for it."""
         if ours := self._cluster.bucket():
-            for status in await supervisors.statuses([it for it in self._cluster.nodes if it != self._me]):
-                if status and status.bucket not in (None, ours):
+            for status in await _statuses(supervisors, [it for it in self._cluster.nodes if it != self._me]):
+                if status.bucket not in (None, ours):
                     raise InvalidInput(
                         f"{status.name} keeps the objects in {status.bucket}, but this file says {ours}. "
                         "To move them, stop every node first"

@@ -87,7 +87,7 @@ class Status(msgspec.Struct):
     """The digest of its cluster file's machines."""
     whole_file: str | None = None
     bucket: str | None = None
-    """Where it keeps the objects, once it has been allowed to start."""
+    """Where it keeps the objects. It says so before it asks the others, which may be starting too."""
     has_compared: bool = False
     """Whether it has found the change from an earlier file to be safe."""
     disk_seconds: float = 0

@@ -8,7 +8,7 @@ import math
 from collections.abc import Awaitable, Callable, Hashable, Mapping
 from functools import cached_property, partial
 from time import monotonic
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias, cast
 
 import msgspec
 
@@ -22,6 +22,9 @@ from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.silence import probe
 
+if TYPE_CHECKING:
+    from hedgerow.storage.s3 import S3Objects
+
 Ports: TypeAlias = list[tuple[str, Role]]
 """Each is a node's name and one of its roles."""
 
@@ -30,8 +33,8 @@ _TRIES = 3
 _TRY_SECONDS = 1.5
 _LIMIT_SECONDS = 5
 _FRESH_SECONDS = 1
-_WRITABLE = "writable"
-"""An empty key among the marks. It is not named like one, so it says nothing."""
+_WRITABLE = "writable-"
+"""Begins each node's trial key among the marks. It is not named like one, so it says nothing."""
 
 
 class Reached(msgspec.Struct):
@@ -73,7 +76,7 @@ class Prober:
 
     async def _read_and_write(self) -> None:
         await probe(self._objects)
-        await self._objects.put_mark(_WRITABLE)
+        await cast("S3Objects", self._objects).try_write(_WRITABLE + self._me.name)
 
     @cached_property
     def _arbiter(self) -> Arbiter:

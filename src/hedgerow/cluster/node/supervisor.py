@@ -80,7 +80,6 @@ class _Supervisor:
         self._roles: Sequence[str] = ()
         self._file, self._has_compared = cluster.digest(), False
         self._whole_file = cluster.whole_digest()
-        self._bucket: str | None = None
         self._restarts: Counter[str] = Counter()
         self._founding = Founding(cluster, me, self._folder, supervisors) if me.refs else None
         runs_etcd = me in cluster.etcd_members()
@@ -97,7 +96,6 @@ class _Supervisor:
             self._folder.take()
             stack.enter_context(self._disk)
             self._has_compared = await Changes(self._cluster, self._me, self._peers).admit(self._supervisors)
-            self._bucket = self._cluster.bucket()
             logger.info("started in %s. %s", self._me.zone, self._cluster.survives())
             jobs = [self._log_waits(), self._run_member(), self._join()]
             jobs += (self._keep_running("front", each) for each in front_environments(roles.count("front")))
@@ -177,7 +175,7 @@ class _Supervisor:
             self._file,
             self._has_compared,
         )
-        status.whole_file, status.bucket = self._whole_file, self._bucket
+        status.whole_file, status.bucket = self._whole_file, self._cluster.bucket()
         status.disk_seconds = self._disk.longest_seconds
         if self._founding:
             status.founding, status.is_voter = self._founding.state(), False

@@ -38,10 +38,10 @@ N = TypeVar("N", int, str)
 
 
 def open_objects(cluster: Cluster, me: Node, peers: Peers) -> Objects:
-    return open_bucket(cluster) or ReplicatedObjects(cluster, me, peers)
+    return open_bucket(cluster, Path(me.data, "refused-by-bucket")) or ReplicatedObjects(cluster, me, peers)
 
 
-def open_bucket(cluster: Cluster) -> Objects | None:
+def open_bucket(cluster: Cluster, refusal: Path | None = None) -> Objects | None:
     """The bucket that the cluster file names in place of the nodes' disks, if any."""
     if (s3 := cluster.s3) is None:
         return None
@@ -51,7 +51,14 @@ def open_bucket(cluster: Cluster) -> Objects | None:
         raise InvalidInput("[s3] in the cluster file needs `pip install 'hedgerow[s3]'`") from None
     ca = Path(cluster.secrets, s3.ca) if s3.ca else None
     return S3Objects(
-        s3.endpoint, s3.bucket, s3.prefix, s3.region, Path(cluster.secrets, s3.credentials), ca, s3.proxy
+        s3.endpoint,
+        s3.bucket,
+        s3.prefix,
+        s3.region,
+        Path(cluster.secrets, s3.credentials),
+        ca,
+        s3.proxy,
+        refusal,
     )
 
 
