@@ -106,8 +106,20 @@ class Draft:
         """A write starts from what was removed before a subset, and a revert also from what that left out."""
         whole = self._whole_with(block, ROW) if self.before[block].get(ROW, EMPTY) == EMPTY else None
         if whole is not None and (is_revert or value(whole[block][ROW]) is None):
-            self.samples[block] = dict(whole[block])
+            self.samples[block] = {ROW: whole[block][ROW]}
             self.recalls = True
+
+    def _refuse_without_keys(self, block: Block, is_revert: bool = False) -> None:
+        """A row is not restored while a subset has left out some of its keys."""
+        before, whole = self.before[block], self._whole_with(block, ROW)
+        old, new = value(before.get(ROW, EMPTY)), value(self._sample(block).get(ROW, EMPTY))
+        if whole is None or new is None or (old is not None and payload_of(old) == payload_of(new)):
+            return
+        if value(whole[block][ROW]) is not None and not (is_revert and before.get(ROW, EMPTY) == EMPTY):
+            return
+        had = (slot for each in self.wholes for slot, cell in each[block].items() if cell != EMPTY)
+        if any(s != ROW and s.payload == payload_of(new) and before.get(s, EMPTY) == EMPTY for s in had):
+            self.rivals.append(Rivals(block, ROW.key, None, new))
 
     def _is_behind_a_subset(self, block: Block, slot: Slot, theirs: Cell, shared: Sequence[State]) -> bool:
         """What was removed or replaced before a subset was made comes to its branches by no merge.
@@ -148,6 +160,7 @@ class Draft:
             row = sample.get(ROW, EMPTY)
             if change.kind == "import":
                 self._put(block, ROW, self._row(block, row, given))
+                self._refuse_without_keys(block)
             elif (value(row) is None) if change.kind == "attach" else (row == EMPTY):
                 self.is_not_found = True
             elif change.kind == "attach":
@@ -176,6 +189,7 @@ class Draft:
                     self.rule(block, slot, before, undo)
                     if slot not in self._sample(block) and cell is not old[block].get(slot):  # for `detach`
                         self.samples[block] = self._sample(block) | {slot: EMPTY}
+            self._refuse_without_keys(block, is_revert=True)
 
     def _has_had(self, block: Block, payload: Content) -> bool:
         """A key belongs to an id and a payload, so a commit from elsewhere may have keys that have no row here."""

@@ -10,13 +10,12 @@ Reading the code showed more of the kind. `replace=True` restored a row without 
 
 **Fix,** in `engine/writing/forgotten.py` and `revivals.py`.
 
-- A write that gives a removed id a row starts from the source's cell, and the ordinary rules decide. It stores copies of that id's revisions of keys, hidden ones too, and counts them. A revert does the same for a row that the filter left out.
+- A write that gives a removed id a row starts from the source's cell, and the ordinary rules decide. A revert does the same for a row that the filter left out.
+- It is refused if that id and payload had keys, even detached ones, for which the branch has nothing. [Copying them](revert_on_a_subsets_branch_detaches_the_trunks_values.md) was worse than the bug.
 - A merge is refused if it offers a row or value that would not stand in the subset's source. Leaving it out would break law 3. That holds also where an earlier merge has brought a part of the cell's past, and so does the refusal of a plain import.
 - A branch of the same subset is spared for values and for rows that the filter left out, since a direct write of those is accepted too.
 
-[One case is open](restore_after_a_jobs_own_removal_lacks_the_keys.md).
-
-**Cost.** A new row under a removed id brings the removal with it, so on a protected branch it takes the right to replace.
+**Cost.** To restore a sample with keys, the branch must merge the subset's source. A new row under a removed id brings the removal with it, so on a protected branch it takes the right to replace.
 While neither side has all of the subset's source, a merge from elsewhere looks up each of its values there, and takes none in bulk.
 
 **Tests.** `tests/behaviour/test_removals_before_a_subset.py`. The three models demand the same in their random histories.

@@ -115,25 +115,70 @@ def gone(store, ref):
     return tuple(store.snapshot(ref).get(["gone"], ["payload", "p/k"]).to_pylist()[0].values())
 
 
+KEYLESS = "1 conflict; the row of 'gone' would be restored without its keys"
+
+
 @pytest.mark.parametrize("how", ["revert", "revert of what is back", "replace", "import with a new column"])
-def test_a_restore_there_brings_the_keys_and_outlasts_merges_with_the_source(store, n, how):
+def test_a_restore_there_is_refused_until_the_branch_has_the_keys(store, n, how):
     removal = with_keys(store, n)
     if how == "revert of what is back":
         store.revert(removal.id, n.main)
     team = team_of(store, n)
-    if how == "replace":
-        commit = team.import_rows({"id": ["gone"]}, replace=True)
-    elif how == "import with a new column":
-        commit = team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]})
-    else:
-        commit = store.revert(removal.id, n.team)
-    assert (commit.added, commit.removed, gone(store, n.team)) == (3, 0, (b"G", 3))  # One key is hidden.
 
-    store.create_branch(n.fork, n.team).import_rows({"id": ["gone"], "payload": [b"first"]}, replace=True)
-    assert gone(store, n.fork) == (b"first", 0)
-    store.merge(removal.id, n.team)
-    store.merge(commit.id, n.main)
+    def restore():
+        if how == "replace":
+            return team.import_rows({"id": ["gone"]}, replace=True)
+        if how == "import with a new column":
+            return team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]})
+        return store.revert(removal.id, n.team)
+
+    with pytest.raises(Conflict, match=KEYLESS):
+        restore()
+    assert ids(store, n.team) == ["a"]
+    store.merge(n.main, n.team)
+    store.merge(restore().id, n.main)
     assert gone(store, n.team) == gone(store, n.main) == (b"G", 3)
+
+
+def test_a_row_with_no_keys_is_restored_with_its_columns_and_outlasts_the_removal(store, n):
+    removal = with_a_removal(store, n)
+    store.branch(n.team).import_rows({"id": ["gone"]}, replace=True)
+    store.merge(removal.id, n.team)
+    assert store.snapshot(n.team).get(["gone"])["payload"].to_pylist() == [b"G"]
+
+
+def test_reverting_a_new_payload_there_takes_no_key_from_the_source(store, n):
+    removal = with_keys(store, n)
+    recut = team_of(store, n).import_rows({"id": ["gone"], "payload": [b"cut again"]})
+    store.revert(recut.id, n.team)
+    store.revert(removal.id, n.main)
+    assert store.merge(n.team, n.main).removed == 0
+    assert gone(store, n.main) == (b"G", 3)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_new_payload_there_does_not_let_an_old_one_return_without_its_keys(store, n, is_nested):
+    with_keys(store, n)
+    branch = team_of(store, n)
+    branch.import_rows({"id": ["gone"], "payload": [b"cut again"]})
+    if is_nested:
+        branch.remove(["gone"])
+        branch = store.create_branch(n.fork, store.pin(n.team, n.smaller, where="id == 'a'").id)
+    with pytest.raises(Conflict, match=KEYLESS):
+        branch.import_rows({"id": ["gone"], "payload": [b"first"]}, replace=True)
+
+
+def test_a_restore_there_does_not_bring_back_what_the_branch_detached(store, n):
+    with_keys(store, n)
+    (team := team_of(store, n)).detach("p")
+    with pytest.raises(Conflict, match=KEYLESS):
+        team.import_rows({"id": ["gone"]}, replace=True)
+
+
+def test_the_branch_may_undo_its_own_removal_of_a_row_that_was_left_out(store, n):
+    with_keys(store, n)
+    (team := team_of(store, n)).import_rows({"id": ["b"], "payload": [b"B"]})
+    assert store.revert(team.remove(["b"]).id, n.team).added == 1
 
 
 def test_reverting_a_removal_there_is_refused_if_the_row_had_changed_again(store, n):
@@ -144,7 +189,7 @@ def test_reverting_a_removal_there_is_refused_if_the_row_had_changed_again(store
         store.revert(removal.id, n.team)
 
 
-def test_reverting_a_merge_there_brings_back_the_key_that_it_detached(store, n):
+def test_reverting_a_merge_there_is_refused_for_the_keys_that_it_changed(store, n):
     store.revert(with_keys(store, n).id, n.main)
     job = store.create_branch(n.job, n.main)
     job.detach("p", ids=["gone"])
@@ -152,9 +197,8 @@ def test_reverting_a_merge_there_brings_back_the_key_that_it_detached(store, n):
     job.remove(["gone"])
     merge = store.merge(n.job, n.main)
     team_of(store, n)
-    commit = store.revert(merge.id, n.team)
-    assert (commit.added, commit.removed, gone(store, n.team)) == (3, 0, (b"G", 3))
-    assert not store.snapshot(n.team).count("p/j")
+    with pytest.raises(Conflict, match=KEYLESS):
+        store.revert(merge.id, n.team)
 
 
 @pytest.mark.parametrize("is_large", [False, True])
@@ -208,13 +252,15 @@ def test_it_stays_out_though_a_job_has_brought_an_earlier_part_of_its_past(store
         assert store.merge(n.job, n.team).added == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch that knows an id recalls nothing")
-def test_a_restore_has_the_keys_though_a_job_has_brought_its_own_removal(store, n):
+def test_a_restore_is_refused_though_a_job_has_brought_its_own_removal(store, n):
     store.create_branch(n.job).import_rows(ROWS)
     store.branch(n.job).remove(["gone"])
     with_keys(store, n)
     team = team_of(store, n)
     store.merge(n.job, n.team)
+    with pytest.raises(Conflict, match=KEYLESS):
+        team.import_rows({"id": ["gone"]}, replace=True)
+    store.merge(n.main, n.team, "source")
     team.import_rows({"id": ["gone"]}, replace=True)
     assert gone(store, n.team) == (b"G", 3)
 

@@ -1,7 +1,7 @@
 """What a branch of a subset must know of the past of the rows that were left out."""
 
 from acts import must_stand
-from observing import Place
+from observing import Place, payload_of
 
 
 def wholes(head):
@@ -17,13 +17,31 @@ def whole_with(head, place):
 
 
 def recalled(head, ids, is_revert=False):
-    """The acts and cells from which a write of these ids starts. Only a revert starts from a row that was left out."""
+    """The acts and cells from which a write of these rows starts. Only a revert starts from a row that was left out."""
     acts, cells = {}, {}
     for id in (id for id in ids if not head.at(Place(id))):
         if (whole := whole_with(head, Place(id))) and (is_revert or Place(id) not in whole.state.cells):
-            acts |= {place: each for place, each in whole.acts.items() if place.id == id}
-            cells |= {place: each for place, each in whole.state.cells.items() if place.id == id}
+            acts |= {place: each for place, each in whole.acts.items() if place == Place(id)}
+            cells |= {place: each for place, each in whole.state.cells.items() if place == Place(id)}
     return acts, cells
+
+
+def without_their_keys(head, given, is_revert=False):
+    """The names of the rows that these would restore, though a subset left out some of their keys."""
+    rows = {place: row for place, row in given.items() if not place.column and row is not None}
+    lacking = {
+        (p.id, p.payload)
+        for whole in wholes(head)
+        for p in whole.acts
+        if whole.at(p) and p.column and not head.at(p)
+    }
+    return {
+        place.name
+        for place, row in rows.items()
+        if (place.id, payload_of(row)) in lacking
+        and not (place in head.state.cells and payload_of(head.state.cells[place]) == payload_of(row))
+        and (place not in whole_with(head, place).state.cells or (is_revert and not head.at(place)))
+    }
 
 
 def forgotten(head, source, place):

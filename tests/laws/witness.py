@@ -6,7 +6,15 @@ from itertools import count, permutations
 
 import pyarrow as pa
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
-from before_subsets import forgotten, may_be_kept_out, only_forgotten, recalled, removed_row
+from before_subsets import (
+    forgotten,
+    may_be_kept_out,
+    only_forgotten,
+    recalled,
+    removed_row,
+    wholes,
+    without_their_keys,
+)
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
@@ -155,10 +163,18 @@ class Witness:
         past = recalled(head, [place.id for place in rows])
         point = self._run(call, lambda on: on.import_rows(data, replace=replace), head, past=past)
         given = {place: row_value(row) for place, row in rows.items()}
-        for place, row in rows.items() if point and replace else ():
+        named = point.named if isinstance(point.answer, Conflict) else ()
+        for place, row in rows.items() if replace else ():
             now = head.state.cells.get(place)
             starts = [now] if now is not None else [act.old for act in point.at(place) if act.old is not None]
             kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
+            if not point:
+                offers = [tuple(sorted(rest + given[place])) for rest in kept]
+                given[place] = max(
+                    offers,
+                    key=lambda it: (place.name in named) == bool(without_their_keys(head, {place: it})),
+                )
+                continue
             made = point.state.cells.get(place)
             is_right = made in [tuple(sorted(rest + given[place])) for rest in kept]
             require(is_right, "a replace changes only the columns that it gives", made, point)
@@ -225,6 +241,7 @@ class Witness:
         # A commit from elsewhere may have had keys for a row that this branch never had.
         wanted = {p: value for p, value in wanted.items() if not p.column or (p.id, p.payload) in clips}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
+        since |= without_their_keys(head, wanted, True)
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
@@ -338,12 +355,9 @@ class Witness:
         return point
 
     def _observe(self, point, *others):
-        """To restore a row that was removed before a subset would show the keys of its source, and not the point's."""
         places = {place for each in (point, *others) for place in each.acts if place.column}
-        unknown = {place.id for place in places} - {p.id for each in point.parents for p in each.acts}
-        behind = {place.id for place in recalled(point, unknown)[0]}
-        clips = {(place.id, self.payloads[place.payload]) for place in places if place.id not in behind}
-        return observe(self.store, point.id, clips, self.columns)
+        clips = {(place.id, self.payloads[place.payload]) for place in places}
+        return observe(self.store, point.id, clips, self.columns, bool(wholes(point)))
 
     def _act(self, point, place, old, new, by, is_sure=True):
         """A scan does not tell a null's own type, so acts on the nulls of a mixed key are not sure."""
@@ -368,7 +382,7 @@ class Witness:
         if isinstance(point.answer, InvalidInput):
             require(clashing(types, head.state.types), "a write is refused", given, point)
             return point
-        certain, possible = set(), set()
+        certain, possible = without_their_keys(head, given), set()
         for place, value in () if replace else given.items():
             acts = point.at(place) | removed_row(head, place)
             cuts = removals(acts, value) if place not in now else []

@@ -146,12 +146,23 @@ class Content:
         return next((each for each in self.wholes if place in each.cells), None)
 
     def recalling(self, ids, is_revert=False):
-        """With all the cells that these ids had before a subset, if they were removed or a revert brings them back."""
+        """With the cells that these rows had before a subset, if they were removed or a revert brings them back."""
         cells = {}
         for id in set(ids) - self.ids:
             if (whole := self.whole_with(Place(id))) and (is_revert or id not in whole.rows):
-                cells |= {place: cell for place, cell in whole.cells.items() if place.id == id}
+                cells[Place(id)] = whole.cells[Place(id)]
         return Content(self.cells | cells, self.wholes)
+
+    def without_their_keys(self, after, is_revert=False):
+        """The rows that a write would restore, though a subset left out some of their keys."""
+        clips = {(id, row.get("payload")) for id, row in after.rows.items()}
+        clips -= {(id, row.get("payload")) for id, row in self.rows.items()}
+        lacking = {p[::3] for whole in self.wholes for p in whole.cells if p.producer and p not in self.cells}
+        return {
+            (id, None, None)
+            for id, _ in clips & lacking
+            if id not in self.whole_with(Place(id)).rows or (is_revert and id not in self.ids)
+        }
 
     def is_behind_a_subset(self, source, place):
         """Whether a merge offers what a subset's source had removed or replaced.
@@ -225,7 +236,8 @@ class Content:
     def imported(self, rows, replace, turn):
         """The rows are whole."""
         values = {Place(id): row_value(row) for id, row in rows.items()}
-        return self.recalling(rows)._written(values, replace, turn)
+        after, clashes = self.recalling(rows)._written(values, replace, turn)
+        return after, clashes | self.without_their_keys(after)
 
     def attached(self, values, replace, turn):
         places = {Place(*name, self.rows[name[0]].get("payload")): value for name, value in values.items()}
@@ -265,7 +277,11 @@ class Content:
 
     def reverted(self, before, after, turn):
         """After undoing the commit that turned `before` into `after`."""
-        return self.recalling(before.rows.keys() - after.rows.keys(), True)._reverted(before, after, turn)
+        recalling = self.recalling(before.rows.keys() - after.rows.keys(), True)
+        content, clashes = recalling._reverted(before, after, turn)
+        unknown = {id for id, producer, _ in clashes if id and not producer} - self.ids
+        clashes = {each for each in clashes if not (each[1] and each[0] in unknown)}
+        return content, clashes | self.without_their_keys(content, True)
 
     def _reverted(self, before, after, turn):
         changed, clashes = {}, set()

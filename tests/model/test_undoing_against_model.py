@@ -16,7 +16,7 @@ from plain_model import GONE, Content, answer_of, row_value, without_nulls
 from reverted_merges import concerns_a_merge, first_parents, may_refuse, refusing_reverts, reverted_sources
 
 import hedgerow
-from hedgerow import Commit, InvalidInput, NotFound
+from hedgerow import Commit, Conflict, InvalidInput, NotFound
 
 BRANCHES = ["main", "left", "right"]
 COLUMNS = [("p", "k"), ("p", "j"), ("q", "k"), ("q", "typed")]
@@ -184,7 +184,15 @@ class History:
         if len(choices) > 1:
             trial = self.store.branch(self.new_branch(head))
             trial.remove(list(head.content.ids))
-            commit = trial.import_rows(table_of({id: columns}), replace=True)
+            try:
+                commit = trial.import_rows(table_of({id: columns}), replace=True)
+            except Conflict as refusal:  # So is the write itself, if the model agrees for some start.
+                assert "without its keys" in str(refusal)
+                return next(
+                    row
+                    for row in map(dict, choices)
+                    if (id, None, None) in head.content.imported({id: row}, True, 0)[1]
+                )
             [row] = self.store.snapshot(commit.id).scan().read_all().to_pylist()
             choices &= {row_value({key: row[key] for key in row if key != "id" and "/" not in key})}
         [row] = choices

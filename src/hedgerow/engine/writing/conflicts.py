@@ -36,7 +36,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
-    cause: Refusal | Literal["changed", "forgotten", "outdated"] = "differs"
+    cause: Refusal | Literal["changed", "forgotten", "outdated", "keyless"] = "differs"
 
 
 class Conflicts:
@@ -95,6 +95,8 @@ class Conflicts:
             "vanishes": "would go though both sides have it, since each has superseded the other's; `prefer` keeps it",
             "forgotten": f"was removed {_BEFORE_A_SUBSET}",
             "outdated": f"was replaced {_BEFORE_A_SUBSET}",
+            "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
+            "first merge the subset's source into the branch",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -85,16 +85,9 @@ class Moves:
     """These two leave out a row that has taken the place of one with the same payload."""
     carried: dict[int, int] = field(default_factory=dict)
     """For a row that takes over the keys of another, that other."""
-    recalled: list[tuple[Version, list[int]]] = field(default_factory=list)
-    """The anchors whose keys only a subset's source has, with that version."""
 
     def __bool__(self) -> bool:
         return bool(self.left or self.came or self.carried)
-
-    def recalled_anchors(self) -> I64:
-        """Where the draft has them."""
-        heirs = {anchor: row for row, anchor in self.carried.items()}
-        return np.array([heirs.get(each, each) for _, anchors in self.recalled for each in anchors], np.int64)
 
 
 class Draft:

@@ -1,8 +1,9 @@
 """The past of the rows that a subset left out, for the branches that come from it.
 
 A subset holds nothing of an id that it leaves out, or merging it would remove rows. So the subset's source is asked.
-Where the branch has nothing for a removed id, a write that gives it a row *recalls* the source's cells for that id, and
-starts from them. So does a revert that brings back a row which the filter left out. `revivals` checks all else.
+Where the branch has nothing for a removed id, a write that gives it a row *recalls* the source's cell of that row, and
+starts from it. So does a revert that brings back a row which the filter left out. Keys are never recalled: only a merge
+brings them. `revivals` checks all else.
 """
 
 from collections.abc import AsyncIterator, Callable

@@ -19,19 +19,11 @@ from hedgerow.format.segment import MAX_ROWS
 
 
 async def carry(draft: Draft) -> None:
-    """Give each row that takes over from another a copy of its revisions, and copy those that are recalled.
-
-    Do this before any value is joined.
-    """
-    heirs = {anchor: row for row, anchor in draft.moves.carried.items()}
-    for whole, anchors in draft.moves.recalled:
-        await _copy(draft, whole, {anchor: heirs.pop(anchor, anchor) for anchor in anchors}, may_hide=True)
-    await _copy(draft, draft.target, heirs, may_hide=False)
-
-
-async def _copy(draft: Draft, version: Version, heirs: dict[int, int], may_hide: bool) -> None:
-    anchors, rows = (np.fromiter(side, np.int64) for side in (heirs, heirs.values()))
-    async for producer, names, part, stored in find(draft, version, (), anchors, with_removals=True):
+    """Give each row that takes over from another a copy of its revisions. Do this before any value is joined."""
+    rows, anchors = (
+        np.fromiter(side, np.int64) for side in (draft.moves.carried, draft.moves.carried.values())
+    )
+    async for producer, names, part, stored in find(draft, draft.target, (), anchors, with_removals=True):
         draft.contest(stored)
         async for at, found in value_revisions.read(draft.engine.segments, names, stored):
             made = []
@@ -41,7 +33,7 @@ async def _copy(draft: Draft, version: Version, heirs: dict[int, int], may_hide:
                     copied = pa.nulls(len(which)) if is_removal else each.values.take(which)
                     columns = {key: copied, key + LINK: pa.array(each.links_of_copies()[which])}
                     made.append(Patch(key, rows[part[at[which]]], columns, is_removal, None))
-            await patches.store(draft, producer, made, may_hide)
+            await patches.store(draft, producer, made)
 
 
 async def count(draft: Draft) -> None:
@@ -59,10 +51,6 @@ async def count(draft: Draft) -> None:
         for at, types in await layouts.groups(draft.engine.segments, stored, names):
             for key in names:
                 draft.gain(key_column(producer, key), types[key], len(at))
-    if len(hidden := np.setdiff1d(draft.moves.recalled_anchors(), came)):
-        async for _, names, _, stored in find(draft, await draft.so_far(), list(draft.types), hidden):
-            draft.counts.added += len(stored) * len(names)
-            draft.hidden += len(stored) * len(names)
 
 
 def sight(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> Sight:

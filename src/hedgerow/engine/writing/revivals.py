@@ -26,7 +26,7 @@ from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, are_
 from hedgerow.engine.cells.rulings import Step
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.writing import forgotten
+from hedgerow.engine.writing import forgotten, moves
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, Claims, Mask
@@ -67,8 +67,12 @@ async def _has_missed(version: Version, whole: Version) -> bool:
     return bool(((states & LIVE != 0) & (seen & SEEN == 0)).any())
 
 
-async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -> None:
-    """A plain import gives rows to these ids. The branch has revisions of them, perhaps only those of a merged job."""
+async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -> I64:
+    """A plain import gives rows to these ids. The branch has revisions of them, perhaps only those of a merged job.
+
+    Returns the indexes that it refuses.
+    """
+    refused = at[:0]
     async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
         columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
         steps = await dating.read_rows(draft.engine, whole, past, claims.take(which))
@@ -78,6 +82,43 @@ async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -
         rows, nothing = np.array([min(each.values()) for each in anchors], np.int64), pa.nulls(len(anchors))
         clash = Clash(None, None, rows, nothing, nothing, listed.revisions, listed.rows, "removed")
         draft.conflicts.add(int(np.count_nonzero(is_out)), clash)
+        refused = np.append(refused, which[is_out])
+    return refused
+
+
+async def check_keys(
+    draft: Draft, claims: Claims, ours: Found, payloads: Mapping[int, bytes | None], is_revert: bool
+) -> None:
+    """A write gives rows with these payloads to the ids at these indexes. None is restored without its keys."""
+    engine, at = draft.engine, np.fromiter(payloads, np.int64)
+    is_recalled, restored = ((ours.rows | ours.revisions) == 0) & is_revert, np.zeros(len(ours.rows), bool)
+    async for _, _, which, past in forgotten.known(draft, claims, at, lambda it: (it.rows == 0) | is_revert):
+        restored[which] = (past.rows == 0) | is_recalled[which]
+
+    async def anchors_in(found: Found, at: I64) -> I64:
+        anchors = await row_revisions.anchors_of(engine.segments, found)
+        return np.array(
+            [each.get(payloads[i] or b"", 0) for i, each in zip(at.tolist(), anchors, strict=True)], np.int64
+        )
+
+    for whole in (await forgotten.wholes(draft)).values() if restored.any() else ():
+        at = np.flatnonzero(restored)
+        past = await lookup.find(whole, await lookup.probe_live(engine, claims.take(at), whole), len(at))
+        theirs, mine = await anchors_in(past, at), await anchors_in(ours.take(at), at)
+        comes = np.flatnonzero((theirs != 0) & ((mine == 0) | (mine != ours.rows[at])))
+        theirs, mine, lacks = theirs[comes], mine[comes], np.zeros(len(comes), bool)
+        async for producer, names, part, _ in moves.find(draft, whole, (), theirs, with_removals=True):
+            had = part[mine[part] != 0]
+            found = await lookup.find_values(
+                engine, draft.target, producer, names, mine[had], with_removals=True
+            )
+            lacks[had] |= np.logical_or.reduce([stored == 0 for stored in found.values()])
+            lacks[part] |= mine[part] == 0
+        restored[at[comes[lacks]]] = False
+        listed = np.flatnonzero(lacks)[: draft.conflicts.room]
+        nothing, stored = pa.nulls(len(listed)), past.revisions[comes[listed]]
+        clash = Clash(None, None, theirs[listed], nothing, nothing, stored, stored * 0, "keyless")
+        draft.conflicts.add(int(np.count_nonzero(lacks)), clash)
 
 
 async def check_rows(

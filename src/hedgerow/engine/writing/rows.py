@@ -102,8 +102,15 @@ async def join(
         stored = offer.stored._replace(rows=np.where(is_twin, ours.rows, offer.stored.rows))
         decision = await _decide(draft, offer._replace(stored=stored).take(ruled), past.take(ruled), policy)
         taken = np.union1d(new, ruled[decision.ruled.takes_theirs])
+    kept_out = taken[:0]
     if policy == "attach" and offer.table is not None:
-        await revivals.check_import(draft, offer.claims, taken[ours.revisions[taken] != 0], offer.table)
+        revised = taken[ours.revisions[taken] != 0]
+        kept_out = await revivals.check_import(draft, offer.claims, revised, offer.table)
+    if decision and not offer.source:
+        coming = np.flatnonzero(decision.ruled.takes_theirs & ~np.isin(ruled, kept_out))
+        await revivals.check_keys(
+            draft, offer.claims, ours, {int(ruled[i]): decision.payloads[i] for i in coming}, policy == "undo"
+        )
     # A refused merge or revert goes on, because its conflict must list the keys of the rows that would come.
     if draft.conflicts.total and policy not in (*MERGES, "undo"):
         return
@@ -229,8 +236,7 @@ async def _decide(draft: Draft, offer: Offer, past: Past, policy: Policy) -> _De
         sides[1] = await _with_old_facts(draft, offer.source, sides[1], offer.stored, offer.claims, ours.rows)
     args = *sides, policy, _are_merged(policy, here, there), False, draft.attempt.intent.repeats
     ruled = await offload(len(known) * rulings.WORK_BYTES, rulings.rule, *args)
-    for whole, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
-        draft.moves.recalled.append((whole, [row for i in at.tolist() for row in here.anchors[i].values()]))
+    for _, at in past.recalled:  # The branch has none of this yet, even where it is not changed.
         ruled.takes_theirs[at] |= ruled.keeps_ours[at]
         ruled.keeps_ours[at] = ruled.is_ours[at] = False
         ruled.supersedes[at] = True  # It brings the source's removals.

@@ -21,7 +21,6 @@ from hedgerow.engine.writing import column_types, detach_notes, forgotten, keys,
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.change import Counts
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
 from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
@@ -148,7 +147,6 @@ class _Revert:
         self._engine = draft.engine
         self._before = before
         self._after = after
-        self._recalled = np.zeros(0, np.int64)
 
     async def plan(self) -> None:
         draft, before, after = self._draft, self._before, self._after
@@ -163,7 +161,6 @@ class _Revert:
             for start in range(0, len(addresses), MAX_ROWS):
                 restored.append(await self._revert_rows(addresses[start : start + MAX_ROWS], is_new))
         await moves.carry(draft)
-        self._recalled = draft.moves.recalled_anchors()
         now, offered = await draft.so_far(), np.concatenate(restored)
         # The commit need not be in this branch's history, so nothing else may keep the rows that return.
         returned = offered[await now.holds(offered)]
@@ -248,7 +245,6 @@ class _Revert:
             await lookup.find_values(engine, version, producer, segment.keys, where, with_removals=True)
             for version, where in ((self._before, earlier[at]), (self._after, changed[at]), (now, anchors))
         ]
-        is_recalled, uncounted = np.isin(anchors, self._recalled), draft.part()
         for key in segment.keys:
             sides = [
                 namesakes.Stored(side[key], await value_revisions.names_at(engine.segments, key, side[key]))
@@ -257,17 +253,13 @@ class _Revert:
             same = [await namesakes.are_same(engine.segments, key, *pair) for pair in combinations(sides, 2)]
             undone, refused = (mask & (after[key] == stored) for mask in _sort_out(*same))
             await self._refuse(producer, key, anchors, ours[key], before[key], refused)
-            for part, is_meant in (draft, undone & ~is_recalled), (uncounted, undone & is_recalled):
-                which = np.flatnonzero(is_meant)
-                async for group, found in value_revisions.read(engine.segments, [key], before[key][which]):
-                    restored = Revisions.first(found[key].values)._replace(present=found[key].present)
-                    offer = keys.Offer(
-                        producer, anchors[which[group]], {key: restored}, sight=sight.take(which[group])
-                    )
-                    await keys.join(part, offer, {key: ours[key][which[group]]}, "undo")
-        # The branch never had the values that were recalled, so only what becomes of them counts, by `moves`.
-        uncounted.counts, uncounted.hidden = Counts(), 0
-        draft.include(uncounted)
+            which = np.flatnonzero(undone)
+            async for group, found in value_revisions.read(engine.segments, [key], before[key][which]):
+                restored = Revisions.first(found[key].values)._replace(present=found[key].present)
+                offer = keys.Offer(
+                    producer, anchors[which[group]], {key: restored}, sight=sight.take(which[group])
+                )
+                await keys.join(draft, offer, {key: ours[key][which[group]]}, "undo")
 
     async def _refuse(
         self, producer: str, key: str, anchors: I64, ours: I64, theirs: I64, refused: Mask
