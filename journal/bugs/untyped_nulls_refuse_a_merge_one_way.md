@@ -10,7 +10,7 @@
 
 A null that replaced a value also brought that value's type with it, so a merge could clash with itself. It now brings only its own.
 
-**A wrong first try** let a tensor that was stored without its extension take another shape. An extension now gives way only if the column has nothing but untyped nulls.
+**A wrong first try** let a tensor that was stored without its extension take another shape. An extension now gives way only if the column has nothing but untyped nulls, and [no hidden value can rely on it](hidden_tensor_returns_in_another_shape.md).
 
 **Cost.** A merge with a clash reads the headers of that column's segments, up to the first that needs the old type. On a protected branch the change of type takes the right to replace.
 

@@ -148,6 +148,33 @@ def test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_d
     assert type_of(store, "nulls", prefix + "x") == pa.int64()
 
 
+@PREFIXES
+@pytest.mark.parametrize(
+    "is_emptied",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="an empty column forgets its extension")
+        ),
+    ],
+)
+def test_a_hidden_value_that_was_given_without_its_extension_returns_in_no_other_shape(
+    store, n, main, fork, prefix, is_emptied
+):
+    flat = pa.array([range(6)], pa.list_(pa.int64(), 6))
+    wide, tall = (pa.fixed_shape_tensor(pa.int64(), shape) for shape in ((2, 3), (3, 2)))
+    write(fork(n.job), prefix, "g", pa.ExtensionArray.from_storage(tall, flat))
+    write(main, prefix, "d", pa.ExtensionArray.from_storage(wide, flat))
+    write(main, prefix, "e", flat)
+    if not is_emptied:
+        write(main, prefix, "f", pa.nulls(1))
+    main.remove(["d"])
+    removal = main.remove(["e"])
+    with pytest.raises(hedgerow.Conflict, match="clash of types"):
+        store.merge(n.job, n.main)
+        store.revert(removal.id, n.main)
+
+
 def test_an_untyped_null_does_not_bring_the_type_of_the_value_that_it_replaces(store, n, main, fork):
     main.attach("p", table("ab", k=["x", "x"]))
     job = fork(n.job)

@@ -46,6 +46,35 @@ async def brought(
 
 async def needed(engine: Engine, version: Version, column: str, least: pa.DataType) -> pa.DataType | None:
     """The narrowest type that holds `least` and all that shows in a column, or None if they clash."""
+    async for number, segment, key, stored in _live_types(engine, version, column):
+        unified = values.unify(least, stored)
+        if unified != least and await shows(engine, version, number, segment, key):
+            if unified is None:
+                return None
+            least = unified
+    return least
+
+
+async def may_change(engine: Engine, version: Version, column: str) -> bool:
+    """Whether its values, hidden ones too, mean the same in any type that holds them.
+
+    An extension may be known only to the schema. Removed rows are not live, so any of them may rely on it.
+    """
+    type = version.type(column)
+    if type == values.bare_type(type):
+        return True
+    if not is_key_column(column):
+        return False
+    async for number, segment, key, stored in _live_types(engine, version, column):
+        if stored != pa.null() and (stored != type or await shows(engine, version, number, segment, key)):
+            return False
+    return True
+
+
+async def _live_types(
+    engine: Engine, version: Version, column: str
+) -> AsyncIterator[tuple[int, Segment, str, pa.DataType]]:
+    """The live segments that may have a column, with its name and type there."""
     producer, key = producer_and_key(column) if is_key_column(column) else (None, column)
     async for numbers, _ in version.live():
         kinds = await engine.segments.kinds.get(numbers)
@@ -56,20 +85,7 @@ async def needed(engine: Engine, version: Version, column: str, least: pa.DataTy
             if kind.producer == producer and not kind.is_removal and (key in kind.keys or not kind.keys)
         ]
         async for number, segment, stored in _stored_types(engine, numbers[np.isin(kinds, wanted)]):
-            unified = values.unify(least, stored.get(key, pa.null()))
-            if unified != least and await shows(engine, version, number, segment, key):
-                if unified is None:
-                    return None
-                least = unified
-    return least
-
-
-async def may_change(engine: Engine, version: Version, column: str) -> bool:
-    """Whether its values mean the same in any type that holds them. An extension may be known only to the schema."""
-    type = version.type(column)
-    return bool(
-        type == values.bare_type(type) or await needed(engine, version, column, pa.null()) == pa.null()
-    )
+            yield number, segment, key, stored.get(key, pa.null())
 
 
 def holds(type: pa.DataType | None, stored: pa.DataType) -> bool:
