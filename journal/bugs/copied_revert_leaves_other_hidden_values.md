@@ -12,6 +12,6 @@ A refusal was weighed. The revert stays in the history, so it would stop every l
 
 **Cost.** The values that such a revert took are written once more, on the spare branch. Where they are hidden, their payloads are sent too.
 
-**Limit.** A hidden value is still missed if the reverted commit is unknown, or is a merge or revert that brought the value while it was hidden.
+**Still open.** [A value that came hidden](copied_revert_misses_a_value_that_came_hidden.md).
 
 **Test.** `tests/client/admin/test_copy_of_reverts.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** All are read, and a direct twin goes first. The message keeps the first store's commit and the last three, however long the user's text is. The note that a copy lacks corrections names them too.
 
-**Test.** The last three tests of `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** `test_a_copy_of_a_copy_is_a_twin_of_the_original` and the two after it, in `tests/client/admin/test_copy_finds_twins.py`.

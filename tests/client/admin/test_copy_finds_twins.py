@@ -32,7 +32,11 @@ def merge_from(source, branch, target, into):
     source.pin(branch, "next")
     source.copy("next", target)
     target.merge("next", into)
-    return {row["id"]: row.get("p/k") for row in target.snapshot(into).scan().read_all().to_pylist()}
+    return shown(target, into)
+
+
+def shown(store, ref):
+    return {row["id"]: row.get("p/k") for row in store.snapshot(ref).scan().read_all().to_pylist()}
 
 
 def test_a_later_pin_corrects_a_subset_of_a_subset(lab, connect):
@@ -93,3 +97,42 @@ def test_a_store_that_passes_a_pin_on_sends_no_withdrawn_sample(lab, connect):
     merge_from(server, "main", laptop, "main")
     with pytest.raises(hedgerow.NotFound):
         laptop.history("next", "withdrawn")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_removal_that_comes_by_two_routes_is_made_once(lab, connect, order):
+    ann, bob = connect("ann"), connect("bob")
+    lab.pin("main", "run")
+    for store in ann, bob:
+        lab.copy("run", store)
+    correct(ann.create_branch("work", "run"))
+    ann.pin("work", "cleaned")
+    ann.copy("cleaned", bob)
+    work = bob.create_branch("work", "cleaned")
+    work.import_rows({"id": ["a"], "payload": [b"1"]}, replace=True)
+    work.attach("p", {"id": ["b"], "k": [1]}, replace=True)
+    bob.pin("work", "restored")
+    for store, name in [(bob, "restored"), (ann, "cleaned")][::order]:
+        store.copy(name, lab)
+        lab.merge(name, "main")
+    assert shown(lab, "main") == {"a": 1, "b": 1, "c": 2, "d": 1}
+
+
+@pytest.mark.parametrize("row", [{}, {"lang": ["cy"]}, {"speaker": ["s1"]}], ids=str)
+def test_a_subset_is_corrected_though_a_column_took_another_type(lab, connect, row):
+    main, laptop = lab.branch("main"), connect("laptop")
+    main.import_rows({"id": ["x"], "speaker": [7]})
+    lab.pin("main", "one", where="id != 'x' and id != 'd'")
+    lab.copy("one", laptop)
+    main.remove(["x"])
+    main.import_rows({"id": ["y"], "speaker": ["s8"]})
+    lab.pin("main", "two", where="id == 'd'")
+    lab.copy("two", laptop)
+    correct(main)
+    main.import_rows({"id": ["c"], **row}, replace=True)
+    lab.pin("main", "next")
+    lab.copy("next", laptop)
+    for store in lab, laptop:
+        store.create_branch("work", "next")
+        store.merge("one", "work")
+        assert shown(store, "work") == CORRECTED | {"y": None}

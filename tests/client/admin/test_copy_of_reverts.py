@@ -83,3 +83,14 @@ def test_a_revert_of_work_before_the_last_copy_leaves_the_same_hidden_values(
 @pytest.mark.parametrize("since", ["nothing", "cut again"])
 def test_the_copy_of_such_a_revert_may_stop_anywhere(tmp_path, since):
     revert_and_compare(tmp_path, "a replacement", since, True, copy_with_stops)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no diff lists a hidden value that changed")
+def test_a_revert_of_a_merge_changes_back_a_value_that_came_hidden(tmp_path, monkeypatch):
+    def work(main):
+        put(main.store.create_branch("job", "main"), 2)
+        cut(main, b"2")
+        return main.store.merge("job", "main")
+
+    monkeypatch.setitem(WORK, "a hidden replacement", work)
+    revert_and_compare(tmp_path, "a hidden replacement", "nothing", False, hedgerow.Store.copy)

@@ -127,7 +127,7 @@ class _Job:
             narrow = replace(side, twins=side.twins | {side.start: start})
             job = _Job(replace(self._writer, route=narrow), self._scratch)
             try:
-                past = Replay(job._writer, self._scratch, narrow, corrected).run()
+                past = job._past_on_side(narrow, corrected)
                 candidates = job._reordered(narrow, past, copied.id, "source")
                 found = next(filter(None, map(self._matching, candidates)), None)
             except (Conflict, InvalidInput, NotFound) as error:
@@ -136,6 +136,15 @@ class _Job:
                 self._refuse(side, _DIFFERS)
             copied = found
         return copied
+
+    def _past_on_side(self, side: Route, corrected: pa.Array) -> str:
+        """The twin may keep a column in an old type. The copy has all columns already, so this needs none declared."""
+        writer = replace(self._writer, is_sparse=True)
+        try:
+            return Replay(writer, self._scratch, side, corrected).run()
+        except InvalidInput:  # A corrected row has a value of the new type.
+            require_no_later_work(history := side.from_the_root(), corrected, self._target)
+            return Replay(replace(writer, route=history), self._scratch, history, corrected).run()
 
     def _refuse(self, route: Route, cause: str) -> NoReturn:
         self._scratch.discard()

@@ -12,7 +12,7 @@ from hedgerow.api.differences import DIFF_SCHEMA, Origin
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import Among, Place, joined, places, within
 from hedgerow.client.admin.copying.route import Route
-from hedgerow.client.admin.copying.writing import STEP
+from hedgerow.client.admin.copying.writing import STEP, first_made_by
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import Conflict, NotFound
@@ -73,7 +73,7 @@ def _is_later(
     if not (later and _removes(route, removal, place)):
         return False
     steps = (STEP.fullmatch(each.commit.message) for each in origins(target, head, place))
-    if any(step and step["removal"] == removal.id for step in steps):
+    if any(step and step["removal"] == first_made_by(removal) for step in steps):
         return False  # Another pin has brought this very removal.
     if place[1]:  # A value may be hidden on either side, and then only its history has it.
         had, has = (

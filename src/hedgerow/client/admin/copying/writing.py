@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import takewhile
 from typing import Literal
 
@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
+from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import (
     IS_CHANGED,
     IS_REMOVED,
@@ -44,6 +45,11 @@ STEP = re.compile(
 )
 _PHASES = 4
 """A commit's stages: its merge or revert, the removals of an undoing, and two of writes."""
+
+
+def first_made_by(commit: Commit) -> str:
+    """The commit after which this one's removals are named. It is another store's, if a copy made this one."""
+    return ((found := STEP.fullmatch(commit.message)) and found["removal"]) or commit.id
 
 
 @dataclass(frozen=True)
@@ -109,7 +115,12 @@ class Writer:
         message = f"Copied from the pin {self.pin}, step {step}"
         if stage is not None:
             message += f" of stage {stage} on {_tag(branch)}"
+        repeats = self._first_made.get(repeats, repeats)
         return _Step(self, branch, wanted, message, min(step, self.snapshot.count()), repeats)
+
+    @cached_property
+    def _first_made(self) -> dict[str, str]:
+        return {commit.id: first_made_by(commit) for commit in (self.route.commits if self.route else ())}
 
 
 class Line:
