@@ -9,6 +9,6 @@
 
 Each was there before the copy of reverts was mended too.
 
-- With two subsets at first, the seeds 20, 30 and 32 of `two_stores.py` differ from one store. In each, a branch that comes from a subset has a revert of a commit that it may never have had. In seed 20 no copy follows the first two: the row returns without its value, which one store takes from the subset's source.
+- With two subsets at first, the seeds 30 and 82 of `two_stores.py` differ from one store. The first reverts a commit on a branch that comes from a subset, as in [this bug](bugs/revert_on_a_copied_subset_lacks_values.md).
 - With `sends=0.25`, seed 50 is refused with a merge's own `Conflict` about a subset, which the manual does not list.
 - A laptop removes a row, sends that, and reverts it. In its next pin's merge, `prefer="source"` also brought back another row that the lab had removed. The whole pin may have been sent for its order.

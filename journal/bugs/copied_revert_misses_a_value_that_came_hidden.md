@@ -4,8 +4,8 @@
 
 **It shows** when a row or its earlier payload is restored in the other store. A merge or revert from before the last copy had brought a value for it while it was hidden. That commit was then reverted. The other store still has the value, or has lost those of the row's other payloads with it.
 
-**Cause.** The hidden cells of such a revert are taken from the reverted commit's diff, and from the values that it detached. Neither lists a hidden value that was added or replaced. If the reverted commit is unknown, or was collected, no hidden cell is found either.
+**Cause.** The hidden cells of such a revert are taken from the reverted commit's diff, and from the values that it detached. Neither lists a hidden value that was added or replaced. If the reverted commit is unknown, or was collected, no hidden cell is found either. Nor does a hidden value return if the revert gives its key another type: the spare branch cannot take it, and trying had the pin refused.
 
 **Why it is open.** The fix that was tried covers all that a diff can list. The rest needs a diff of hidden values, with their payloads, from the engine. A refusal would stop every later pin of the branch.
 
-**Test.** The expected failure in `tests/client/admin/test_copy_of_reverts.py`.
+**Test.** The first expected failure in `tests/client/admin/test_copy_of_reverts.py`.

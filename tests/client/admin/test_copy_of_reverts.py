@@ -94,3 +94,41 @@ def test_a_revert_of_a_merge_changes_back_a_value_that_came_hidden(tmp_path, mon
 
     monkeypatch.setitem(WORK, "a hidden replacement", work)
     revert_and_compare(tmp_path, "a hidden replacement", "nothing", False, hedgerow.Store.copy)
+
+
+def test_a_revert_that_changes_a_type_back_is_copied_though_a_row_was_removed(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    main, ids = lab.create_branch("main"), ["a", "b"]
+    main.import_rows({"id": ids})
+    main.attach("p", {"id": ids, "k": [1, 1]})
+    lab.pin("main", "run")
+    lab.copy("run", laptop)
+    job = lab.create_branch("job", "main")
+    job.detach("p")
+    job.attach("p", {"id": ids, "k": ["one", "one"]})
+    merge = lab.merge("job", "main")
+    lab.pin("main", "before")
+    lab.copy("before", laptop)
+    laptop.create_branch("main", "before")
+    main.remove(["a"])
+    lab.revert(merge.id, "main")
+    lab.pin("main", "after")
+    lab.copy("after", laptop)
+    laptop.merge("after", "main")
+    assert laptop.snapshot("main").scan(["id", "p/k"]).read_all().to_pylist() == [{"id": "b", "p/k": 1}]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the copy of a subset has no source")
+def test_a_revert_on_a_subset_brings_no_row_without_its_values(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    main = lab.create_branch("main")
+    main.import_rows({"id": ["a", "b"]})
+    main.attach("p", {"id": ["a", "b"], "k": [1, 1]})
+    for id in "ab":
+        lab.pin("main", f"only-{id}", where=f"id == '{id}'")
+        lab.copy(f"only-{id}", laptop)
+    for store in lab, laptop:
+        store.create_branch("work", "only-b")
+        removal = store.create_branch("other", "only-a").remove(["a"])
+        with pytest.raises(hedgerow.Conflict, match="without its keys"):
+            store.revert(removal.id, "work")

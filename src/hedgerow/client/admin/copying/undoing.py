@@ -14,10 +14,12 @@ from typing import NamedTuple
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow.api.column_names import is_key_column, producer_and_key
 from hedgerow.api.differences import DIFF_SCHEMA
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import (
     IS_ADDED,
+    IS_REMOVED,
     IS_ROW,
     PLACE,
     Place,
@@ -35,6 +37,7 @@ from hedgerow.client.admin.copying.writing import Writer
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.store import Store
 from hedgerow.errors import NotFound
+from hedgerow.values import unify
 
 
 class _Hidden(NamedTuple):
@@ -70,7 +73,7 @@ class Undone:
                 back = values(joined(replace(stage, old=reverted, new=parent).cells()))
                 hidden += _returned(revert, replace(stage, old=parent, new=reverted), back)
                 hidden.append(_Hidden(back.filter(~PLACE.isin(labels(shown))), reverted, parent))
-        return cls(_as_removed(shown.filter(~IS_ADDED)), hidden)
+        return cls(_as_removed(shown.filter(~IS_ADDED)), [_fitting(each, stage) for each in hidden])
 
     def hidden_cells(self) -> pa.Table:
         return joined(each.cells for each in self.hidden)
@@ -100,6 +103,18 @@ class Undone:
                 scratch.drop(showing.name)
         if len(self.shown):
             yield from opposite(start, self.shown, writer.snapshot.id, "shown")
+
+
+def _fitting(hidden: _Hidden, revert: Stage) -> _Hidden:
+    """No branch can take a value while its key has another type."""
+    old, now = (revert.source.snapshot(each).schema for each in (hidden.values, revert.old))
+    types = {field.name: field.type for field in now}
+    cells = hidden.cells
+    for field in old:
+        if is_key_column(field.name) and unify(types.get(field.name, field.type), field.type) is None:
+            producer, key = producer_and_key(field.name)
+            cells = cells.filter(IS_REMOVED | (pc.field("producer") != producer) | (pc.field("key") != key))
+    return hidden._replace(cells=cells)
 
 
 def _returned(revert: Commit, reverted: Stage, shown: pa.Table) -> list[_Hidden]:
