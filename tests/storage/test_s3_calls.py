@@ -15,6 +15,7 @@ from hedgerow.storage.objects import Absent, Damaged, Lost, Span, object_name
 
 s3 = pytest.importorskip("hedgerow.storage.s3")
 
+SHIPPED_HEDGE_SECONDS = s3.HEDGE_SECONDS
 DATA = b"some bytes"
 NAME = object_name(1, DATA)
 
@@ -55,7 +56,7 @@ def other():
 
 @pytest.fixture
 def connect(tmp_path, bucket, monkeypatch):
-    monkeypatch.setattr(s3, "HEDGE_SECONDS", 600, raising=False)  # Most tests count the requests.
+    monkeypatch.setattr(s3, "HEDGE_SECONDS", 600)  # Most tests count the requests.
     (keys := tmp_path / "s3.toml").write_text('access_key_id = "ours"\nsecret_access_key = "hush"')
     return lambda **more: s3.S3Objects(bucket.url, "samples", "lab", "here", keys, **more)
 
@@ -192,7 +193,7 @@ def run(call):
     return asyncio.run(asyncio.wait_for(call, 20))
 
 
-@pytest.mark.parametrize(
+each_call = pytest.mark.parametrize(
     ("call", "result"),
     [
         (lambda objects: objects.put(NAME, DATA), None),
@@ -203,12 +204,78 @@ def run(call):
     ],
     ids=["put", "get", "span", "put_mark", "has_mark"],
 )
+
+
+@each_call
 def test_requests_that_get_no_answer_do_not_hold_up_their_call(connect, script, call, result):
     script += [lambda _: True, lambda _: True, answer]
     assert run(call(connect())) == result
 
 
-def test_nor_does_an_answer_that_stops_half_way(connect, script):
+def test_an_upload_outlasts_a_fault_that_swallows_its_first_three_tries(connect, script):
+    script += [*[lambda _: True] * 3, answer]
+    run(connect().put(NAME, DATA))
+
+
+class SteppedLoop(asyncio.SelectorEventLoop):
+    """Its time passes only when a test says so, however busy the machine is."""
+
+    now = 0.0
+
+    def time(self):
+        return self.now
+
+
+def run_stepped(story, monkeypatch):
+    with asyncio.Runner(loop_factory=SteppedLoop) as runner:
+        monkeypatch.setattr(s3, "HEDGE_SECONDS", SHIPPED_HEDGE_SECONDS)
+        monkeypatch.setattr(s3, "monotonic", runner.get_loop().time)
+        return runner.run(story(runner.get_loop()))
+
+
+async def let_pass(loop, seconds):
+    for _ in range(round(seconds * 8)):
+        loop.now += 1 / 8
+        for _ in range(10):
+            await asyncio.sleep(0)
+
+
+@each_call
+def test_a_timely_call_is_sent_once(connect, script, monkeypatch, call, result):
+    heard, arrived, is_time = [], threading.Event(), threading.Event()
+    script.append(lambda handler: heard.append(1) or arrived.set() or (is_time.wait(20) and answer(handler)))
+
+    async def story(loop):
+        calling = asyncio.ensure_future(call(connect()))
+        assert await asyncio.to_thread(arrived.wait, 20)
+        await let_pass(loop, 0.75)
+        await asyncio.to_thread(time.sleep, 0.1)  # For a second request to arrive.
+        is_time.set()
+        return await calling
+
+    assert (run_stepped(story, monkeypatch), heard) == (result, [1])
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_the_pauses_between_tries_grow(connect, script, monkeypatch, is_refused):
+    async def story(loop):
+        times = []
+
+        async def call():
+            times.append(int(loop.now))
+            if is_refused and times[1:]:
+                raise ConnectionRefusedError
+            await asyncio.Event().wait()
+
+        calling = asyncio.ensure_future(connect()._hedged(call))
+        await let_pass(loop, 120)
+        assert calling.cancel()
+        return times
+
+    assert run_stepped(story, monkeypatch) == [0, 1, 4, 16, 64]
+
+
+def test_an_answer_that_stops_half_way_does_not_hold_up_its_call(connect, script):
     script += [lambda handler: answer(handler, sent=3) or True, answer]
     assert run(connect().get(NAME)) == DATA
 

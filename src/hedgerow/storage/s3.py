@@ -4,6 +4,7 @@ The server must make a write durable and visible before it acknowledges it. A li
 the collection of garbage.
 """
 
+import asyncio
 import os
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
@@ -55,7 +56,8 @@ UPLOAD_SECONDS = {256 << 10: 120.0, 16 << 20: 1200.0, float("inf"): 4 * 3600.0}
 HEDGE_SECONDS, HEDGE_BYTES_PER_SECOND = 1.0, 4 << 20
 """A read or upload is sent again after what these allow, plus twice the usual time. Its connection may be dead."""
 _USUAL_OF = 15
-_HEDGES = 2
+_HEDGES = 1, 4, 16, 64
+"""When each further try goes out, in multiples of that wait. Tries close together would all meet the same fault."""
 _MARKS = "marks"
 _FIRST = "0"
 """The store's names are hex. A foreign key that goes on with "/" or "." sorts before, and would fail the listing."""
@@ -252,7 +254,8 @@ class S3Objects(Lagging):
     async def _hedged(self, call: Callable[[], Awaitable[T]], size_bytes: int = 0) -> T:
         """Only the first try can fail the call. The others must do no harm if they arrive late."""
 
-        async def hedge() -> T:
+        async def hedge(times: int) -> T:
+            await asyncio.sleep(began + times * seconds - monotonic())
             try:
                 return await call()
             except FileNotFoundError:  # That is an answer.
@@ -262,7 +265,7 @@ class S3Objects(Lagging):
 
         took, began = self._took[_size_class(size_bytes)], monotonic()
         seconds = HEDGE_SECONDS + size_bytes / HEDGE_BYTES_PER_SECOND + 2 * median_low(took)
-        result = await first_answer([call, *[hedge] * _HEDGES], seconds)
+        result = await first_answer([call, *(partial(hedge, times) for times in _HEDGES)], seconds)
         took.append(monotonic() - began)
         return result
 
