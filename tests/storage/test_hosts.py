@@ -78,7 +78,8 @@ class Lab(contextlib.ExitStack):
             (own / "mount").mkdir(parents=True)
             if self.kind == "mounted":
                 subprocess.run(["bindfs", "-o", "attr_timeout=60", self.disk, own / "mount"], check=True)
-                self.callback(subprocess.run, ["umount", own / "mount"], check=True)
+                # Whoever reads a killed host's /proc/PID/cmdline keeps its mapped files open for a moment longer.
+                self.callback(subprocess.run, ["umount", "--lazy", own / "mount"], check=True)
         folder = (own / "mount" if self.kind == "mounted" else self.disk) / store
         process = subprocess.Popen(
             [*prefix, sys.executable, "-c", HOST, folder, name, boot, self.kind],
