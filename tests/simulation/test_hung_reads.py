@@ -6,6 +6,8 @@ from functools import partial
 import pytest
 from replica_world import simulate
 
+from hedgerow.cluster.replicas.messages import FEED, GET, GET_MANY, INSPECT, PUT
+from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Partial, object_name
 
 NAME = object_name(1, b"data")
@@ -122,5 +124,101 @@ def test_a_slow_node_is_waited_for_if_it_is_needed():
         await world.machines["b"].crash()
         slow_down(world.machines["c"], 100)
         assert (names := await objects.names(1)) == [NAME] and not isinstance(names, Partial)
+
+    simulate(0, "a b c", story)
+
+
+def test_a_listing_asks_again_a_node_that_was_restarting():
+    async def story(world):
+        objects = await start(world)
+        await world.machines["b"].crash()
+        slow_down(world.machines["c"], 10**6)
+        listing = asyncio.ensure_future(objects.names(1))
+        await asyncio.sleep(20)
+        assert not listing.done()
+        world.machines["b"].start()
+        assert (names := await asyncio.wait_for(listing, 30)) == [NAME] and not isinstance(names, Partial)
+
+    simulate(0, "a b c", story)
+
+
+def test_a_listing_ends_as_partial_if_the_others_stay_down():
+    async def story(world):
+        objects = await start(world)
+        await world.machines["b"].crash()
+        slow_down(world.machines["c"], 10**6)
+        listing = asyncio.ensure_future(objects.names(1))
+        await asyncio.sleep(20)
+        await world.machines["c"].crash()
+        assert isinstance(await asyncio.wait_for(listing, 400), Partial)
+
+    simulate(0, "a b c", story)
+
+
+def hang_reads(machine):
+    machine.handlers = machine.handlers | {method.name: hang for method in (GET, GET_MANY, INSPECT)}
+
+
+async def begin_slow_put(world):
+    """Its holders are a and c, and c hangs on reads."""
+    delay(world.machines["b"], PUT, 3)
+    delay(world.machines["c"], PUT, 2)
+    hang_reads(world.machines["c"])
+    return asyncio.ensure_future(world.machines["a"].objects.put(NAME, b"data"))
+
+
+def test_a_slow_put_is_confirmed_without_a_holder_that_hangs():
+    async def story(world):
+        await world.start()
+        await asyncio.wait_for(await begin_slow_put(world), 30)
+        assert all(NAME in world.machines[name].held() for name in "ab")
+
+    simulate(0, "a b c", story)
+
+
+def test_a_slow_put_is_not_confirmed_by_one_zone():
+    async def story(world):
+        await world.start()
+        putting = await begin_slow_put(world)
+        await world.machines["b"].crash()
+        with pytest.raises((Unavailable, TimeoutError)):
+            await asyncio.wait_for(putting, 400)
+
+    simulate(0, "a b c", story)
+
+
+def delay(machine, method, seconds):
+    quick = machine.handlers
+    slow_down(machine, seconds)
+    machine.handlers = quick | {method.name: machine.handlers[method.name]}
+
+
+async def empty_disk(world):
+    await start(world)
+    await (emptied := world.machines["b"]).crash()
+    emptied.lose_disk(to_old=False)
+    return emptied
+
+
+def test_repair_goes_round_a_node_that_hangs():
+    async def story(world):
+        emptied = await empty_disk(world)
+        hang_reads(world.machines["c"])
+        delay(world.machines["a"], FEED, 1)  # So c is the first to offer it.
+        emptied.start()
+        await world.until(emptied.is_whole, 60)
+        assert NAME in emptied.held()
+
+    simulate(0, "a b c", story)
+
+
+def test_repair_ends_if_every_node_is_slow():
+    async def story(world):
+        emptied = await empty_disk(world)
+        for name in "ac":
+            delay(world.machines[name], GET_MANY, 40)
+        emptied.start()
+        await world.until(emptied.is_whole, 200)
+        assert NAME in emptied.held()
 
     simulate(0, "a b c", story)

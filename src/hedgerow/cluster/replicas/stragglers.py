@@ -12,6 +12,7 @@ from hedgerow.util.tasks import abandon, spawn
 
 PATIENCE_SECONDS = 15
 _TIMES_SLOWER = 10
+_AGAIN_SECONDS = 1
 
 R = TypeVar("R")
 T = TypeVar("T")
@@ -25,27 +26,45 @@ class Stragglers:
         """The nodes that have yet to answer a call that was given up on. They are asked, but not waited for."""
 
     async def each(self, method: Method[R, T], nodes: Sequence[Node], request: R) -> dict[str, T]:
-        """`Method.each`. Once a majority of zones have answered, a node that is far slower counts as unreachable."""
-        clock, answers = asyncio.get_running_loop().time, dict[str, T]()
+        """`Method.each`. Once a majority of zones have answered, a node that is far slower counts as unreachable.
+
+        Until then, a node that failed is asked again while any other has yet to reply: it may have been restarting.
+        """
+        clock, answers, took = asyncio.get_running_loop().time, dict[str, T](), [0.0]
 
         async def ask(node: Node) -> None:
-            answers.update(await method.each(self._peers, [node], request))
+            began = clock()
+            if answer := await method.each(self._peers, [node], request):
+                answers.update(answer)
+                took.append(clock() - began)
 
-        began, calls = clock(), {spawn(ask(node)): node.name for node in nodes}
-        waiting = set(calls)
+        async def ask_again(node: Node) -> None:
+            while node.name not in answers:
+                await asyncio.sleep(_AGAIN_SECONDS)
+                await ask(node)
+
+        calls = {spawn(ask(node)): node for node in nodes}
+        waiting, again = set(calls), set[asyncio.Task[None]]()
         try:
             while waiting and len(self._placement.zones_within(set(answers))) < self._placement.majority:
-                _, waiting = await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
-            if waiting := {call for call in waiting if calls[call] not in self._overdue}:
-                patience = max(PATIENCE_SECONDS, _TIMES_SLOWER * (clock() - began))
+                done, _ = await asyncio.wait(waiting | again, return_when=asyncio.FIRST_COMPLETED)
+                waiting, again = waiting - done, again - done
+                for call in done:
+                    call.result()
+                for call, node in calls.items():
+                    if call in done and node.name not in answers:
+                        again.add(spawn(ask_again(node)))
+            abandon(again)
+            if waiting := {call for call in waiting if calls[call].name not in self._overdue}:
+                patience = max(PATIENCE_SECONDS, _TIMES_SLOWER * max(took))
                 _, waiting = await asyncio.wait(waiting, timeout=patience)
             for call in waiting:
-                self._watch(calls.pop(call), call)
+                self._watch(calls.pop(call).name, call)
             for call in filter(asyncio.Task.done, calls):
                 call.result()
             return dict(answers)
         finally:
-            abandon(calls)
+            abandon([*calls, *again])
 
     def _watch(self, node: str, call: asyncio.Task[None]) -> None:
         self._overdue.add(node)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
+from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import Any, TypeAlias
@@ -11,11 +12,12 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.load import Load
 from hedgerow.cluster.replicas.messages import INSPECT, PUT
 from hedgerow.cluster.replicas.placement import Placement
+from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
-from hedgerow.util.tasks import spawn
+from hedgerow.util.tasks import abandon, spawn
 
 BACKLOG_BYTES = 48 << 20
 BACKLOG_SECONDS = 1.0
@@ -24,6 +26,8 @@ BACKLOG_SECONDS = 1.0
 LEAST_COST_BYTES = 32 << 10
 RESTART_SECONDS = 1.0
 """A node that may have lost copies waits this long before it catches up, so a quicker put has ended by then."""
+CONFIRM_SECONDS = 5
+"""If the holders take longer to confirm a slow put, the other nodes are asked too."""
 
 LEAST_PATIENCE_SECONDS = 0.1
 PATIENCE_RATIO = 5
@@ -44,6 +48,7 @@ class Writer:
         self._me = me
         self._disk = disk
         self._peers = peers
+        self._inspections = Stragglers(placement, peers)
         self.hasty_bytes: float = HASTY_BURST_BYTES
         """How many more may go to spares before `MOST_PATIENCE_SECONDS`."""
         self._backlog_bytes: Counter[str] = Counter()
@@ -100,6 +105,26 @@ class Writer:
         copy.add_done_callback(finished)
 
     async def _confirm(self, nodes: list[Node], name: str) -> None:
+        """A holder's disk may hang on reads, so any majority of zones will do in the end."""
+        ways = spawn(self._inspect(nodes, name)), spawn(self._confirm_elsewhere(name))
+        try:
+            await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+            next(way for way in ways if way.done()).result()
+        finally:
+            abandon(ways)
+
+    async def _confirm_elsewhere(self, name: str) -> None:
+        """A good copy is durable, so those who have one are holders like any other, and are confirmed in turn."""
+        nodes = self.placement.nodes
+        while True:
+            await asyncio.sleep(CONFIRM_SECONDS)
+            replies = await self._inspections.each(INSPECT, nodes, [name])
+            good = [it for it in nodes if it.name in replies and replies[it.name].conditions == ["good"]]
+            if len({node.zone for node in good}) >= self.placement.majority:
+                with suppress(Unavailable):
+                    return await self._inspect(good, name)
+
+    async def _inspect(self, nodes: list[Node], name: str) -> None:
         for node in nodes:
             if node.name == self._me.name:
                 conditions = await self._disk.inspect([name])
