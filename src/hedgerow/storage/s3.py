@@ -265,7 +265,8 @@ class S3Objects(Lagging):
 
         took, began = self._took[_size_class(size_bytes)], monotonic()
         seconds = HEDGE_SECONDS + size_bytes / HEDGE_BYTES_PER_SECOND + 2 * median_low(took)
-        result = await first_answer([call, *(partial(hedge, times) for times in _HEDGES)], seconds)
+        hedges: list[Callable[[], Awaitable[T]]] = [partial(hedge, times) for times in _HEDGES]
+        result = await first_answer([call, *hedges], seconds)
         took.append(monotonic() - began)
         return result
 
