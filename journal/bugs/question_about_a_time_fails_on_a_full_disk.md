@@ -6,7 +6,7 @@
 
 **Cause.** These questions write a seal, and failed with that write.
 
-**Fix.** If the seal fails in a folder whose disk is full, the question is asked again as by a reader that may not write.
+**Fix.** If the seal fails in a folder, other than for a lock, the question is asked again as by a reader that may not write.
 
 **Cost.** It waits up to 2 s, and its answer has [that reader's gap](snapshot_at_a_past_time_changes_later.md). A first version answered behind a paused writer too, whose commit could then land before that time. Such a question now waits, as a write does.
 

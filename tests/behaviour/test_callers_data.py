@@ -58,6 +58,7 @@ def test_nor_are_they_in_other_wrappings(store, n):
     main.import_rows(frame)
     main.import_rows(frame.assign(id="b").set_index("id"))
     main.import_rows({"id": ["c"], "payload": frame["payload"]})
+    main.import_rows({"id": ["c"], "payload": frame["payload"].array})
     main.import_rows({"id": np.char.array(["d"]), "payload": np.char.array([value])})
 
     assert scan(store, n.main).to_pydict() == {"id": list("abcd"), "payload": [value] * 4}
@@ -68,6 +69,17 @@ def test_nor_are_they_in_other_wrappings(store, n):
 def test_one_text_is_no_column_of_its_letters(store, n, id):
     with pytest.raises(hedgerow.InvalidInput, match="single value"):
         store.create_branch(n.main).import_rows({"id": id})
+
+
+@pytest.mark.parametrize("k", [{"a": 1, "b": 2}, {1, 2}, bytearray(b"xy"), memoryview(b"xy")])
+def test_nor_is_a_dict_one_of_its_keys(store, n, k):
+    with pytest.raises(hedgerow.InvalidInput, match="a column must be a list"):
+        store.create_branch(n.main).import_rows({"id": ["a", "b"], "k": k})
+
+
+def test_ids_alone_may_still_be_a_set_or_a_dict(store, n):
+    store.create_branch(n.main).import_rows({"id": {"a", "b"}})
+    assert store.snapshot(n.main).get({"a": 1})["id"].to_pylist() == ["a"]
 
 
 def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):

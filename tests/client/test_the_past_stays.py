@@ -9,6 +9,7 @@ import pytest
 import hedgerow
 from hedgerow.engine import core
 from hedgerow.engine.landing import swaps
+from hedgerow.storage import sqlite_files
 from hedgerow.storage.sqlite import SqliteRefs
 
 LONG_AGO = datetime(2000, 1, 1, tzinfo=UTC)
@@ -61,15 +62,20 @@ def test_that_holds_after_a_fast_clock(tmp_path, monkeypatch, is_writer):
         assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
 
 
-def test_a_question_that_cannot_seal_is_answered_only_on_a_full_disk(tmp_path, monkeypatch):
+def test_a_question_is_answered_when_the_refs_cannot_be_written(tmp_path, monkeypatch):
     store = hedgerow.connect(tmp_path, timeout=0)
     commit = store.create_branch("main").import_rows({"id": ["a"]})
 
-    async def refuse(*_):
-        raise hedgerow.Unavailable("a paused writer has the lock, or the disk is full")
+    async def full(*_):
+        raise hedgerow.Unavailable("the disk has no inodes left")
 
-    monkeypatch.setattr(SqliteRefs, "commit", refuse)
-    with pytest.raises(hedgerow.Unavailable):
-        store.snapshot("main", at=datetime.now(UTC))
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+    monkeypatch.setattr(SqliteRefs, "commit", full)
     assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
+
+
+def test_but_not_while_a_paused_writer_has_the_lock(tmp_path, monkeypatch):
+    store = hedgerow.connect(tmp_path, timeout=0)
+    store.create_branch("main").import_rows({"id": ["a"]})
+    monkeypatch.setattr(sqlite_files, "_soon", lambda *_: False)
+    with pytest.raises(hedgerow.Unavailable, match="is locked by"):
+        store.snapshot("main", at=datetime.now(UTC))

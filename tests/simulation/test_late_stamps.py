@@ -2,8 +2,10 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from functools import partial
 from itertools import count, takewhile
+from types import SimpleNamespace
 
 import pytest
 from history import History
@@ -78,6 +80,28 @@ def test_an_answer_about_the_past_stays_wherever_a_writer_pauses(kind, pause):
         return answers
 
     assert sum(1 for _ in takewhile(bool, (simulate(at, partial(story, stop_at=at)) for at in count()))) > 2
+
+
+def test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters(monkeypatch):
+    async def story(world):
+        writer, reader, answers = await world.start(), await world.start(), {}
+        history = await with_main(world, reader)
+
+        async def agreed_and_held_up():
+            stamp = await now(reader)
+            await asyncio.sleep(2.5)
+            asked = FindCommit("main", await now(reader))
+            answers[asked] = await reader.request(asked)
+            return stamp
+
+        writer.engine = replace(writer.engine, now=agreed_and_held_up)
+        slow = SimpleNamespace(time=lambda: time.time() - 60, monotonic=time.monotonic)
+        monkeypatch.setattr("hedgerow.engine.landing.batch.time", slow)
+        await history.add("main", {"a": 0}, on=writer)
+        assert answers
+        assert {asked: await reader.request(asked) for asked in answers} == answers
+
+    simulate(0, story)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -143,12 +143,15 @@ def make(folder, mode, group, listed_group=None):
     os.chown(folder, ROOT, group)
     folder.chmod(mode)
     if listed_group:
-        entries = (1, 7, -1), (4, 0, -1), (8, 7, listed_group), (16, 7, -1), (32, 0, -1)
-        packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
-        try:
-            os.setxattr(folder, "system.posix_acl_access", packed)
-        except OSError:
-            pytest.skip("needs a file system with access control lists")
+        give_list(folder, (1, 7, -1), (4, 0, -1), (8, 7, listed_group), (16, 7, -1), (32, 0, -1))
+
+
+def give_list(folder, *entries):
+    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    try:
+        os.setxattr(folder, "system.posix_acl_access", packed)
+    except OSError:
+        pytest.skip("needs a file system with access control lists")
 
 
 OPEN, TEAMS, STAFFS, LISTED = (0o755, STAFF), (0o770, TEAM), (0o770, STAFF), (0o770, STAFF, TEAM)
@@ -185,6 +188,16 @@ def test_copies_are_closed_to_just_those_who_cannot_reach_the_store(
     hedgerow.connect(link).backup(copies[0])
     hedgerow.restore(link, copies[1])
     assert [folder.stat().st_mode & 0o777 for folder in copies] == [left, left]
+
+
+def test_closing_a_copy_to_its_group_lets_in_nobody_whom_its_list_shut_out(machine):
+    store, backup = machine.top / "lab", machine.top / "nightly"
+    for folder, group in (store, TEAM), (backup, ROOT):
+        make(folder, 0o755, group)
+        give_list(folder, (1, 7, -1), (4, 5, -1), (8, 0, STAFF), (16, 5, -1), (32, 5, -1))
+    hedgerow.connect(store).create_branch("main")
+    hedgerow.connect(store).backup(backup)
+    assert backup.stat().st_mode & 0o777 == 0o700  # Linux heeds no list whose mask is empty.
 
 
 def test_a_folder_that_may_not_be_entered_is_refused(machine):

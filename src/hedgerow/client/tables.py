@@ -1,6 +1,7 @@
 """The caller's data, as the tables that are sent."""
 
 import sys
+from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -29,6 +30,9 @@ def as_table(data: Any) -> pa.Table:
             for series in data:
                 _column(series)
         elif isinstance(data, dict):
+            for name, column in data.items() if len(data) > 1 else ():
+                if isinstance(column, Mapping | set | frozenset):
+                    raise InvalidInput(f"a column must be a list, and {name!r} is a {type(column).__name__}")
             data = {name: _column(column) for name, column in data.items()}
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
@@ -69,9 +73,13 @@ def _is_padded(dtype: object) -> bool:
 
 def _column(column: Any) -> Any:
     """Arrow would cut NumPy's strings at a NUL, and take one text's letters, or the addresses of Polars' objects."""
+    if isinstance(column, _loaded("pandas.arrays", "NumpyExtensionArray")) and column.dtype.kind in "SU":
+        column = column.to_numpy()
     if _is_padded(getattr(column, "dtype", None)):
         return pa.array(_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
-    if isinstance(column, str | bytes):
+    if isinstance(column, str | bytes | bytearray) or (
+        isinstance(column, memoryview) and column.format == "B"
+    ):
         raise InvalidInput(f"a column must be a list, not the single value {column!r:.80}")
     if isinstance(column, _loaded("polars", "Series")) and column.dtype.is_object():
         raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")

@@ -100,6 +100,10 @@ class Engine:
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
 
+    @property
+    def has_agreed_clock(self) -> bool:
+        return self.now is not _own_clock
+
     @classmethod
     async def open(
         cls,

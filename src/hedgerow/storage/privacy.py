@@ -28,7 +28,10 @@ def keep_private(copy: Path, source: Path | None) -> None:
             people = {through for person in people for through in door.ways_in(person)}
         if not source_mode & bits & 0o111 or not all(it.lets_in(each) for it in guards for each in people):
             denied |= bits
-    if (mode := stat.S_IMODE(copy.stat().st_mode)) & denied:
+    mode = stat.S_IMODE(copy.stat().st_mode)
+    if not mode & ~denied & stat.S_IRWXG and first.shut_out - {first.group}:
+        denied |= stat.S_IRWXO  # With no rights for the group, Linux heeds no access control list.
+    if mode & denied:
         try:
             copy.chmod(mode & ~denied)
         except OSError as error:
@@ -45,6 +48,7 @@ class _Door:
         found = folder.stat()
         self.is_open = bool(found.st_mode & stat.S_IXOTH)
         self._owner = rights.USER, found.st_uid
+        self.group = rights.GROUP, found.st_gid
         self._listed = rights.granted(folder)
         self.admitted = {who for who, granted in self._listed.items() if granted & 1}
         self.shut_out = self._listed.keys() - self.admitted - {self._owner}

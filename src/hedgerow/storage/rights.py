@@ -10,7 +10,7 @@ from typing import TypeAlias
 
 _ACL, _ACL_HEADER, _ENTRY = "system.posix_acl_access", struct.pack("<I", 2), struct.Struct("<HHI")
 """As in linux/posix_acl_xattr.h. An entry has a kind, rights and an id."""
-_OWNER, USER, _OWN_GROUP, _GROUP, _MASK, _OTHERS = 1, 2, 4, 8, 16, 32
+_OWNER, USER, _OWN_GROUP, GROUP, _MASK, _OTHERS = 1, 2, 4, 8, 16, 32
 _NOBODY = 0xFFFFFFFF
 
 Who: TypeAlias = tuple[int, int]
@@ -53,8 +53,8 @@ def granted(path: Path) -> dict[Who, int]:
     """The rights of its group, and of each user and group that its access control list names."""
     found = path.stat()
     listed = _access_list(path, found.st_mode >> 3 & 7)
-    named = {who: rights for who, rights in listed.items() if who[0] in (USER, _GROUP)}
-    named[_GROUP, found.st_gid] = named.get((_GROUP, found.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
+    named = {who: rights for who, rights in listed.items() if who[0] in (USER, GROUP)}
+    named[GROUP, found.st_gid] = named.get((GROUP, found.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
     return named
 
 
@@ -73,9 +73,9 @@ def _name_the_rest(descriptor: int, like: Path, model: os.stat_result) -> None:
     if model.st_uid not in (0, mine.st_uid):
         listed[USER, model.st_uid] = owner
     if model.st_gid != mine.st_gid:
-        listed[_GROUP, model.st_gid] = listed.get((_GROUP, model.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
+        listed[GROUP, model.st_gid] = listed.get((GROUP, model.st_gid), 0) | listed[_OWN_GROUP, _NOBODY]
         listed[_OWN_GROUP, _NOBODY] = others
-    if any(kind in (USER, _GROUP) for kind, _ in listed):
+    if any(kind in (USER, GROUP) for kind, _ in listed):
         listed |= {(_OWNER, _NOBODY): owner, (_MASK, _NOBODY): mask, (_OTHERS, _NOBODY): others}
         usable = 7 if stat.S_ISDIR(mine.st_mode) else 6
         entries = (_ENTRY.pack(kind, rights & usable, who) for (kind, who), rights in sorted(listed.items()))

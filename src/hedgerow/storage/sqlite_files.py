@@ -33,6 +33,10 @@ _OPENING, _WRITING = 1 << 32, 2 << 32
 """Where our locks on the main file start, far beyond SQLite's. Each is as long as its holder's process id."""
 
 
+class Locked(Unavailable):
+    """Another process has the database, perhaps in the middle of a commit."""
+
+
 class Database:
     """One thread at a time may use it, and one more for `read_at_once`."""
 
@@ -152,7 +156,7 @@ class Database:
 
     def _share(self, descriptor: int, where: Range) -> None:
         if not _soon(lambda: byte_locks.try_lock(descriptor, where, shared=True), WAIT_SECONDS):
-            raise Unavailable(f"{self._paths[0]} is locked by another program")
+            raise Locked(f"{self._paths[0]} is locked by another program")
         # A child that another thread is starting has the descriptor too, so closing it might not be enough.
         self._descriptors.callback(byte_locks.unlock, descriptor, where)
 
@@ -162,7 +166,7 @@ class Database:
         if not _soon(lambda: byte_locks.try_lock(self._main, mine), seconds or WAIT_SECONDS):
             theirs = byte_locks.held(self._main, mine)
             holder = f"process {theirs.length}, which may be paused" if theirs else "busy writers"
-            raise Unavailable(f"{self._paths[0]} is locked by {holder}")
+            raise Locked(f"{self._paths[0]} is locked by {holder}")
         try:
             yield
         finally:

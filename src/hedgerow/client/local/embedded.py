@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 import threading
 import weakref
 from collections.abc import Coroutine
@@ -24,6 +23,7 @@ from hedgerow.service.messages import AcceptRefs, BarTries, Collect, DeleteBranc
 from hedgerow.service.registry import serve
 from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage.mounts import is_local, may_write
+from hedgerow.storage.sqlite_files import Locked
 from hedgerow.util.tasks import abandon, spawn
 from hedgerow.util.threads import Pool
 
@@ -31,8 +31,6 @@ T = TypeVar("T")
 
 KEPT_OPEN = 2
 """Of the folders that nobody uses any more, the last few stay open, for programs that connect for each call."""
-_FULL_BYTES = 1 << 20
-
 _Write = Operation | BarTries | DeleteBranches | HoldUpload | PutPart
 
 
@@ -83,9 +81,10 @@ class Embedded:
             if may_write(self._path, self._path / "refs.sqlite") and is_local(self._path):
                 try:
                     return await self._ask_engine(request, data)
+                except Locked:
+                    raise  # Its holder may be paused, with a commit that is already stamped.
                 except Unavailable:
-                    if shutil.disk_usage(self._path).free >= _FULL_BYTES:
-                        raise  # A paused writer may have the lock, and its commit is already stamped.
+                    pass  # Reads go on when the disk is full.
             request = msgspec.structs.replace(request, may_seal=False)
         return await self._ask_engine(request, data)
 

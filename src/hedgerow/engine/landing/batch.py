@@ -68,6 +68,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """What its planner's clock read, if `time` may have been raised to follow its source's."""
     detached: Detached | None = None
     reverted: str = ""
+    has_agreed_clock: bool = False
+    """Whether readers have the same clock as its planner, so that every seal is right."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -171,7 +173,8 @@ def _clock(proposal: Proposal, waited: timedelta, sealed: datetime | None) -> da
     if not sealed:
         return clock
     now = max(planned + waited, datetime.fromtimestamp(time.time(), UTC))
-    return max(clock, (sealed if sealed - now <= CLOCKS_AGREE else now) + TICK)
+    is_right = proposal.has_agreed_clock or sealed - now <= CLOCKS_AGREE
+    return max(clock, (sealed if is_right else now) + TICK)
 
 
 async def _chain(

@@ -516,6 +516,7 @@ async def propose(
         message=intent.message,
         time=time,
         clock=clock,
+        has_agreed_clock=attempt.engine.has_agreed_clock,
         plan=plan,
         segments={number: segment.seal() for number, segment in written.items()},
         replay=replay,
