@@ -16,7 +16,7 @@ import pytest
 
 import hedgerow
 from hedgerow.cluster import local
-from hedgerow.cluster.replicas import open_objects
+from hedgerow.cluster.replicas.store import open_bucket
 from hedgerow.cluster.settings import ports, setup
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.format import records
@@ -158,7 +158,7 @@ def test_a_bucket_serves_one_store(lab, tmp_path):
 
         first.up().gc()
         first.assert_reads("a")
-        bucket = open_objects(Cluster([], "secrets", False, s3=table), None, None)
+        bucket = open_bucket(Cluster([], "secrets", False, s3=table))
         eventually(lambda: len(asyncio.run(bucket.marks())) == 1)
 
 

@@ -6,7 +6,7 @@ import pytest
 from garage_server import GARAGE, garage
 from msgspec.structs import replace
 
-from hedgerow.cluster.replicas import open_objects
+from hedgerow.cluster.replicas.store import open_bucket
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.storage.copies import ONLY_COPY, Copies, verify_copies
@@ -35,7 +35,7 @@ def cluster_on(table):
 
 
 def bucket(table, **changes):
-    return open_objects(cluster_on(replace(table, **changes)), None, None)
+    return open_bucket(cluster_on(replace(table, **changes)))
 
 
 @pytest.mark.parametrize("size", [0, 100, 1 << 20, 11 << 20])
@@ -75,9 +75,7 @@ def test_damage_and_absence_are_told_apart(table):
         asyncio.run(objects.get(bad, Span(0, 5, lambda read: read == b"right")))
     with pytest.raises(Absent):
         asyncio.run(objects.get(NEVER_STORED, Span(0, 5, lambda _: True)))
-    assert asyncio.run(
-        verify_copies(open_objects(cluster_on(table), None, None), [good, bad, NEVER_STORED])
-    ) == {
+    assert asyncio.run(verify_copies(open_bucket(cluster_on(table)), [good, bad, NEVER_STORED])) == {
         good: Copies(good=[ONLY_COPY]),
         bad: Copies(damaged=[ONLY_COPY]),
         NEVER_STORED: Copies(missing=[ONLY_COPY]),
