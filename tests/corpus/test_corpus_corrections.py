@@ -149,3 +149,33 @@ def test_a_field_that_a_line_omits_does_not_contradict_another_file(lab):
     files = {"s.jsonl": jsonl(SAID | {"text": "hi"}), "t.jsonl": jsonl(SAID | {"speaker": "ann"})}
     row = lab.load(files, audio=False, replace=True)["a"]
     assert (row["text"], row["speaker"], lab.report.left_out) == ("hi", "ann", 0)
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells", "other"),
+    [
+        ("offset,duration", "0.25,0.5", {"id": ["b"], "onset": [0.5], "offset": [0.75]}),
+        ("offset,duration", "0.25,0.5", {"id": ["a"], "onset": [0.5]}),
+        ("offset,duration,onset", "0.25,0.5,str", {"id": ["b"]}),
+        ("offset,dur_ms,onset", "0.25,500,str", {"id": ["b"]}),
+        ("start,end", "0.25,0.75", {"id": ["b"], "offset": [0.5], "duration": [0.25]}),
+        ("start,end", "0.25,0.75", {"id": ["a"], "offset": [0.5]}),
+    ],
+)
+def test_no_other_column_hides_a_new_start(lab, columns, cells, other):
+    lab.load({"t.csv": f"id,path,{columns}\na,r.wav,{cells}\n", "r.wav": wav(0, 1)}, whole_recordings=True)
+    lab.store.branch("main").import_rows(other, replace=True)
+    before, start = lab.rows(), columns.split(",")[0]
+    assert lab.load({"f.csv": f"id,{start}\na,0.375\n"}, "f.csv", replace=True) == before
+    assert lab.complaints().endswith("or a column payload_start in seconds")
+    row = lab.load({"f.csv": f"id,{start},payload_start\na,0.375,0.375\n"}, "f.csv", replace=True)["a"]
+    assert row[start] == row["payload_start"] == 0.375
+
+
+def test_words_dates_and_an_offset_that_is_the_end_move_no_start(lab):
+    head = "id,onset_ms,offset_ms,from,from_time"
+    files = {"t.csv": f"{head},path\na,250,500,en,2020-01-01,r.wav\n", "r.wav": wav(0, 1)}
+    lab.load(files, whole_recordings=True)
+    fix = f"{head},payload_duration\na,250,750,fr,2021-01-01,0.5\n"
+    row = lab.load({"f.csv": fix}, "f.csv", replace=True)["a"]
+    assert (row["from"], row["payload_start"], row["payload_duration"]) == ("fr", 0.25, 0.5)

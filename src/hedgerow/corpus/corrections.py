@@ -10,11 +10,11 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.corpus.corpus import Corpus
-from hedgerow.corpus.held import Held, cells_of
+from hedgerow.corpus.held import Cells, Held, cells_of
 from hedgerow.corpus.model import Chunk, Head, Problem, Segment
 from hedgerow.corpus.names import PART_COLUMNS, folded, is_audio_file
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.times import span_columns
+from hedgerow.corpus.times import is_time, span_columns
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 
@@ -97,39 +97,47 @@ def without_stale_places(
     items: Iterable[Chunk | Problem], held: Held, has_audio: bool
 ) -> Iterator[Chunk | Problem]:
     """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
-    start, ends, durations = span_columns(held.types if "payload_start" in held.types else ())
-    times = []  # each time, a place that it changes, and the columns that must be filled for it to do so
-    if start:
-        times = [(start, "payload_start", ["payload_start"])]
-        times += [(start, "payload_duration", ["payload_duration", end]) for end in ends]
-        times += [(name, "payload_duration", ["payload_duration"]) for name in ends + durations]
+    starts, *_ = span_columns(frozenset(held.types if "payload_start" in held.types else ()))
+    times = [name for name in held.types if starts and any(span_columns(frozenset([name])))]
     for item in items:
         if isinstance(item, Problem) or not times:
             yield item
             continue
         given = set(item.table.column_names) - item.places
-        places = [
-            (name, place, filled) for name, place, filled in times if name in given and place not in given
-        ]
+        names = [name for name in times if name in given]
+        places = [place for place in ("payload_start", "payload_duration") if place not in given]
         rows = {
-            row: id for row, id in enumerate(item.ids()) if places and not (has_audio and item.audio[row])
+            row: id
+            for row, id in enumerate(item.ids())
+            if names and places and not (has_audio and item.audio[row])
         }
-        names = list({name for name, _, _ in places})
-        theirs = held.look_up(set(rows.values()), list(set(names).union(*(filled for *_, filled in places))))
+        theirs = held.look_up(set(rows.values()), [*times, "payload_start", "payload_duration"])
         ours = cells_of(item.table.select(names)) if theirs else []
         causes = {}
         for row, id in rows.items():
             if moved := [
                 (name, place)
-                for name, place, filled in (places if id in theirs else ())
-                if None not in map(theirs[id].get, filled)
-                and theirs[id].get(name) != ours[row][name]
-                and not (item.defaults and folded(name) in item.defaults[row])
+                for name, place in (_moves(theirs[id], ours[row]) if id in theirs else ())
+                if place in places and not (item.defaults and folded(name) in item.defaults[row])
             ]:
                 cause = _STILL_PLACED if all(ours[row][name] is None for name, _ in moved) else _STALE
                 needed = dict.fromkeys(f"a column {place}" for _, place in moved)
                 causes[row] = cause.format(" and ".join(needed))
         yield from item.without(causes)
+
+
+def _moves(old: Cells, new: Cells) -> list[tuple[str, str]]:
+    """Each time that changes, with a place that it changes. Only the row's own times decide what each one is."""
+    filled = frozenset(name for cells in (old, new) for name, cell in cells.items() if is_time(cell))
+    starts, ends, durations = span_columns(filled - {"id"}, old.get("payload_duration") is not None)
+    has_end = any(is_time(old.get(end)) for end in ends)
+    lengths = starts * has_end + ends + durations
+    return [
+        (name, place)
+        for place, names in (("payload_start", starts), ("payload_duration", lengths))
+        for name in names
+        if old.get(place) is not None and name in new and old.get(name) != new[name]
+    ]
 
 
 def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:

@@ -101,10 +101,23 @@ def _by_role(names: Collection[str]) -> tuple[list[_Column], list[_Column], list
     return starts, ends, durations
 
 
-def span_columns(names: Collection[str]) -> tuple[str | None, list[str], list[str]]:
-    """The start, the ends and the durations."""
-    starts, ends, durations = ([column.name for column in role] for role in _by_role(names))
-    return next(iter(starts), None), ends, [name for name in durations if not ends or "dur" in name.lower()]
+@lru_cache(256)
+def span_columns(names: frozenset[str], has_length: bool = False) -> tuple[list[str], list[str], list[str]]:
+    """All that may have been a row's start, its end and its duration. `has_length` is of its place in the payload.
+
+    An offset beside an onset may be both a start and an end, unless nothing else can have given that length.
+    """
+    starts, ends, durations = ([column.name for column in role] for role in _by_role(sorted(names)))
+    durations = [name for name in durations if not ends or "dur" in name.lower()]
+    offsets = [name for name in ends if start_column([name])]
+    if not has_length or ends + durations != offsets:
+        starts += offsets
+    return starts, ends, durations
+
+
+def is_time(cell: Any) -> bool:
+    """Whether a value, as JSON has it, may be a place in a recording."""
+    return cell is not None and _may_be_time(cell) and not (isinstance(cell, str) and _DATE.match(cell))
 
 
 class TimeColumns:
