@@ -8,6 +8,6 @@
 
 **Fix.** A run writes only in a hidden folder with a random name, and deletes only that. If that has gone, it can write nothing more, and leaves the mark alone. A name that is taken when it publishes is a refusal.
 
-**Cost.** A file system that cannot rename folders copies the audio once more.
+**Cost.** Each clip is renamed at the end.
 
 **Tests.** `test_files_that_were_put_there_meanwhile_are_kept` and the next in `tests/corpus/test_export_is_right.py`.

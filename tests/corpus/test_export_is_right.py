@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -206,6 +207,56 @@ def test_one_that_stalled_leaves_its_successor_alone(clips, format, at, is_finis
     with pytest.raises(OSError):
         export(clips, format, shard_bytes=1, on_progress=stall)
     assert theirs and contents(clips.out) == theirs
+
+
+def test_where_only_files_can_be_renamed_all_that_is_published_is_synced(clips, monkeypatch):
+    rename, synced = os.rename, {}
+
+    def only_files(path, to):
+        if os.path.isdir(path):
+            raise OSError("a mounted bucket")
+        rename(path, to)
+
+    def state(path):
+        return sorted(os.listdir(path)) if path.is_dir() else path.read_bytes()
+
+    monkeypatch.setattr(os, "rename", only_files)
+    monkeypatch.setattr(output, "CLIPS_PER_FOLDER", 2)
+    monkeypatch.setattr(syncing, "syncs_whole", lambda _: False)
+    monkeypatch.setattr(syncing, "sync_folder", lambda path: synced.update({path.stat().st_ino: state(path)}))
+    export(clips, "nemo")
+    assert len(list(clips.out.glob("audio/*/*"))) == 3
+    assert all(synced.get(path.stat().st_ino) == state(path) for path in [clips.out, *clips.out.rglob("*")])
+
+
+@pytest.mark.parametrize("can_move", [True, False])
+@pytest.mark.parametrize("error", [OSError, KeyboardInterrupt])
+def test_a_failure_at_any_rename_leaves_the_folder_empty(clips, can_move, error, monkeypatch):
+    rename, left = os.rename, [0]
+
+    def failing(path, to):
+        if os.path.isdir(path) and not can_move:
+            raise OSError("a mounted bucket")
+        left[0] -= 1
+        if left[0] or error is KeyboardInterrupt:
+            rename(path, to)
+        if not left[0]:
+            raise error
+
+    monkeypatch.setattr(os, "rename", failing)
+    monkeypatch.setattr(output, "CLIPS_PER_FOLDER", 2)
+    export(clips, "nemo")
+    whole, renames = contents(clips.out), -left[0]
+    assert renames > 3
+    # An error at the first only says that the folder cannot be moved.
+    for at in range(1 + (can_move and error is OSError), renames + 1):
+        shutil.rmtree(clips.out)
+        left[0] = at
+        with pytest.raises(error):
+            export(clips, "nemo")
+        assert not [*clips.out.iterdir(), *clips.out.parent.glob(".*")]
+    export(clips, "nemo")
+    assert contents(clips.out) == whole
 
 
 def test_what_a_killed_one_left_is_named(clips):

@@ -8,6 +8,7 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
+from itertools import islice
 from pathlib import Path
 
 from hedgerow.corpus import sound
@@ -40,6 +41,7 @@ class Output:
     has_audio: Callable[[], bool]
     _names: list[str] = field(default_factory=list)
     _clips: int = 0
+    _clip_paths: bytearray = field(default_factory=bytearray)  # one a line, which takes the least memory
     # All is written in this hidden folder. No other run has its name, so it proves that the claim still holds.
     _draft: str = field(default_factory=lambda: f".{os.urandom(8).hex()}.partial")
 
@@ -71,12 +73,16 @@ class Output:
             (self.folder / UNFINISHED).unlink()
             raise _taken(self.folder) if isinstance(error, AlreadyExists) else error from None
 
-    def _discard(self, published: Sequence[str] = ()) -> None:
-        """Deletes the draft, and then the mark. If the draft has gone, the mark is another run's."""
+    def _discard(self, files: int = 0, folders: Sequence[str] = ()) -> None:
+        """Takes back what was published, and deletes the draft and the mark. With no draft, they are another run's."""
         with suppress(OSError):
-            for name in published:
-                if not self._drafted(name).exists():
-                    (self.folder / name).rename(self._drafted(name))
+            (self.folder / self._draft).stat()
+            for name, draft in islice(self._files(), files):
+                if not draft.exists():
+                    (self.folder / name).rename(draft)
+            for name in reversed(folders):
+                with suppress(OSError):  # It was not made, or holds someone else's file.
+                    (self.folder / name).rmdir()
             shutil.rmtree(self.folder / self._draft)
             syncing.sync_folder(self.folder)
             (self.folder / UNFINISHED).unlink()
@@ -101,36 +107,59 @@ class Output:
         path = f"{folder:05}/{number:03}-{name}.{sound.suffix_of(data) or 'bin'}"
         with open(f"{self._drafted('audio')}/{path}", "xb") as file:
             file.write(data)
+        self._clip_paths += f"{path}\n".encode()
         return f"audio/{path}"
+
+    def _files(self) -> Iterator[tuple[str, Path]]:
+        """Each one's name and draft, with the audio first."""
+        audio = self._drafted("audio")
+        for line in re.finditer(rb".+", self._clip_paths):
+            path = line[0].decode()
+            yield f"audio/{path}", audio / path
+        for name in self._names:
+            yield name, self._drafted(name)
+
+    def _require_free(self, folder: Path, name: str) -> None:
+        if os.path.lexists(folder / name):
+            raise AlreadyExists(f"{self.folder / name} has appeared; an export never overwrites")
 
     def _publish(self) -> None:
         """Files get their names one by one, so the folder is moved aside meanwhile, and returns in one step."""
         folder = self.folder.resolve()
+        aside = folder.parent / f".export-{os.urandom(6).hex()}"
+        audio = [f"audio/{first // CLIPS_PER_FOLDER:05}" for first in range(0, self._clips, CLIPS_PER_FOLDER)]
+        files, folders = 0, []
         try:
-            aside = folder.rename(folder.parent / f".export-{os.urandom(6).hex()}")
-        except OSError:  # It is a mount point, or its parent is not ours.
-            aside = folder
-        moved, published = replace(self, folder=aside), []
-        try:
-            for name in ["audio"] * bool(self._clips) + self._names:
-                if os.path.lexists(aside / name):
-                    raise AlreadyExists(f"{self.folder / name} has appeared; an export never overwrites")
-                published.append(name)
-                if name == "audio":  # Some mounted buckets rename only files.
-                    shutil.move(moved._drafted(name), aside / name)
-                else:
-                    moved._drafted(name).rename(aside / name)
-            syncing.sync_folder(aside)
+            try:
+                here = folder.rename(aside)
+            except OSError:  # It is a mount point, or its parent is not ours.
+                here = folder
+            for name in ["audio"] * bool(audio) + audio:  # Some mounted buckets rename only files.
+                self._require_free(here, name)
+                folders.append(name)
+                (here / name).mkdir()
+            for name, draft in replace(self, folder=here)._files():
+                self._require_free(here, name)
+                files += 1
+                draft.rename(here / name)
+            for name in [*folders, ""]:
+                syncing.sync_folder(here / name)
+            if here == aside:
+                syncing.make_folder(aside.rename(folder))  # which syncs its parent
         except BaseException:
-            moved._discard(published)
-            if aside != folder:
-                aside.rename(folder)
+            is_aside = aside.exists()
+            replace(self, folder=aside if is_aside else folder)._discard(files, folders)
+            if is_aside:
+                try:
+                    aside.rename(folder)
+                except OSError:
+                    with suppress(OSError):
+                        aside.rmdir()
+                    raise
             raise
-        (aside / self._draft).rmdir()
-        (aside / UNFINISHED).unlink()
-        syncing.sync_folder(aside)
-        if aside != folder:
-            syncing.make_folder(aside.rename(folder))  # which syncs its parent
+        shutil.rmtree(folder / self._draft)
+        (folder / UNFINISHED).unlink()
+        syncing.sync_folder(folder)
 
 
 def _sync_all(folder: Path) -> None:
