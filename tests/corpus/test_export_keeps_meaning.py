@@ -65,6 +65,19 @@ def test_so_does_a_tensor_of_other_items(lab, format, axes, item, flat):
     assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
 
 
+@pytest.mark.parametrize("axes", [None, (1, 0)])
+def test_so_does_a_tensor_of_seconds_beside_another(lab, axes):
+    kinds = [pa.fixed_shape_tensor(item, (2, 3), permutation=axes) for item in (pa.int8(), pa.timestamp("s"))]
+    parts = [
+        pa.ExtensionArray.from_storage(kind, pa.array([range(6), range(6, 12)], kind.storage_type))
+        for kind in kinds
+    ]
+    column = pa.StructArray.from_arrays(parts, ["v", "t"])
+    lab.store.create_branch("main").import_rows({"id": ["a", "b"], "c": column})
+    assert round_trip(lab, "parquet") == lab.rows()
+    assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+
+
 @pytest.mark.parametrize("shape", ["tensor", "list", "inside"])
 def test_parquet_refuses_what_has_a_fixed_size_of_zero(lab, shape):
     column = pa.array([[]], pa.list_(pa.int64(), 0))

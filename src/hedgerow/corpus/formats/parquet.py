@@ -173,12 +173,25 @@ def _as_exported(column: pa.Array, kind: pa.DataType) -> pa.Array:
         ValueError, pa.ArrowException
     ):  # Arrow's own cast breaks nested columns that have a null type
         found = values.canonical(column)
-        # A tensor whose items change type is read as a flat list.
-        wanted = values.bare_type(kind) if values.bare_type(found.type) == found.type else kind
+        wanted = kind
+        if _has_no_other_extension(
+            found.type, kind
+        ):  # A tensor whose items change type is read as a flat list.
+            wanted, bare = values.bare_type(kind), values.bare_type(found.type)
+            found = found if bare == found.type else found.view(bare)
         cells = to_json(found)
         if repr(to_json(restored := from_json(cells, wanted))) == repr(cells):
             return restored if wanted == kind else restored.view(kind)
     return _plain(column, None)
+
+
+def _has_no_other_extension(found: pa.DataType, kind: pa.DataType) -> bool:
+    """Whether each extension in `found` is at the same place in `kind`."""
+    if isinstance(found, pa.BaseExtensionType):
+        return bool(found == kind)
+    kind = getattr(kind, "storage_type", kind)
+    fields = range(min(found.num_fields, kind.num_fields))
+    return all(_has_no_other_extension(found.field(at).type, kind.field(at).type) for at in fields)
 
 
 def holds_audio(path: str) -> bool:
