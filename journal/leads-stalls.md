@@ -9,3 +9,5 @@
 - **Rerun storms slow down as abandoned copies grow.** On three nodes, the same 10,000 rows and keys were written to 2,000 branches in turn, and none was merged or deleted. The median was 38 ms for the first 200, and 40 to 50 ms for each later 200. The slowest took 139 ms.
 - **A commit that no ref holds is `Unavailable` after a full collection dies.** It is, and that ends by itself: after 10 to 38 s, at ten moments of a round in the simulator. The bound is a round of 30 s and a lease of 10 s, within the client's usual 60 s of retries.
   An answer before then could pin a commit that a collection which is only paused goes on to delete.
+- **One large refused upload** made every node fail its probe of the bucket, though a small write still landed. The probe tries the refused size, so this lasts until there is that much room.
+- **Not tried:** a repair's `INSPECT` call still waits 300 s for a disk that hangs on reads. `status` may pass its 8 s limit as it rechecks a loss against thousands of moving heads.

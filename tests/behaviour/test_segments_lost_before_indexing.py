@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from contextlib import suppress
 
 import pyarrow.compute as pc
 import pytest
@@ -149,6 +150,28 @@ def test_a_merge_brings_no_lost_segment_to_its_target(tmp_path, lost, writes):
     assert store.snapshot("main").get(["a", "w"]).num_rows == 2
     shutil.move(tmp_path / "aside", file)
     assert store.merge("job", into="main").added
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Unavailable, reason="only known losses of live segments refuse a merge"
+)
+@pytest.mark.parametrize("is_reverted", [False, True], ids=["unheard of", "in the past"])
+def test_no_merge_brings_a_loss_that_stops_its_target(tmp_path, is_reverted):
+    store = anew(path := tmp_path / "store")
+    store.create_branch("main").import_rows(table("a"))
+    job, before = store.create_branch("job", "main"), segments(path)
+    commit = job.import_rows(table("y"))
+    (file,) = segments(path) - before
+    if is_reverted:
+        store.revert(commit.id, "job")
+    shutil.move(file, tmp_path / "aside")
+    store, hasty = anew(path), hedgerow.connect(path, timeout=1)
+    if is_reverted:
+        store.snapshot("main").get(["a"])
+
+    with suppress(Unavailable):
+        hasty.merge("job", into="main")
+    assert hasty.history("main", "a")
 
 
 def test_a_cluster_serves_the_other_branches(tmp_path):
