@@ -39,6 +39,10 @@ CONFLICTS_LISTED = 1000  # a refusal names at least this many
 WRITES_AT_ONCE = 4
 BYTES_AT_ONCE = 192 << 20  # a batch has a whole payload, however large
 _DIFFERS = "this id already has different values on the branch, or its row was removed"
+_KEYLESS = (  # the only refusal of a row under `replace`
+    "its row would be restored without its keys, which the subset that this branch comes from left out; "
+    "restore it on the branch that the subset was made from, and make the subset again"
+)
 
 _Written = tuple[list[Commit], list[int], pa.Table | None]  # commits, refused rows, durations
 
@@ -105,7 +109,7 @@ def import_corpus(
             durations.add(measured)
         places = [(chunk, row) for chunk in batch for row in range(len(chunk))] if refused else []
         for chunk, row in (places[index] for index in sorted(refused)):
-            tally.leave_out(chunk.problem(row, _DIFFERS))
+            tally.leave_out(chunk.problem(row, _KEYLESS if replace else _DIFFERS))
         _count(tally, commits, sum(map(len, batch)) - len(refused))
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
