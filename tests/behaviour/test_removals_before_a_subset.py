@@ -287,3 +287,44 @@ def test_a_job_of_the_branch_may_write_anything_for_a_row_that_was_left_out(stor
     job.import_rows({"id": ["b"], "payload": [b"B"]})
     job.attach("p", {"id": ["b"], "k": [2]})
     assert store.merge(n.job, n.team).added == 2
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_the_advice_on_a_refused_restore_works_and_keeps_the_held_out_rows_apart(store, n, is_nested):
+    def split(name):
+        ref = store.pin(n.main, f"{name}-pin", where="id != 'b'").id
+        if is_nested:
+            store.create_branch(f"{name}-outer", ref)
+            ref = store.pin(f"{name}-outer", f"{name}-inner", where="id != 'a'").id
+        return store.create_branch(name, ref)
+
+    with_keys(store, n)
+    with pytest.raises(Conflict, match="restore it on the branch that the subset was made from, and make"):
+        split(n.team).import_rows({"id": ["gone"]}, replace=True)
+    store.branch(n.main).import_rows({"id": ["gone"]}, replace=True)
+    split(n.fork)
+    assert gone(store, n.fork) == (b"G", 3) and "b" not in ids(store, n.fork)
+    assert store.merge(n.team, n.main).removed == store.merge(n.fork, n.main).removed == 0
+
+
+def test_the_advice_on_a_refused_merge_works_and_keeps_the_held_out_rows_apart(store, n):
+    with_a_removal(store, n)
+    with pytest.raises(Conflict, match="merge into the branch that the subset was made from, and make"):
+        store.merge(n.job, n.team)
+    store.merge(n.job, n.main)
+    store.create_branch(n.fork, store.pin(n.main, n.smaller, where="id != 'b'").id)
+    assert store.snapshot(n.fork).scan(["id", "p/k"]).read_all().to_pylist() == [{"id": "a", "p/k": 1}]
+    assert store.merge(n.fork, n.main).removed == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a revert passes over the rows that a branch lacks"
+)
+def test_a_value_that_the_branch_reverted_does_not_come_with_the_rest_of_the_source(store, n):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    wrong = main.attach("p", {"id": ["a", "b"], "k": [1, 2]})
+    main.attach("p", {"id": ["gone"], "k": [3]})
+    team_of(store, n)
+    store.revert(wrong.id, n.team)
+    store.merge(n.main, n.team)
+    assert store.snapshot(n.team).get(["a", "b"])["p/k"].to_pylist() == [None, None]

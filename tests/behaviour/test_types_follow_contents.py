@@ -216,3 +216,46 @@ def test_a_plain_writer_cannot_change_how_a_protected_branch_reads(n, fork, plai
         plain.merge(n.job, n.main)
     fork(n.other).import_rows(table("f", y=[1]))
     assert plain.merge(n.other, n.main).added == 1
+
+
+FLAT = pa.array([range(6)], pa.list_(pa.int64(), 6))
+
+
+def tensor(*shape):
+    return pa.ExtensionArray.from_storage(pa.fixed_shape_tensor(pa.int64(), shape), FLAT)
+
+
+@PREFIXES
+def test_a_revert_takes_back_the_extension_that_a_merge_gave_to_nulls(store, n, main, fork, prefix):
+    write(fork(n.job), prefix, "g", tensor(2, 3))
+    write(main, prefix, "d", pa.array(["text"]))
+    write(main, prefix, "e", pa.nulls(1))
+    removal = main.remove(["d"])
+    store.revert(store.merge(n.job, n.main).id, n.main)
+    assert type_of(store, n.main, prefix + "x") == pa.string()
+    store.revert(removal.id, n.main)
+    assert store.snapshot(n.main).get(["d"])[prefix + "x"].to_pylist() == ["text"]
+
+
+@PREFIXES
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_revert_keeps_an_extension_only_if_a_hidden_value_relies_on_it(store, n, main, prefix, is_plain):
+    write(main, prefix, "f", pa.nulls(1))
+    first = write(main, prefix, "d", wide := tensor(2, 3))
+    write(main, prefix, "e", FLAT if is_plain else wide)
+    removal = main.remove(["e"])
+    store.revert(first.id, n.main)
+    assert type_of(store, n.main, prefix + "x") == (wide.type if is_plain else pa.null())
+    store.revert(removal.id, n.main)
+    assert type_of(store, n.main, prefix + "x") == wide.type
+
+
+@PREFIXES
+def test_later_plain_values_return_with_their_column_to_its_plain_type(store, n, main, prefix):
+    write(main, prefix, "d", FLAT)
+    wrong = write(main, prefix, "e", tensor(2, 3))
+    write(main, prefix, "f", FLAT)
+    write(main, prefix, "g", FLAT)
+    main.remove(["g"])
+    store.revert(wrong.id, n.main)
+    assert type_of(store, n.main, prefix + "x") == FLAT.type

@@ -15,6 +15,7 @@ from hedgerow.format.claims import I64, claimed_addresses, distinct
 from hedgerow.format.segment import Segment, addresses_of
 
 _SEGMENTS_A_STEP = 256
+_Stored = tuple[int, Segment, str, pa.DataType]
 
 
 async def brought(
@@ -71,21 +72,42 @@ async def may_change(engine: Engine, version: Version, column: str) -> bool:
     return True
 
 
-async def _live_types(
-    engine: Engine, version: Version, column: str
-) -> AsyncIterator[tuple[int, Segment, str, pa.DataType]]:
-    """The live segments that may have a column, with its name and type there."""
-    producer, key = producer_and_key(column) if is_key_column(column) else (None, column)
+async def may_return(
+    engine: Engine, version: Version, since: Version, column: str, type: pa.DataType
+) -> bool:
+    """Whether a column may return to an earlier type from the one that it got in `since`.
+
+    Not if a later value, even a removed one, has its extension only from the schema, and could then get another.
+    """
+    given = version.type(column)
+    if given == values.bare_type(given):
+        return True
+    is_clash = values.unify(type, given) is None
+    async for _, _, _, stored in _types_in(engine, (await version.beyond(since)).numbers, column):
+        relies = values.unify(given, stored) == given and values.reads_otherwise(stored, given)
+        if relies and (is_clash or values.unify(type, stored) != type):
+            return False
+    return True
+
+
+async def _live_types(engine: Engine, version: Version, column: str) -> AsyncIterator[_Stored]:
     async for numbers, _ in version.live():
-        kinds = await engine.segments.kinds.get(numbers)
-        described = {number: engine.segments.kind(number) for number in distinct(kinds).tolist()}
-        wanted = [  # Format 1 did not list the columns of rows.
-            number
-            for number, kind in described.items()
-            if kind.producer == producer and not kind.is_removal and (key in kind.keys or not kind.keys)
-        ]
-        async for number, segment, stored in _stored_types(engine, numbers[np.isin(kinds, wanted)]):
-            yield number, segment, key, stored.get(key, pa.null())
+        async for each in _types_in(engine, numbers, column):
+            yield each
+
+
+async def _types_in(engine: Engine, numbers: I64, column: str) -> AsyncIterator[_Stored]:
+    """Those of the segments that may have a column, with its name and type there."""
+    producer, key = producer_and_key(column) if is_key_column(column) else (None, column)
+    kinds = await engine.segments.kinds.get(numbers)
+    described = {number: engine.segments.kind(number) for number in distinct(kinds).tolist()}
+    wanted = [  # Format 1 did not list the columns of rows.
+        number
+        for number, kind in described.items()
+        if kind.producer == producer and not kind.is_removal and (key in kind.keys or not kind.keys)
+    ]
+    async for number, segment, stored in _stored_types(engine, numbers[np.isin(kinds, wanted)]):
+        yield number, segment, key, stored.get(key, pa.null())
 
 
 def holds(type: pa.DataType | None, stored: pa.DataType) -> bool:

@@ -21,8 +21,8 @@ _MAX_VALUE_BYTES = 256 << 10
 _MAX_RECORD_BYTES = 1 << 20
 """A refusal is recorded under its op id, so it must fit a value of the ref store."""
 _BEFORE_A_SUBSET = (
-    "before the subset that this branch comes from was made; first merge the subset's source into the branch, "
-    "or take it out of what is merged"
+    "before the subset that this branch comes from was made; take it out of what is merged, "
+    "or merge into the branch that the subset was made from, and make the subset again"
 )
 
 
@@ -96,7 +96,7 @@ class Conflicts:
             "forgotten": f"was removed {_BEFORE_A_SUBSET}",
             "outdated": f"was replaced {_BEFORE_A_SUBSET}",
             "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
-            "first merge the subset's source into the branch",
+            "restore it on the branch that the subset was made from, and make the subset again",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

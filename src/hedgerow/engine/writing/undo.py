@@ -128,7 +128,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
         raise InvalidInput(f"the commit {commit_id} is the first of its branch, and changed nothing")
     if (await commits.describe(commit_id)).is_subset:
         raise InvalidInput(
-            f"the commit {commit_id} is a subset, and removed nothing: merge its source for the rest"
+            f"the commit {commit_id} is a subset, and removed nothing: branch from its source for all the rows"
         )
     intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
     draft = await Draft.begin(replace(attempt, intent=intent), branch)
@@ -186,13 +186,13 @@ class _Revert:
                     draft.narrow(column, None)
             else:
                 least = pa.null() if old is None else old
-                type = await column_types.needed(self._engine, now := await draft.so_far(), column, least)
-                if type is not None and type != given:
-                    wider = values.unify(type, given)
-                    if wider == given or (
-                        wider is None and await column_types.may_change(self._engine, now, column)
-                    ):
-                        draft.narrow(column, type)
+                type = await column_types.needed(self._engine, await draft.so_far(), column, least)
+                if (
+                    type not in (None, given)
+                    and values.unify(type, given) in (None, given)
+                    and await column_types.may_return(self._engine, draft.target, after, column, type)
+                ):
+                    draft.narrow(column, type)
 
     async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
         """The segments with positions that only `ours` holds."""
