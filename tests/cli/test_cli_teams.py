@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 import hedgerow
 from hedgerow.cli import main
+from hedgerow.cli.failure import EXIT_CONFLICT
 from hedgerow.engine.writing import naming
 
 
@@ -40,6 +41,20 @@ def test_close_names_are_offered(run):
     assert "'nightly'." in run("backup", "--to", "nightly").stderr
     assert "Made" not in run("backup", "--to", "nightly").stderr
     assert "'nigthly'. Did you mean 'nightly'?" in run("backup", "--to", "nigthly").stderr
+
+
+def test_a_copy_that_is_refused_names_the_cell(run):
+    lab = hedgerow.connect("corpus")
+    (trunk := lab.create_branch("main")).import_rows({"id": ["e"]})
+    lab.pin("main", "v1")
+    run("copy", "v1", "--to", "laptop")
+    trunk.attach("p", values := {"id": ["e"], "k": [1]})
+    trunk.detach("p", ids=["e"])
+    hedgerow.connect("laptop").create_branch("work", "v1").attach("p", values)
+    lab.pin("main", "v2")
+
+    done = run("copy", "v2", "--to", "laptop")
+    assert (done.exit_code, done.stderr.splitlines()[-1]) == (EXIT_CONFLICT, "e  p/k")
 
 
 def test_a_close_name_is_found_behind_a_large_family(run, monkeypatch):

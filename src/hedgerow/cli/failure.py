@@ -57,9 +57,12 @@ def _where_they_differ(texts: list[str]) -> list[str]:
 
 def _echo_conflict(conflict: Conflict) -> None:
     cells = _cells(conflict.cells.slice(0, CONFLICTS_SHOWN))
+    has_sides = "into_value" in conflict.cells.column_names  # A copy may be refused for a cell as such.
     for cell in cells:
         what = "/".join(filter(None, [cell["producer"], cell["key"]])) or "(the row)"
         click.echo(f"{exact(cell['id'] or '(the schema)')}  {exact(what)}", err=True)
+        if not has_sides:
+            continue
         values = _where_they_differ([describe(cell["into_value"]), describe(cell["source_value"])])
         for side, value in zip(("into", "source"), values, strict=True):
             commit = cell[f"{side}_commit"]
@@ -67,5 +70,5 @@ def _echo_conflict(conflict: Conflict) -> None:
             click.echo(f"  {side + ':':7} {value}{origin}", err=True)
     if conflict.total > len(cells):
         click.echo(f"... and {conflict.total - len(cells):,} more; --json lists up to 1,000.", err=True)
-    if all(cell["id"] and cell["key"] for cell in cells):
+    if has_sides and all(cell["id"] and cell["key"] for cell in cells):
         click.echo("To choose a side, use `merge --prefer into|source`, or `attach --replace`.", err=True)
