@@ -17,7 +17,7 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
   are repeated only for the samples that it does not explain. The two are merged, and the net difference's values come last. The net difference then removes nothing of those samples, since it might remove another value than the source did.
 - A write that only added needs no diff, and the commits' counts show which those are. With 300 merged jobs, a later pin takes 0.3 s of CPU, where a diff of each write took 4.9 s.
 - A repeated removal is named after the source's commit, so two copies that share it make it once. That lets a client choose a name, but not a past: ending a removal still takes the right to replace.
-- Samples that went only with another subset have their commits repeated on that one, which is then merged in. So do those of an older pin that was sent after the twin.
+- Samples that went only with another subset have their commits repeated on that one, which is then merged in. Doing so for an older pin that was sent after the twin [lost corrections](bugs/older_subset_sent_second_never_gets_its_detach.md).
 - A revert whose commit has no image [reverts the opposite change](bugs/copied_revert_leaves_other_hidden_values.md), made on a spare branch.
 - A job that was forked before the twin has no base in the target. The twin stands in, and the cells in which the two differ are written after the job's merge.
 - `tests/client/admin/two_stores.py` does random work in two stores and in one, and compares every branch after every step, hidden values too.

@@ -1,13 +1,12 @@
-# An older pin that was sent second never got its removals
+# An older pin that was sent second never gets its removals (open)
 
-**Found by** a model that tested the changes to `copy`, with two subsets. Whole pins had it too.
+**Found by** a model that tested the changes to `copy`, with two subsets. Whole pins have it too.
 
-**It showed** on a branch from the older pin. No later pin brought the removals and detaches that lay between the two.
+**It shows** on a branch from the older pin. No later pin brings the removals and detaches that lie between the two.
 
-**Cause.** Later pins built on the newer one, which had gone whole and without a past.
+**Cause.** Later pins build on the newer one, which went whole and without a past.
 
-**Fix.** If a twin has older work than the one that a copy builds on, but was copied later, the commits since it are repeated on it too, and merged in. That happens once, and costs a read of its ids.
+**Tried, and undone.** The commits since the older pin were repeated on its copy, and merged into the next pin. But the newer pin's copy stands for that work already, so it was there twice.
+Work on the newer pin [conflicted](older_pin_sent_late_makes_the_next_conflict.md) or [was lost](older_pin_sent_late_drops_the_laptops_correction.md), even if nobody used the older one.
 
-**Limit.** The newer pin's own copy still lacks those removals, as any first copy does.
-
-**Test.** `test_a_later_pin_corrects_an_older_one_that_was_sent_second` in `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** The expected failure `test_a_later_pin_corrects_an_older_one_that_was_sent_second` in `tests/client/admin/test_copy_finds_twins.py`.

@@ -48,8 +48,20 @@ def test_a_later_pin_corrects_a_subset_of_a_subset(lab, connect):
     assert merge_from(lab, "main", laptop, "work") == CORRECTED
 
 
-@pytest.mark.parametrize("old", [None, "id != 'd'"])
-@pytest.mark.parametrize("new", [None, "id != 'd'"])
+NOT_CORRECTED = pytest.mark.xfail(
+    strict=True, raises=hedgerow.Conflict, reason="later pins build on the newer one alone"
+)
+
+
+@pytest.mark.parametrize(
+    ("new", "old"),
+    [
+        ("id != 'd'", None),
+        pytest.param(None, None, marks=NOT_CORRECTED),
+        pytest.param(None, "id != 'd'", marks=NOT_CORRECTED),
+        pytest.param("id != 'd'", "id != 'd'", marks=NOT_CORRECTED),
+    ],
+)
 def test_a_later_pin_corrects_an_older_one_that_was_sent_second(lab, connect, old, new):
     lab.pin("main", "old", where=old)
     correct(lab.branch("main"))
@@ -136,3 +148,55 @@ def test_a_subset_is_corrected_though_a_column_took_another_type(lab, connect, r
         store.create_branch("work", "next")
         store.merge("one", "work")
         assert shown(store, "work") == CORRECTED | {"y": None}
+
+
+@pytest.mark.parametrize("before", ["a pin from a third store", "an unrelated pin", "a pin sent back"])
+def test_only_work_that_returns_takes_its_withdrawn_samples_along(lab, connect, before):
+    partner = connect("partner")
+    if before == "a pin from a third store":
+        vendor, lab = lab, relay(lab, connect, 2)
+        vendor.copy("run", partner)
+    elif before == "an unrelated pin":
+        partner.create_branch("own").import_rows({"id": ["q"]})
+        partner.pin("own", "unrelated")
+        partner.copy("unrelated", lab)
+    (main := lab.branch("main")).import_rows({"id": ["e"]})
+    lab.pin("main", "first")
+    lab.copy("first", partner)
+    if before == "a pin sent back":
+        partner.copy("first", lab, name="back")
+    partner.create_branch("main", "first")
+    main.import_rows({"id": ["withdrawn"], "payload": [b"private"]})
+    main.remove(["withdrawn"])
+    correct(main)
+    assert merge_from(lab, "main", partner, "main") == CORRECTED | {"e": None}
+    with pytest.raises(hedgerow.NotFound):
+        partner.history("next", "withdrawn")
+
+
+def test_a_nested_subset_does_not_take_the_place_of_the_one_around_it(lab, connect):
+    laptop = connect("laptop")
+    for source, name, where in ("main", "train", "id != 'd'"), ("train", "smoke", "id == 'a'"):
+        lab.pin(source, name, where=where)
+        lab.copy(name, laptop)
+    laptop.create_branch("work", "train").remove(["b"])
+    lab.branch("main").import_rows({"id": ["e"]})
+    assert merge_from(lab, "main", laptop, "work") == {"a": 1, "c": 1, "d": 1, "e": None}
+
+
+@pytest.mark.parametrize("values", [[], [3, 2]])
+def test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone(lab, connect, values):
+    if values:
+        correct(lab.branch("main"))
+    lab.pin("main", "old")
+    for value in values:
+        lab.branch("main").attach("p", {"id": ["c"], "k": [value]}, replace=True)
+    if not values:
+        correct(lab.branch("main"))
+    lab.pin("main", "new")
+    laptop = connect("laptop")
+    for name in "new", "old":
+        lab.copy(name, laptop)
+    laptop.create_branch("work", "new").attach("p", {"id": ["c"], "k": [3]}, replace=True)
+    lab.branch("main").import_rows({"id": ["e"]})
+    assert merge_from(lab, "main", laptop, "work") == CORRECTED | {"c": 3, "e": None}

@@ -125,6 +125,18 @@ def test_any_work_in_two_stores_means_what_it_does_in_one(tmp_path, seed, kind):
     assert len(story.told) > 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's own merge is refused")
+def test_a_pin_is_copied_after_a_subset_with_detaches_came_back(tmp_path):
+    with suppress(Refused):
+        Story(tmp_path, 50, sends=0.25).run(range(20))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a preferring merge ends otherwise")
+def test_a_whole_pin_merges_as_in_one_store_after_subsets_went_both_ways(tmp_path):
+    with suppress(Refused):
+        Story(tmp_path, 82, first=["id != 'a'", "id == 'a'"]).run(range(30))
+
+
 @pytest.mark.parametrize("stores", ["from the lab"], indirect=True)
 def test_a_subset_forgets_a_removal_though_it_keeps_every_row(stores):
     lab, laptop = stores

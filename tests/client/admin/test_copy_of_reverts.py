@@ -1,5 +1,7 @@
 """The revert of work from before the last copy changes the same values in both stores, hidden ones too."""
 
+import random
+
 import pytest
 
 import hedgerow
@@ -132,3 +134,53 @@ def test_a_revert_on_a_subset_brings_no_row_without_its_values(tmp_path):
         removal = store.create_branch("other", "only-a").remove(["a"])
         with pytest.raises(hedgerow.Conflict, match="without its keys"):
             store.revert(removal.id, "work")
+
+
+def test_a_revert_sends_no_payload_that_was_replaced_before_the_first_pin(tmp_path):
+    lab, partner = (hedgerow.connect(tmp_path / name) for name in ("lab", "partner"))
+    cut(main := lab.create_branch("main"), audio := random.Random(0).randbytes(20_000))
+    scored = put(main, 1)
+    cut(main, b"redacted")
+    lab.pin("main", "first")
+    lab.copy("first", partner)
+    lab.revert(scored.id, "main")
+    lab.pin("main", "next")
+    lab.copy("next", partner)
+    files = (each for each in tmp_path.rglob("*") if each.is_file() and audio[100:164] in each.read_bytes())
+    assert {each.relative_to(tmp_path).parts[0] for each in files} == {"lab"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole pin is sent for its order")
+def test_preferring_a_pin_that_restored_a_row_brings_back_no_other(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    (main := lab.create_branch("main")).import_rows({"id": list("abcd"), "payload": [b"1"] * 4})
+    main.attach("p", {"id": list("abcd"), "k": [1] * 4})
+    lab.pin("main", "run")
+    lab.copy("run", laptop)
+    main.remove(["b"])
+    removal = laptop.create_branch("work", "run").remove(["a"])
+    laptop.pin("work", "removed")
+    laptop.copy("removed", lab)
+    laptop.revert(removal.id, "work")
+    laptop.pin("work", "restored")
+    laptop.copy("restored", lab)
+    lab.merge("restored", "main", "source")
+    assert sorted(lab.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == ["a", "c", "d"]
+
+
+@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="the earlier copy detached the hidden value")
+def test_the_revert_of_a_new_payload_is_copied_though_an_earlier_copy_detached_its_value(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    cut(main := lab.create_branch("main"), b"1")
+    put(main, 1)
+    lab.pin("main", "first")
+    lab.copy("first", laptop)
+    recut = cut(main, b"2")
+    second = lab.pin("main", "second")
+    as_0_5_did = laptop.create_branch("copy/second/old", "first")
+    as_0_5_did.detach("p", ids=["a"])
+    cut(as_0_5_did, b"2")
+    laptop.pin(as_0_5_did.name, "second", message=f"Copy of commit {second.id}")
+    lab.revert(recut.id, "main")
+    lab.pin("main", "third")
+    lab.copy("third", laptop)

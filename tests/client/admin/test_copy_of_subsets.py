@@ -133,3 +133,44 @@ def test_a_correction_that_went_with_one_subset_comes_with_a_pin_that_builds_on_
     send(lab, "both", laptop, later)
     laptop.merge("both", laptop.create_branch("work", "first").name)
     assert keys(laptop, "work")["a"] is None
+
+
+@pytest.mark.parametrize("earlier", [(None, None), ("id != 'd'", "id != 'b'")])
+@pytest.mark.parametrize("later", [None, "id != 'c'"])
+@pytest.mark.parametrize("how", ["import", "revert", "import, then correct twice"])
+def test_a_sample_with_keys_is_restored_after_its_removal_was_copied(stores, earlier, later, how):
+    lab, laptop = stores
+    main = lab.branch("main")
+    send(lab, "first", laptop, earlier[0])
+    removal = main.remove(["a"])
+    send(lab, "second", laptop, earlier[1])
+    if how == "revert":
+        lab.revert(removal.id, "main")
+    else:
+        main.import_rows({"id": ["a"]}, replace=True)
+    for value in (2, 1) if "correct" in how else ():
+        main.attach("p", {"id": ["a"], "k": [value]}, replace=True)
+    main.import_rows({"id": ["e"], "lang": ["en"]})
+    send(lab, "restored", laptop, later)
+    main.remove(["a"])
+    send(lab, "removed", laptop, later)
+    for start in ["first"] if earlier[1] else ["first", "second"]:
+        for name in "restored", "removed":
+            for store in stores:
+                store.merge(name, store.create_branch(f"from-{start}", start, exist_ok=True).name)
+            assert keys(laptop, f"from-{start}") == keys(lab, f"from-{start}"), (start, name)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=hedgerow.Conflict, reason="the restore does not end the subset's own removal"
+)
+def test_a_restored_sample_reaches_a_branch_of_the_subset_that_lacked_it(stores):
+    lab, laptop = stores
+    send(lab, "first", laptop)
+    lab.branch("main").remove(["a"])
+    send(lab, "second", laptop, "id != 'b'")
+    lab.branch("main").import_rows({"id": ["a"]}, replace=True)
+    send(lab, "restored", laptop)
+    for store in stores:
+        store.merge("restored", store.create_branch("work", "second").name)
+    assert keys(laptop, "work") == keys(lab, "work")

@@ -16,6 +16,7 @@ import pyarrow.compute as pc
 from hedgerow.api import limits
 from hedgerow.api.outcomes import RefInfo
 from hedgerow.client.admin.copying.cells import ALL, IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined, own_cells
+from hedgerow.client.admin.copying.ids import known
 from hedgerow.client.admin.copying.later_work import require_no_later_work
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
@@ -171,16 +172,34 @@ class _Job:
     def _onward(self, route: Route) -> str:
         """The other way, a trunk may have had countless commits. Its net difference tells all about most samples."""
         ids = entangled(route, self._target)
+        try:
+            return self._net_and_past(route, ids)
+        except Conflict as error:
+            if not self._is_meant(error):
+                raise
+        # A branch of a subset restores no row whose keys were left out, and the copy makes subsets of its own.
+        self._scratch.discard()
+        added = joined(route.overall.cells(IS_ROW & IS_ADDED))["id"].combine_chunks()
+        restored = known(self._target.snapshot(route.twin), added)
+        twins = {each: self._merged(route.twins[each]) for each in sorted(route.built_on)}
+        ids = pa.concat_arrays([ids, restored]).unique().sort()
+        return self._net_and_past(replace(route, twins=route.twins | twins), ids, restores=True)
+
+    def _is_meant(self, conflict: Conflict) -> bool:
+        """Whether the source has seen something give way in the place of each cell."""
+        return not (conflict.cells["id"].null_count or len(self._writer.unexplained(conflict.cells)))
+
+    def _net_and_past(self, route: Route, ids: pa.Array, restores: bool = False) -> str:
         if not (len(ids) or route.detaches_hidden() or route.joins_twins()):
-            return self._net(route, ids)
+            return self._net(route, ids, ALL, restores)
         past = Replay(self._writer, self._scratch, route, ids).run()
         # The values come last. Those that the past has brought are then not written again, as later work.
         written = ~(IS_ROW | IS_REMOVED)
-        both = self._target.branch(self._join(self._net(route, ids, ~written), past, "source"))
+        both = self._target.branch(self._join(self._net(route, ids, ~written, restores), past, "source"))
         Line(self._writer, both).write(0, replace(route.overall, which=written))
         return both.name
 
-    def _net(self, route: Route, spared: pa.Array, which: pc.Expression = ALL) -> str:
+    def _net(self, route: Route, spared: pa.Array, which: pc.Expression = ALL, restores: bool = False) -> str:
         """The net difference, but for the removals of these ids."""
         purpose = f"{route.twin} net of {sha256(repr((spared.to_pylist(), str(which))).encode()).hexdigest()}"
         net = replace(route.overall, which=which & ~(IS_REMOVED & pc.field("id").isin(spared)))
@@ -193,12 +212,14 @@ class _Job:
 
         try:
             return write(self._scratch.branch(start := self._start(route), purpose))
-        except Conflict:
-            if not route.merged_start():
+        except Conflict as error:
+            if not (route.merged_start() or (restores and self._is_meant(error))):
                 raise
-        # A branch of a subset refuses what was removed before that. One that has only merged it does not.
-        empty = self._scratch.branch(None, "empty").name
-        return write(self._scratch.branch(self._join(empty, start, None), f"{purpose}, merged"))
+        return write(self._scratch.branch(self._merged(start), f"{purpose}, merged"))
+
+    def _merged(self, commit: str) -> str:
+        """A branch of a subset refuses what was removed before that. One that has only merged it does not."""
+        return self._scratch.head(self._join(self._scratch.branch(None, "empty").name, commit, None))
 
     def _at_once(self, route: Route) -> Snapshot | None:
         """The net difference, if that has the pin's order of rows."""

@@ -111,6 +111,13 @@ def _values(store: Store, id: str, writes: Iterable[Origin]) -> set[tuple[str, s
     return {(repr(each.value), _text(store.snapshot(each.commit.id), id, ["payload"])) for each in writes}
 
 
+def has_had_payload(store: Store, commit: str, shown: Snapshot, id: str) -> bool:
+    """Whether the sample ever had, in that commit's history, the payload that another store shows."""
+    wanted = _text(shown, id, ["payload"])
+    writes = (each.commit.id for each in origins(store, commit, (id, None, None)) if not each.is_removal)
+    return any(_text(store.snapshot(each), id, ["payload"]) == wanted for each in writes)
+
+
 def _removes(route: Route, commit: Commit, place: Place) -> bool:
     return commit.id in route.reverts or any(
         each.is_removal and each.commit.id == commit.id for each in origins(route.source, commit.id, place)

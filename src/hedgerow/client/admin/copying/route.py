@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain, compress
+from itertools import chain, compress, takewhile
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -277,7 +277,8 @@ def find_route(
     origins = (each for each in _noted(ours, _COMES_FROM) if each[0] not in sent)
     received = {head: there[original] for head, original in origins if original in there}
     received |= {head: near[original] for head, original in _noted(ours, _COPY_OF) if original in near}
-    return _route(source, snapshot, received | sent, received) or _from_a_subset(source, snapshot, sent)
+    returning = {head for head, original in _noted(ours, _COMES_FROM) if original in own}.difference(sent)
+    return _route(source, snapshot, received | sent, returning) or _from_a_subset(source, snapshot, sent)
 
 
 def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None) -> str:
@@ -301,11 +302,12 @@ def _ends(commits: list[str]) -> list[str]:
 
 
 def _route(
-    source: Store, snapshot: Snapshot, twins: dict[str, str], received: Collection[str] = ()
+    source: Store, snapshot: Snapshot, twins: dict[str, str], returning: Collection[str] = ()
 ) -> Route | None:
     if not twins:
         return None
-    oldest = min((next(source.log(head, limit=1)) for head in twins), key=lambda commit: commit.time)
+    by_age = sorted((next(source.log(head, limit=1)) for head in twins), key=lambda commit: commit.time)
+    oldest = by_age[0]
     commits, covered, met = list[Commit](), dict[str, str](), list[str]()
     for commit in _until_covered(source, snapshot.id, twins, oldest, covered):
         if commit.id in twins:
@@ -316,7 +318,9 @@ def _route(
             commits.append(commit)
     if not met:
         return None
-    route = Route(source, snapshot.id, met[0], twins, commits[::-1], covered, oldest.id in received)
+    first = list(takewhile(lambda each: each.id in returning, by_age))
+    is_return = any(each.id in met for each in first) or _has_any(source, snapshot.id, first)
+    route = Route(source, snapshot.id, met[0], twins, commits[::-1], covered, is_return)
 
     def rows(twin: str) -> tuple[int, int]:
         own, ids = source.snapshot(twin), route.passing[twin]
@@ -326,9 +330,22 @@ def _route(
     return replace(route, start=max(met, key=rows)) if len(met) > 1 else route
 
 
+def _has_any(source: Store, head: str, by_age: list[Commit]) -> bool:
+    """Whether one of these is an ancestor."""
+    if not by_age:
+        return False
+    ids = {each.id for each in by_age}
+    since = takewhile(lambda each: each.time >= by_age[0].time, source.log(head, merged=True))
+    return any(each.id in ids for each in since)
+
+
 def _from_a_subset(source: Store, snapshot: Snapshot, sent: dict[str, str]) -> Route | None:
-    """The latest subset of an ancestor that shares rows with it stands in for that ancestor."""
-    for subset in subsets_among(source, sent):
+    """The latest subset of an ancestor that shares rows with it stands in for that ancestor. Nested ones come last."""
+
+    def depth(subset: Commit) -> int:
+        return len(list(takewhile(lambda each: each.is_subset, source.log(subset.id))))
+
+    for subset in sorted(subsets_among(source, sent), key=depth):
         if route := from_subset(source, snapshot, sent, subset):
             rows = source.snapshot(subset.id)
             if len(rows) if route.kept is None else len(held(rows, route.kept)):
@@ -351,13 +368,6 @@ def from_subset(source: Store, snapshot: Snapshot, twins: dict[str, str], subset
         whole = parent.parents[0]
     covered = dict.fromkeys([*route.covered, whole], subset.id)
     return replace(route, start=subset.id, twins=twins, covered=covered, whole=whole)
-
-
-def from_twin(source: Store, snapshot: Snapshot, twins: dict[str, str], twin: Commit) -> Route | None:
-    """A route that passes over all others."""
-    if twin.is_subset and (route := from_subset(source, snapshot, twins, twin)):
-        return route
-    return _route(source, snapshot, {twin.id: twins[twin.id]})
 
 
 def _until_covered(

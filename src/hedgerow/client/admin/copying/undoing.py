@@ -30,7 +30,7 @@ from hedgerow.client.admin.copying.cells import (
     places,
 )
 from hedgerow.client.admin.copying.ids import known
-from hedgerow.client.admin.copying.later_work import origins, standing_writes
+from hedgerow.client.admin.copying.later_work import has_had_payload, origins, standing_writes
 from hedgerow.client.admin.copying.route import reverted_by
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import Writer
@@ -93,8 +93,14 @@ class Undone:
             yield from list(takewhile(undone.__ne__, (each.id for each in target.log(spare.name))))
             scratch.drop(spare.name)
 
+        def sent(cells: pa.Table, payloads: str) -> pa.Array:
+            """A payload that the target never had may have been withdrawn, and must not travel now."""
+            ids = known(target.snapshot(start), cells["id"].unique())
+            asked = partial(has_had_payload, target, start, source.snapshot(payloads))
+            return ids.filter(pa.array(list(prefetch(asked, ids.to_pylist())), pa.bool_()))
+
         for cells, payloads, values in self.hidden:
-            if len(cells) and len(ids := known(target.snapshot(start), cells["id"].unique())):
+            if len(cells) and len(ids := sent(cells, payloads)):
                 showing = scratch.branch(start, f"{tag} showing {payloads} for {values}")
                 writer.step(showing, source.snapshot(payloads), 0).set_payloads(pa.chunked_array([ids]))
                 yield from opposite(

@@ -1,0 +1,15 @@
+# A later pin from the lab sent withdrawn audio
+
+**Found by** a model that tested the changes to `copy`.
+
+**It showed** when the lab imported and removed a sample between two pins. The partner's files held its audio, if the lab had once got an unrelated pin from there, or its own pin back, or if both had a corpus from a third store.
+
+**Cause.** Work counted as returning, and was repeated in full, if the oldest twin was a copy. That twin did not have to be an ancestor of the pin, or to come from the target.
+
+**Fix.** It must be both. A twin that has gone both ways unchanged does not count, in either store. Other copies send the net difference.
+
+**Cost.** If the oldest twin comes from the target and is not the nearest, the log since it is read.
+
+**Limit.** If the lab has merged a pin that the partner made, and that is their oldest twin, the lab's work does go back to its origin, withdrawn samples included. The manual says so.
+
+**Test.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`.

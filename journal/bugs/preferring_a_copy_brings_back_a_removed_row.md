@@ -1,0 +1,12 @@
+# Preferring a copied pin can bring back a row that it never touched (open)
+
+**Found by** a model that traced a failure of the search in `tests/client/admin/two_stores.py`.
+
+**It shows** when a laptop removes a row, sends that, and reverts it. The next pin's merge with `prefer="source"` also brings back another row, which the lab had removed. One store keeps it out.
+
+**Likely cause.** The restored row has another place in the lab, so the whole pin is sent for its order. Its rows are new writes, dated after the lab's removal. No fix was tried.
+
+With two subsets at first, seed 82 of the search also ends otherwise after a whole pin's merge with `prefer="source"`. That was not traced.
+
+**Tests.** The expected failures `test_preferring_a_pin_that_restored_a_row_brings_back_no_other` in `tests/client/admin/test_copy_of_reverts.py`, and `test_a_whole_pin_merges_as_in_one_store_after_subsets_went_both_ways` in `test_copy_keeps_pasts.py`.
+With the subsets in the other order, that seed shows [a known bug](revert_on_a_copied_subset_lacks_values.md).
