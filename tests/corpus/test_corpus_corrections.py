@@ -1,5 +1,7 @@
 """`--replace` changes only what each file gives."""
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from corpora import jsonl, wav, write
 
@@ -179,3 +181,32 @@ def test_words_dates_and_an_offset_that_is_the_end_move_no_start(lab):
     fix = f"{head},payload_duration\na,250,750,fr,2021-01-01,0.5\n"
     row = lab.load({"f.csv": fix}, "f.csv", replace=True)["a"]
     assert (row["from"], row["payload_start"], row["payload_duration"]) == ("fr", 0.25, 0.5)
+
+
+@pytest.mark.parametrize(
+    ("fix", "needed"),
+    [("offset,payload_duration\na,0.375,0.5", "payload_start"), ("length\na,0.25", "payload_duration")],
+)
+def test_an_onset_does_not_hide_the_length_beside_an_offset(lab, fix, needed):
+    files = {"t.csv": "id,path,offset,length,onset\na,r.wav,0.25,0.5,0.125\n", "r.wav": wav(0, 1)}
+    before = lab.load(files, whole_recordings=True, time_columns=("offset", "length"))
+    assert lab.load({"f.csv": f"id,{fix}\n"}, "f.csv", replace=True) == before
+    assert lab.complaints().endswith(f"or a column {needed} in seconds")
+
+
+@pytest.mark.parametrize("name", ["onset", "stop", "duration"])
+def test_a_nan_is_no_new_time(lab, name):
+    files = {"t.csv": "id,path,start,end\na,r.wav,0.25,0.75\n", "r.wav": wav(0, 1)}
+    lab.load(files, whole_recordings=True)
+    row = {"id": ["a"], "start": [0.25], "end": [0.75], name: [float("nan")]}
+    lab.store.branch("main").import_rows(row, replace=True)
+    pq.write_table(pa.table(row | {"text": ["new"]}), lab.folder / "f.parquet")
+    assert lab.load({}, "f.parquet", replace=True)["a"].get("text") == "new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction knows times only by their names")
+def test_new_times_under_chosen_names_do_not_keep_the_old_place(lab):
+    options = {"whole_recordings": True, "time_columns": ("cue_in", "cue_out")}
+    lab.load({"t.csv": "id,path,cue_in,cue_out\na,r.wav,0.25,0.5\n", "r.wav": wav(0, 1)}, **options)
+    row = lab.load({"f.csv": "id,cue_in,cue_out\na,0.5,0.75\n"}, "f.csv", replace=True, **options)["a"]
+    assert row["payload_start"] == row["cue_in"]

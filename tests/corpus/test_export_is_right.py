@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -274,3 +275,22 @@ def test_a_column_that_parquet_cannot_hold_is_named(lab, kind):
     with pytest.raises(InvalidInput, match="column 'odd'"):
         export(lab, "parquet")
     assert export(lab, "parquet", columns=["n"]).added == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the folder is aside while its clips are named")
+def test_a_second_export_is_kept_out_while_the_first_names_its_clips(clips, monkeypatch):
+    rename, let_in = os.rename, []
+
+    def contested(path, to):
+        if Path(to).suffix == ".wav" and not let_in:
+            let_in.append(True)
+            try:
+                export(clips, "parquet")
+            except AlreadyExists:
+                let_in[0] = False
+        rename(path, to)
+
+    monkeypatch.setattr(os, "rename", contested)
+    with suppress(OSError):
+        export(clips, "nemo")
+    assert not any(let_in) and (clips.out / "manifest.jsonl").exists()

@@ -108,8 +108,8 @@ def span_columns(names: frozenset[str], has_length: bool = False) -> tuple[list[
     An offset beside an onset may be both a start and an end, unless nothing else can have given that length.
     """
     starts, ends, durations = ([column.name for column in role] for role in _by_role(sorted(names)))
-    durations = [name for name in durations if not ends or "dur" in name.lower()]
     offsets = [name for name in ends if start_column([name])]
+    durations = [name for name in durations if ends == offsets or "dur" in name.lower()]
     if not has_length or ends + durations != offsets:
         starts += offsets
     return starts, ends, durations
@@ -117,7 +117,9 @@ def span_columns(names: frozenset[str], has_length: bool = False) -> tuple[list[
 
 def is_time(cell: Any) -> bool:
     """Whether a value, as JSON has it, may be a place in a recording."""
-    return cell is not None and _may_be_time(cell) and not (isinstance(cell, str) and _DATE.match(cell))
+    if cell is None or (isinstance(cell, float) and math.isnan(cell)):
+        return False
+    return _may_be_time(cell) and not (isinstance(cell, str) and _DATE.match(cell))
 
 
 class TimeColumns:
