@@ -8,6 +8,13 @@ The two releases ran alternately, three times each, and no answer was wrong.
 | a folder, `--saturate 16` | 152, 155, 144 | 126, 134, 122 | 0.83 |
 | three local nodes, `--saturate 48 --nodes 3 --cores 3` | 436, 400, 389 | 411, 371, 392 | 0.98, within the noise |
 
+After the later corrections, which put a bar and a look for lost segments on the main path, the same was run on an idle machine of 32 cores. Only the rates of those runs were kept.
+
+| store | 0.5.0 | 0.6.0 | of the medians |
+| --- | --- | --- | --- |
+| a folder | 133, 142, 121 | 108, 117, 99 | 0.81 |
+| three local nodes | 289, 325, 286 | 346, 312, 295 | 1.08, within the noise |
+
 A folder now [syncs twice for each commit](a-folder-without-sqlites-locks.md), which is the likely cause. It was not profiled.
 Five local nodes at 33 cycles a second had a merge p99 of 41 ms, in one run of 15 s that compared every cell.
 Clusters of seven or more zones, and separate machines, were not measured. [Each bug's account](bugs) has its other costs.

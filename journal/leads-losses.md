@@ -6,3 +6,9 @@
 - **A stale process may delete another's index files.** By reading: those who have a file open keep it, and the others read the log again. No answer depends on it.
 - **One proposal's error is every proposal's.** By reading: a batch fails only on a read or a commit, with `Unavailable`, which is saved for nobody and tried again.
 - **A backup is refused if a block of its log is damaged, and the store has replaced that block.** By reading: only the block says which op records the backup holds, so nothing can show that the store has them all. The refusal says to keep it, and to use a new folder.
+
+## From reading, and not tried
+
+- A node that has not caught up answers listings. If it was emptied, and is asked again, a listing may count as complete (`collect/sweep.py`).
+- The rights of a copy trust the access list of a folder above it, even if its mask is empty.
+- A dict of pandas Series is paired by position, and not by index. A `pa.Buffer` as a column becomes a row for each byte, and a DataFrame as one raises `KeyError`. These three were seen.

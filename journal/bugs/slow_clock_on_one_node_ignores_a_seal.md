@@ -6,6 +6,6 @@
 
 **Cause.** The queue judged by its own clock whether a seal was too far ahead.
 
-**Fix.** In a cluster every seal comes from the agreed clock, so each is heeded. A proposal says so.
+**Fix.** In a cluster every seal comes from the agreed clock, so each is heeded, [unless it is an old one](future_seal_dates_all_later_commits_of_a_cluster.md). A proposal says so.
 
 **Test.** `test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters` in `tests/simulation/test_late_stamps.py`. Its first version stalled before the stamp, and passed without the fix.

@@ -82,6 +82,19 @@ def test_ids_alone_may_still_be_a_set_or_a_dict(store, n):
     assert store.snapshot(n.main).get({"a": 1})["id"].to_pylist() == ["a"]
 
 
+def test_a_set_of_ids_is_the_same_request_in_any_process(store, n):
+    ids = [f"s{at:02}" for at in range(50)]
+    (main := store.create_branch(n.main)).import_rows({"id": set(ids)}, op_id=n.op)
+    assert main.import_rows({"id": ids}, op_id=n.op).added == 50
+
+
+@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="Arrow lists a set in its own order")
+def test_a_set_in_a_cell_is_the_same_value_in_any_order(store, n):
+    main = store.create_branch(n.main)
+    for members in (0, 8), (8, 0):
+        main.import_rows({"id": ["a"], "tags": [set(members)]})
+
+
 def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):
     main, objects = store.create_branch(n.main), pl.Series("o", [object()], dtype=pl.Object)
     for data in pl.DataFrame({"id": ["a"], "o": objects}), {"id": ["a"], "o": objects}:

@@ -251,6 +251,28 @@ def test_a_revert_keeps_an_extension_only_if_a_hidden_value_relies_on_it(store, 
 
 
 @PREFIXES
+def test_so_it_does_in_a_struct_whose_fields_come_in_another_order(store, n, main, prefix):
+    def struct(**fields):
+        return pa.StructArray.from_arrays(list(fields.values()), list(fields))
+
+    write(main, prefix, "f", pa.nulls(1))
+    first = write(main, prefix, "d", wide := struct(n=pa.array([1]), t=tensor(2, 3)))
+    write(main, prefix, "e", struct(t=FLAT, n=pa.array([1])))
+    main.remove(["e"])
+    store.revert(first.id, n.main)
+    assert type_of(store, n.main, prefix + "x") == wide.type
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reverted value counts as a hidden one")
+def test_the_reverts_of_both_values_take_the_extension_back(store, n, main):
+    write(main, "", "f", pa.nulls(1))
+    first, second = write(main, "", "d", tensor(2, 3)), write(main, "", "e", FLAT)
+    store.revert(second.id, n.main)
+    store.revert(first.id, n.main)
+    assert type_of(store, n.main, "x") == pa.null()
+
+
+@PREFIXES
 def test_later_plain_values_return_with_their_column_to_its_plain_type(store, n, main, prefix):
     write(main, prefix, "d", FLAT)
     wrong = write(main, prefix, "e", tensor(2, 3))

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from dataclasses import replace
+from datetime import timedelta
 from functools import partial
 from itertools import count, takewhile
 from types import SimpleNamespace
@@ -100,6 +101,23 @@ def test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters(monkeypatch):
         await history.add("main", {"a": 0}, on=writer)
         assert answers
         assert {asked: await reader.request(asked) for asked in answers} == answers
+
+    simulate(0, story)
+
+
+def test_but_not_one_that_a_fast_clock_left():
+    async def story(world):
+        writer, reader = await world.start(), await world.start()
+        history = await with_main(world, reader)
+        own = writer.engine.now
+
+        async def ahead(by):
+            return await own() + by
+
+        reader.engine = replace(reader.engine, now=partial(ahead, timedelta(days=365)))
+        await reader.request(FindCommit("main", await now(reader)))
+        writer.engine = replace(writer.engine, now=partial(ahead, timedelta()))
+        assert (await history.add("main", {"a": 0}, on=writer)).time <= await own() + timedelta(seconds=1)
 
     simulate(0, story)
 

@@ -33,7 +33,7 @@ def as_table(data: Any) -> pa.Table:
             for name, column in data.items() if len(data) > 1 else ():
                 if isinstance(column, Mapping | set | frozenset):
                     raise InvalidInput(f"a column must be a list, and {name!r} is a {type(column).__name__}")
-            data = {name: _column(column) for name, column in data.items()}
+            data = {name: _column(in_order(column)) for name, column in data.items()}
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
         raise InvalidInput(f"the data is not Arrow data: {error}") from None

@@ -122,7 +122,8 @@ def reads_otherwise(old: pa.DataType, new: pa.DataType) -> bool:
         return False
     if isinstance(new, pa.BaseExtensionType):
         return True
-    return any(reads_otherwise(old.field(at).type, new.field(at).type) for at in range(old.num_fields))
+    places = field_order(old, new) if types.is_struct(old) else range(old.num_fields)
+    return any(reads_otherwise(old.field(at).type, new.field(there).type) for at, there in enumerate(places))
 
 
 def _members(t: pa.DataType) -> list[pa.DataType]:

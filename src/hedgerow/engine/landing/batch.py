@@ -69,7 +69,7 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     detached: Detached | None = None
     reverted: str = ""
     has_agreed_clock: bool = False
-    """Whether readers have the same clock as its planner, so that every seal is right."""
+    """Whether readers have the same clock as its planner, so that a seal which is new to it is right."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -173,7 +173,8 @@ def _clock(proposal: Proposal, waited: timedelta, sealed: datetime | None) -> da
     if not sealed:
         return clock
     now = max(planned + waited, datetime.fromtimestamp(time.time(), UTC))
-    is_right = proposal.has_agreed_clock or sealed - now <= CLOCKS_AGREE
+    is_sound = (proposal.ref.sealed or planned) - planned <= CLOCKS_AGREE
+    is_right = (proposal.has_agreed_clock and is_sound) or sealed - now <= CLOCKS_AGREE
     return max(clock, (sealed if is_right else now) + TICK)
 
 
