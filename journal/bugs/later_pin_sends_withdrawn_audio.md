@@ -6,9 +6,11 @@
 
 **Cause.** Work counted as returning, and was repeated in full, if the oldest twin was a copy. That twin did not have to be an ancestor of the pin, or to come from the target.
 
-**Fix.** It must be both. A twin that has gone both ways unchanged does not count, in either store. Other copies send the net difference.
+**Fix.** It must be both. A twin that has gone both ways unchanged counts only in the store where a copy wrote it. Counting it in neither gave the laptop new refusals. So a lab that passes a vendor's pin on, and gets it back unchanged, still counts it. Other copies send the net difference.
 
 **Cost.** If the oldest twin comes from the target and is not the nearest, the log since it is read.
+
+**Open.** With two subsets at first, seed 131 of the search has gained a refusal by this rule, which writes nothing. It is the expected failure of `test_work_still_returns_after_its_first_pin_went_back_unchanged` in `test_copy_keeps_pasts.py`.
 
 **Limit.** If the lab has merged a pin that the partner made, and that is their oldest twin, the lab's work does go back to its origin, withdrawn samples included. The manual says so.
 

@@ -125,6 +125,20 @@ def test_any_work_in_two_stores_means_what_it_does_in_one(tmp_path, seed, kind):
     assert len(story.told) > 10
 
 
+STILL_REFUSED = pytest.mark.xfail(strict=True, raises=Refused, reason="the work does not count as returning")
+
+
+@pytest.mark.parametrize("seed", [126, pytest.param(131, marks=STILL_REFUSED)])
+def test_work_still_returns_after_its_first_pin_went_back_unchanged(tmp_path, seed):
+    Story(tmp_path, seed, **STORIES["only subsets at first"]).run(range(20))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore of a detached value is lost")
+def test_a_restored_value_arrives_after_subsets_went_both_ways(tmp_path):
+    with suppress(Refused):
+        Story(tmp_path, 105, **STORIES["only subsets at first"]).run(range(20))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's own merge is refused")
 def test_a_pin_is_copied_after_a_subset_with_detaches_came_back(tmp_path):
     with suppress(Refused):

@@ -34,6 +34,8 @@ from hedgerow.client.store import Store
 from hedgerow.errors import HedgerowError, NotFound
 from hedgerow.service.questions import MAX_COMMITS_ASKED, MadeRemoval, OnlyAdd
 
+COPIED = "Copied from the pin"
+"""How the messages of a copy's writes begin."""
 _KEPT_MESSAGE_CHARACTERS = 800
 _LAST_STORES_NOTED = 3
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
@@ -277,7 +279,9 @@ def find_route(
     origins = (each for each in _noted(ours, _COMES_FROM) if each[0] not in sent)
     received = {head: there[original] for head, original in origins if original in there}
     received |= {head: near[original] for head, original in _noted(ours, _COPY_OF) if original in near}
-    returning = {head for head, original in _noted(ours, _COMES_FROM) if original in own}.difference(sent)
+    returning = {head for head, original in _noted(ours, _COMES_FROM) if original in own}
+    both_ways = (next(source.log(head, limit=1)) for head in returning.intersection(sent))
+    returning -= {each.id for each in both_ways if not each.message.startswith(COPIED)}
     return _route(source, snapshot, received | sent, returning) or _from_a_subset(source, snapshot, sent)
 
 

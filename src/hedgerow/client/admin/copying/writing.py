@@ -30,7 +30,7 @@ from hedgerow.client.admin.copying.cells import (
     places,
 )
 from hedgerow.client.admin.copying.ids import known
-from hedgerow.client.admin.copying.route import Route
+from hedgerow.client.admin.copying.route import COPIED, Route
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.snapshot import Snapshot
@@ -40,7 +40,7 @@ from hedgerow.service import messages
 
 _STEP_BYTES = 32 << 20
 STEP = re.compile(
-    r"Copied from the pin (?P<pin>.+), step (?P<step>\d+)(?: of stage (?P<stage>\d+) on (?P<tag>\w+))?"
+    rf"{COPIED} (?P<pin>.+), step (?P<step>\d+)(?: of stage (?P<stage>\d+) on (?P<tag>\w+))?"
     r"(?:, removing as (?P<removal>\w+))?"
 )
 _PHASES = 4
@@ -112,7 +112,7 @@ class Writer:
     def step(
         self, branch: Branch, wanted: Snapshot, step: int, stage: int | None = None, repeats: str = ""
     ) -> "_Step":
-        message = f"Copied from the pin {self.pin}, step {step}"
+        message = f"{COPIED} {self.pin}, step {step}"
         if stage is not None:
             message += f" of stage {stage} on {_tag(branch)}"
         repeats = self._first_made.get(repeats, repeats)
