@@ -12,6 +12,6 @@
 
 **Open.** With two subsets at first, seed 131 of the search has gained a refusal by this rule, which writes nothing. It is the expected failure of `test_work_still_returns_after_its_first_pin_went_back_unchanged` in `test_copy_keeps_pasts.py`.
 
-**Limit.** If the lab has merged a pin that the partner made, and that is their oldest twin, the lab's work does go back to its origin, withdrawn samples included. The manual says so.
+**Also open.** If the lab has merged a pin that the partner made, and that is their oldest twin, the lab's work does go back to its origin, withdrawn samples included. That is the expected failure `test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample`.
 
 **Test.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`.

@@ -111,6 +111,19 @@ def test_a_store_that_passes_a_pin_on_sends_no_withdrawn_sample(lab, connect):
         laptop.history("next", "withdrawn")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like work that goes back")
+def test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample(lab, connect):
+    partner = connect("partner")
+    partner.create_branch("own").import_rows({"id": ["theirs"], "payload": [b"shared"]})
+    merge_from(partner, "own", lab, "main")
+    lab.branch("main").import_rows({"id": ["withdrawn"], "payload": [b"private"]})
+    lab.branch("main").remove(["withdrawn"])
+    lab.pin("main", "later")
+    lab.copy("later", partner)
+    with pytest.raises(hedgerow.NotFound):
+        partner.history("later", "withdrawn")
+
+
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_removal_that_comes_by_two_routes_is_made_once(lab, connect, order):
     ann, bob = connect("ann"), connect("bob")
