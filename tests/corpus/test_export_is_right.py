@@ -4,7 +4,6 @@ import gzip
 import json
 import os
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -277,20 +276,69 @@ def test_a_column_that_parquet_cannot_hold_is_named(lab, kind):
     assert export(lab, "parquet", columns=["n"]).added == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the folder is aside while its clips are named")
-def test_a_second_export_is_kept_out_while_the_first_names_its_clips(clips, monkeypatch):
-    rename, let_in = os.rename, []
+@pytest.mark.parametrize("second", ["plain", "after mkdir", "by a link"])
+@pytest.mark.parametrize("format", ["nemo", "parquet"])
+def test_a_second_export_is_kept_out_at_every_rename_of_the_first(clips, format, second, monkeypatch):
+    rename, refusals, out = os.rename, [], clips.folder.with_name("out")
+    (link := out.with_name("link")).symlink_to(out)
 
     def contested(path, to):
-        if Path(to).suffix == ".wav" and not let_in:
-            let_in.append(True)
-            try:
-                export(clips, "parquet")
-            except AlreadyExists:
-                let_in[0] = False
+        monkeypatch.setattr(os, "rename", rename)
+        if second == "after mkdir":
+            out.mkdir(exist_ok=True)
+        with pytest.raises(AlreadyExists, match="has not finished") as refusal:
+            export_snapshot(
+                clips.store.snapshot("main"), link if second == "by a link" else out, "webdataset"
+            )
+        refusals.append(refusal)
+        monkeypatch.setattr(os, "rename", contested)
         rename(path, to)
 
     monkeypatch.setattr(os, "rename", contested)
-    with suppress(OSError):
+    export(clips, format, shard_bytes=1)
+    monkeypatch.setattr(os, "rename", rename)
+    assert len(refusals) > 3 and not list(out.parent.glob(".*"))
+    assert import_corpus(clips.store, out, "back").added >= 3
+
+
+def test_the_name_that_a_killed_one_left_beside_the_folder_is_given(clips, monkeypatch):
+    rename, left = os.rename, []
+
+    def watched(path, to):
+        left.extend(clips.out.parent.glob(".export-*"))
+        rename(path, to)
+
+    monkeypatch.setattr(os, "rename", watched)
+    export(clips, "parquet")
+    clips.out.rename(left[0])
+    export_snapshot(clips.store.snapshot("main"), clips.out.with_name("other"))
+    with pytest.raises(AlreadyExists, match=left[0].name):
+        export(clips, "parquet")
+    assert not clips.out.exists()
+
+
+@pytest.mark.parametrize("error", [OSError, KeyboardInterrupt])
+def test_a_failure_at_its_last_sync_leaves_the_folder_empty(clips, error, monkeypatch):
+    failed = []
+
+    def sync(path):
+        if shown(clips.out) and not (clips.out / ".export.unfinished").exists() and not failed:
+            failed.append(path)
+            raise error
+
+    monkeypatch.setattr(syncing, "sync_folder", sync)
+    with pytest.raises(error):
         export(clips, "nemo")
-    assert not any(let_in) and (clips.out / "manifest.jsonl").exists()
+    assert not [*clips.out.iterdir(), *clips.out.parent.glob(".*")]
+    assert export(clips, "nemo").added == 3
+
+
+def test_an_empty_draft_that_cannot_be_deleted_does_not_spoil_it(clips, monkeypatch):
+    def busy(path):
+        raise OSError("busy")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(shutil, "rmtree", busy)
+        assert export(clips, "nemo").added == 3
+    report = import_corpus(clips.store, clips.out, "back")
+    assert report.added >= 3 and not report.problems

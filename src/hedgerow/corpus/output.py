@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import os
 import re
 import shutil
@@ -27,8 +28,33 @@ def require_empty(folder: Path, but: str = "") -> None:
 
 def _taken(folder: Path) -> AlreadyExists:
     if os.path.lexists(folder / UNFINISHED):
-        return AlreadyExists(f"{folder} holds an export that has not finished; if none is running, delete it")
+        return _unfinished(folder)
     return AlreadyExists(f"{folder} is not an empty folder; an export never overwrites")
+
+
+def _unfinished(folder: Path) -> AlreadyExists:
+    return AlreadyExists(f"{folder} holds an export that has not finished; if none is running, delete it")
+
+
+def _aside(folder: Path) -> Path:
+    """Where the folder lies while its files get their names. Only the run that made this claims or moves it."""
+    folder = folder.resolve()
+    return folder.parent / f".export-{hashlib.sha256(os.fsencode(folder.name)).hexdigest()[:12]}"
+
+
+@contextmanager
+def _kept_in_place(folder: Path) -> Iterator[None]:
+    try:
+        (aside := _aside(folder)).mkdir()
+    except FileExistsError:
+        raise _unfinished(aside) from None
+    except OSError:  # Its parent is not ours, so no run of ours moves it.
+        yield
+        return
+    try:
+        yield
+    finally:
+        aside.rmdir()
 
 
 @dataclass
@@ -61,11 +87,15 @@ class Output:
 
     def claim(self) -> None:
         """Keeps other exports out of the folder, and imports."""
-        syncing.make_folder(self.folder)
-        try:
-            (self.folder / UNFINISHED).touch(exist_ok=False)
-        except FileExistsError:
-            raise _taken(self.folder) from None
+        require_empty(self.folder)
+        if not self.folder.parent.is_dir():
+            syncing.make_folder(self.folder.parent)
+        with _kept_in_place(self.folder):
+            syncing.make_folder(self.folder)
+            try:
+                (self.folder / UNFINISHED).touch(exist_ok=False)
+            except FileExistsError:
+                raise _taken(self.folder) from None
         try:
             require_empty(self.folder, but=UNFINISHED)
             (self.folder / self._draft).mkdir()
@@ -77,6 +107,7 @@ class Output:
         """Takes back what was published, and deletes the draft and the mark. With no draft, they are another run's."""
         with suppress(OSError):
             (self.folder / self._draft).stat()
+            (self.folder / UNFINISHED).touch()
             for name, draft in islice(self._files(), files):
                 if not draft.exists():
                     (self.folder / name).rename(draft)
@@ -126,14 +157,11 @@ class Output:
     def _publish(self) -> None:
         """Files get their names one by one, so the folder is moved aside meanwhile, and returns in one step."""
         folder = self.folder.resolve()
-        aside = folder.parent / f".export-{os.urandom(6).hex()}"
+        aside = _aside(folder)
         audio = [f"audio/{first // CLIPS_PER_FOLDER:05}" for first in range(0, self._clips, CLIPS_PER_FOLDER)]
         files, folders = 0, []
         try:
-            try:
-                here = folder.rename(aside)
-            except OSError:  # It is a mount point, or its parent is not ours.
-                here = folder
+            here = _moved(folder, aside)
             for name in ["audio"] * bool(audio) + audio:  # Some mounted buckets rename only files.
                 self._require_free(here, name)
                 folders.append(name)
@@ -146,8 +174,11 @@ class Output:
                 syncing.sync_folder(here / name)
             if here == aside:
                 syncing.make_folder(aside.rename(folder))  # which syncs its parent
+            (folder / self._draft).stat()  # or else the mark is another run's
+            (folder / UNFINISHED).unlink()
+            syncing.sync_folder(folder)
         except BaseException:
-            is_aside = aside.exists()
+            is_aside = os.path.exists(aside / self._draft)
             replace(self, folder=aside if is_aside else folder)._discard(files, folders)
             if is_aside:
                 try:
@@ -157,9 +188,22 @@ class Output:
                         aside.rmdir()
                     raise
             raise
-        shutil.rmtree(folder / self._draft)
-        (folder / UNFINISHED).unlink()
-        syncing.sync_folder(folder)
+        with suppress(OSError):  # The export is whole, and the draft has only empty folders.
+            shutil.rmtree(folder / self._draft)
+            syncing.sync_folder(folder)
+
+
+def _moved(folder: Path, aside: Path) -> Path:
+    """Where the folder now is. It stays if it is a mount point, or if its parent is not ours."""
+    with suppress(OSError):
+        aside.mkdir()
+        try:
+            return folder.rename(aside)
+        except BaseException:
+            with suppress(OSError):  # Ctrl-C may come after the move.
+                aside.rmdir()
+            raise
+    return folder
 
 
 def _sync_all(folder: Path) -> None:
