@@ -1,11 +1,17 @@
-# Times under names from `--time-columns` are corrected, and the row keeps its old place (open)
+# Times under names from `--time-columns` were corrected, and the row kept its old place
 
 **Found by** a model that tested corrections. 0.5.0 keeps the old span too.
 
-**How it shows.** Import with `--time-columns cue_in,cue_out --whole-recordings`, then correct both columns with `--replace` and no audio. The import succeeds, and an export plays the old span.
+**How it showed.** Import with `--time-columns cue_in,cue_out --whole-recordings`, then correct both columns with `--replace` and no audio. The import succeeded, and an export played the old span. So it did after a correction that added an end or a start under a new name.
 
-**Cause.** `without_stale_places` knows times only by their usual names. It is not given `--time-columns`, and the store does not record which columns placed a row.
+**Cause.** `without_stale_places` knew only the branch's columns with usual names. The store does not record which columns placed a row.
 
-**Tried.** Nothing yet. Passing the option on would cover only the corrections that repeat it.
+**Fix.** `corpus/places.py` takes the names from `--time-columns`. Without the option, a column counts if its old values agree with the rows' places, and no column of a usual name does. That only ever leads to a report. A time that is added must agree with the place.
 
-**Test.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` in `tests/corpus/test_corpus_corrections.py`, a strict xfail.
+**Weighed.** Recording the names in a column would change the rows of every such import, so that its rerun would conflict. Refusing every new number would stop ordinary corrections.
+
+**What remains.** Without the option, a start of 0 beside a plain `end` or `duration` is not told from any other 0, unless the correction has a later row too. Nor is an end known that none of its rows had.
+
+**Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A number that happens to equal a place may be reported, and the report says what decides.
+
+**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and the four after it, in `tests/corpus/test_corpus_corrections.py`.

@@ -5,7 +5,8 @@ import pyarrow.parquet as pq
 import pytest
 from corpora import jsonl, wav, write
 
-from hedgerow.corpus import import_corpus
+from hedgerow import InvalidInput
+from hedgerow.corpus import chunks, import_corpus, writes
 
 
 def test_each_file_changes_its_own_columns_and_one_without_audio_keeps_it(lab):
@@ -204,9 +205,108 @@ def test_a_nan_is_no_new_time(lab, name):
     assert lab.load({}, "f.parquet", replace=True)["a"].get("text") == "new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction knows times only by their names")
-def test_new_times_under_chosen_names_do_not_keep_the_old_place(lab):
-    options = {"whole_recordings": True, "time_columns": ("cue_in", "cue_out")}
-    lab.load({"t.csv": "id,path,cue_in,cue_out\na,r.wav,0.25,0.5\n", "r.wav": wav(0, 1)}, **options)
-    row = lab.load({"f.csv": "id,cue_in,cue_out\na,0.5,0.75\n"}, "f.csv", replace=True, **options)["a"]
-    assert row["payload_start"] == row["cue_in"]
+def load_parts(lab, columns, *cells, **options):
+    lines = "".join(f"{id},r.wav,{each}\n" for id, each in zip("abc", cells, strict=False))
+    files = {"t.csv": f"id,path,{columns}\n{lines}", "r.wav": wav(0, 4)}
+    rows = lab.load(files, whole_recordings=True, **options)
+    assert len(rows) == len(cells)
+    return rows
+
+
+def correct(lab, columns, cells, **options):
+    return lab.load({"f.csv": f"id,{columns}\na,{cells}\n"}, "f.csv", replace=True, **options)
+
+
+@pytest.mark.parametrize("is_repeated", [True, False])
+@pytest.mark.parametrize(
+    ("columns", "old", "new", "times", "needed"),
+    [
+        ("cue_in,cue_out", "0.25,0.5", "0.5,0.75", None, "payload_start payload_duration"),
+        ("cue_in,cue_out", "0.25,0.5", "0.25,0.75", None, "payload_duration"),
+        ("cue_in,cue_out", "0.0,0.5", "0.25,0.5", None, "payload_start payload_duration"),
+        ("cue_in,cue_out", "250,500", "125,500", "ms", "payload_start payload_duration"),
+        ("cue_in,cue_out", "2000,5000", "2000,7000", "samples", "payload_duration"),
+        ("cue_in,cue_out", "0:00.25,0:00.5", "0:00.25,0:01", None, "payload_duration"),
+        ("cue_in,cue_out", "0.25,0.5", ",", None, "payload_start payload_duration"),
+        ("start,cue_out", "0,0.5", "0,0.75", None, "payload_duration"),
+        ("cue_in,end", "0.25,0.5", "0.125,0.5", None, "payload_start"),
+        ("cue_in,dur", "0.25,0.5", "0.125,0.5", None, "payload_start"),
+        ("cue_in,dur", "0.25,0.5", "0.25,0.75", None, "payload_duration"),
+    ],
+)
+def test_new_times_under_chosen_names_do_not_keep_the_old_place(
+    lab, columns, old, new, times, needed, is_repeated
+):
+    options = {"time_columns": columns.split(","), "times": times}
+    before, options = load_parts(lab, columns, old, **options), options if is_repeated else {}
+    assert correct(lab, columns, new, **options) == before
+    assert [word for word in lab.complaints().split() if word.startswith("payload_")] == needed.split()
+    places = needed.replace(" ", ",")
+    row = correct(lab, f"{columns},{places}", new + ",0.125" * len(needed.split()), **options)["a"]
+    assert all(row[place] == 0.125 for place in needed.split())
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells", "chosen"),
+    [
+        ("start,end,label", ["1,2,1"], None),
+        ("start,end,label", ["1,2,2"], None),
+        ("start,duration,label", ["0,2,0"], None),
+        ("cue_in,cue_out,label", ["1,2,5"], ("cue_in", "cue_out")),
+        ("cue_in,cue_out,label", ["0,1,0", "1,2,0"], ("cue_in", "cue_out")),
+        ("cue_in,cue_out,label", ["1,2.5,1", "2,3.5,1", "3,3.5,1"], ("cue_in", "cue_out")),
+    ],
+)
+def test_a_number_that_only_equals_a_time_can_be_corrected(lab, columns, cells, chosen):
+    rows = load_parts(lab, columns, *cells, time_columns=chosen)
+    fix = "id,label\n" + "".join(f"{id},7\n" for id in rows)
+    assert {row["label"] for row in lab.load({"f.csv": fix}, "f.csv", replace=True).values()} == {7}
+
+
+def test_the_option_says_which_of_two_equal_columns_is_the_time(lab):
+    chosen = {"time_columns": ("cue_in", "cue_out")}
+    before = load_parts(lab, "cue_in,cue_out,label", "1,2,1", **chosen)
+    assert correct(lab, "label", "7") == before and "--time-columns" in lab.complaints()
+    assert correct(lab, "cue_in,cue_out,label", "1,2,7", **chosen)["a"]["label"] == 7
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells"),
+    [
+        ("start,duration", "0.25,0.5"),
+        ("start_ms,dur_ms", "250,500"),
+        ("start_ms,end_ms", "250,750"),
+        ("start,duration", "0.25,"),
+    ],
+)
+@pytest.mark.parametrize(
+    ("added", "same", "other"), [("end", 0.75, 1), ("stop_ms", 750, 1000), ("dur", 0.5, 1)]
+)
+def test_an_end_that_is_added_does_not_keep_the_old_length(lab, columns, cells, added, same, other):
+    before, is_open = load_parts(lab, columns, cells), cells.endswith(",")
+    if is_open and added == "end":  # which an export goes by
+        assert correct(lab, added, other)["a"]["end"] == other
+        return
+    assert correct(lab, added, other) == before
+    assert lab.complaints().endswith("a column payload_duration in seconds")
+    if not is_open:
+        assert correct(lab, added, same)["a"][added] == same
+    assert correct(lab, f"{added},payload_duration", f"{other},0.75")["a"]["payload_duration"] == 0.75
+
+
+def test_nor_does_a_start_that_is_added_keep_the_old_one(lab):
+    before = load_parts(lab, "start,duration", "0.25,0.5")
+    assert correct(lab, "offset,duration", "1,0.25") == before
+    assert lab.complaints().endswith("a column payload_start in seconds")
+    assert correct(lab, "length", "17")["a"]["length"] == 17
+    assert correct(lab, "offset", "4096", times="ignore")["a"]["offset"] == 4096
+
+
+def test_a_wrong_spelling_for_a_late_row_stops_it_before_any_write(lab, monkeypatch):
+    monkeypatch.setattr(chunks, "CHUNK_ROWS", 1)
+    monkeypatch.setattr(writes, "BATCH_ROWS", 1)
+    lab.load({"t.csv": "id,text\nz,old\n"})
+    head = lab.store.branch("main").remove(["z"]).id
+    with pytest.raises(InvalidInput, match="spell the column 'Text'"):
+        lab.load({"t.csv": "id,Text\na,new\nb,new\nz,new\n"}, replace=True, in_order=True)
+    assert lab.store.snapshot("main").id == head

@@ -161,6 +161,10 @@ class Corpus:
             self._reading.used.clear()
             yield item if isinstance(item, Problem) else self._types.conform(self._filled(item))
 
+    def preview(self) -> Iterable[Chunk | Problem]:
+        """The first pass again, for a check that must come before any write."""
+        return self._again(final=False)
+
     def _filled(self, chunk: Chunk) -> Chunk:
         """An absent field clears its column, however far away the lines lie that have it."""
         table, present = chunk.table, set(chunk.table.column_names)

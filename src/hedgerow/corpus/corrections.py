@@ -10,11 +10,10 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.corpus.corpus import Corpus
-from hedgerow.corpus.held import Cells, Held, cells_of
+from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Chunk, Head, Problem, Segment
 from hedgerow.corpus.names import PART_COLUMNS, folded, is_audio_file
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.times import is_time, span_columns
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 
@@ -22,14 +21,6 @@ _PLACE_IN_PAYLOAD = ("payload_start", "payload_duration", "payload_channels")
 _ELSEWHERE = (
     "its audio is not where its path points, and a file that is only named like it replaces no payload; "
     "say where with --audio-root"
-)
-_STALE = (
-    "its payload is a whole recording, and new times alone would not move its place there; "
-    "give its audio with --whole-recordings, or {} in seconds"
-)
-_STILL_PLACED = (
-    "its payload is a whole recording, and clearing its times would leave its place there; "
-    "to clear that too, give {} with no value"
 )
 _DECIDE = "to store that audio, give its path in a column named path; to keep the payload, use --no-audio"
 _REMOVED = (
@@ -93,53 +84,6 @@ def _placed(ids: set[str], present: Collection[str], held: Held) -> set[str]:
     return placed
 
 
-def without_stale_places(
-    items: Iterable[Chunk | Problem], held: Held, has_audio: bool
-) -> Iterator[Chunk | Problem]:
-    """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
-    starts, *_ = span_columns(frozenset(held.types if "payload_start" in held.types else ()))
-    times = [name for name in held.types if starts and any(span_columns(frozenset([name])))]
-    for item in items:
-        if isinstance(item, Problem) or not times:
-            yield item
-            continue
-        given = set(item.table.column_names) - item.places
-        names = [name for name in times if name in given]
-        places = [place for place in ("payload_start", "payload_duration") if place not in given]
-        rows = {
-            row: id
-            for row, id in enumerate(item.ids())
-            if names and places and not (has_audio and item.audio[row])
-        }
-        theirs = held.look_up(set(rows.values()), [*times, "payload_start", "payload_duration"])
-        ours = cells_of(item.table.select(names)) if theirs else []
-        causes = {}
-        for row, id in rows.items():
-            if moved := [
-                (name, place)
-                for name, place in (_moves(theirs[id], ours[row]) if id in theirs else ())
-                if place in places and not (item.defaults and folded(name) in item.defaults[row])
-            ]:
-                cause = _STILL_PLACED if all(ours[row][name] is None for name, _ in moved) else _STALE
-                needed = dict.fromkeys(f"a column {place}" for _, place in moved)
-                causes[row] = cause.format(" and ".join(needed))
-        yield from item.without(causes)
-
-
-def _moves(old: Cells, new: Cells) -> list[tuple[str, str]]:
-    """Each time that changes, with a place that it changes. Only the row's own times decide what each one is."""
-    filled = frozenset(name for cells in (old, new) for name, cell in cells.items() if is_time(cell))
-    starts, ends, durations = span_columns(filled - {"id"}, old.get("payload_duration") is not None)
-    has_end = any(is_time(old.get(end)) for end in ends)
-    lengths = starts * has_end + ends + durations
-    return [
-        (name, place)
-        for place, names in (("payload_start", starts), ("payload_duration", lengths))
-        for name in names
-        if old.get(place) is not None and name in new and old.get(name) != new[name]
-    ]
-
-
 def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
     """A format's defaults are for new rows. Those by which audio is cut go with that audio too."""
     for item in items:
@@ -159,11 +103,16 @@ def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[C
             )
 
 
-def require_same_spelling(table: pa.Table, held: Held) -> None:
+def require_same_spelling(corpus: Corpus, columns: Collection[str], held: Held) -> None:
     """A row that is restored brings back its columns, though they have left the branch's schema."""
-    if new := set(table.column_names).difference(held.types, ["id", "payload"]):
-        former = held.former_columns(table["id"].to_pylist())
-        for name, other in product(sorted(new - former), sorted(former.difference(table.column_names))):
+    known = {*held.types, "id", "payload"}
+    if not held.exists or known.issuperset(columns):
+        return
+    for chunk in corpus.known.rename(corpus.preview()):
+        if isinstance(chunk, Problem) or not (new := set(chunk.table.column_names) - known):
+            continue
+        former = held.former_columns(chunk.ids())
+        for name, other in product(sorted(new - former), sorted(former.difference(chunk.table.column_names))):
             if folded(name) == folded(other):
                 raise InvalidInput(
                     f"the removed rows that this restores have {other!r}, so spell the column {name!r} in that way"

@@ -90,9 +90,14 @@ class KnownClips:
     def rename(self, items: Iterable[Chunk | Problem]) -> Iterator[Chunk | Problem]:
         for item in items:
             if self._count and isinstance(item, Chunk):
-                ids = [self._renamed.get(f">{sample}") or sample for sample in item.ids()]
-                item = replace(item, table=item.table.set_column(0, "id", pa.array(ids, pa.string())))
+                ids = pa.array(self.ids(item), pa.string())
+                item = replace(item, table=item.table.set_column(0, "id", ids))
             yield item
+
+    def ids(self, chunk: Chunk) -> list[str]:
+        """As the branch has them."""
+        ids = chunk.ids()
+        return [self._renamed.get(f">{sample}") or sample for sample in ids] if self._count else ids
 
     def _likely(self, chunks: Iterable[Chunk | Problem]) -> Iterator[tuple[list[str], bool]]:
         """The branch's ids, and whether they were removed.

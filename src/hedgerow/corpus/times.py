@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 import re
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from datetime import date, timedelta
@@ -36,6 +36,8 @@ UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to settle a manifest's unit
 SHORTEST_S = 0.05  # a unit that leaves less than this of a clip is the wrong one
 FRAME_S = 0.01  # the shortest frame that features usually have
+_RATES = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000, 192000)
+_PER_SECOND = {"seconds": (1,), "ms": (1000,), "samples": _RATES, None: (1, 1000, *_RATES)}
 
 _ROLE_WORDS = {
     "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin", "t0"),
@@ -52,6 +54,8 @@ _FILLERS = {
     *("segment", "seg", "utt", "utterance", "clip", "chunk", "audio"),
 }
 _CLOCK = re.compile(r"\s*(?:(\d{1,4}):)?(\d{1,4}):(\d\d(?:[.,]\d{1,9})?)\s*")
+_LAPSE = re.compile(r"PT(\d+(?:\.\d+)?)S")
+_OPEN_ENDS = (-1, "-1", "-1.0")
 _DATE = re.compile(r"\s*\d{4}-\d\d-\d\d")
 
 
@@ -59,6 +63,14 @@ class _Column(NamedTuple):
     name: str
     unit: str | None
     rest: tuple[str, ...]  # the name's other words, which a start shares with its end
+
+
+class Span(NamedTuple):
+    """The columns that may say where a row lies."""
+
+    starts: list[str]
+    ends: list[str]
+    durations: list[str]
 
 
 def as_seconds(value: Any, name: str) -> float:
@@ -70,6 +82,7 @@ def as_seconds(value: Any, name: str) -> float:
     raise BadRow(f"its {name} is not a number of seconds: {value!r:.80}")
 
 
+@lru_cache(4096)
 def _column(name: str) -> _Column:
     words = words_of(re.sub(r"(?i)(?<=[a-z])(time|sec)$", r"_\1", name) if name[-4:] != "msec" else name)
     unit = next((_UNIT_WORDS[word] for word in words if word in _UNIT_WORDS), None)
@@ -102,7 +115,7 @@ def _by_role(names: Collection[str]) -> tuple[list[_Column], list[_Column], list
 
 
 @lru_cache(256)
-def span_columns(names: frozenset[str], has_length: bool = False) -> tuple[list[str], list[str], list[str]]:
+def span_columns(names: frozenset[str], has_length: bool = False) -> Span:
     """All that may have been a row's start, its end and its duration. `has_length` is of its place in the payload.
 
     An offset beside an onset may be both a start and an end, unless nothing else can have given that length.
@@ -112,7 +125,28 @@ def span_columns(names: frozenset[str], has_length: bool = False) -> tuple[list[
     durations = [name for name in durations if ends == offsets or "dur" in name.lower()]
     if not has_length or ends + durations != offsets:
         starts += offsets
-    return starts, ends, durations
+    return Span(starts, ends, durations)
+
+
+def chosen_columns(names: Sequence[str]) -> Span:
+    """Those of `--time-columns`."""
+    start, stop = names
+    return (
+        Span([start], [], [stop]) if _columns([stop], _ROLE_WORDS["duration"]) else Span([start], [stop], [])
+    )
+
+
+def readings(name: str, cell: Any, unit: str | None = None) -> list[float]:
+    """The seconds that a value may mean, as JSON has it. `unit` serves if it has none. An open end is infinite."""
+    if cell in _OPEN_ENDS:
+        return [math.inf]
+    if isinstance(cell, str) and (lapse := _LAPSE.fullmatch(cell)):
+        return [float(lapse[1])]
+    try:
+        time = _time({name: cell}, _column(name))
+    except BadRow:
+        return []
+    return [time.value / rate for rate in _PER_SECOND[time.unit or unit]] if time else []
 
 
 def is_time(cell: Any) -> bool:
@@ -131,10 +165,8 @@ class TimeColumns:
         names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
         starts, ends, durations = _by_role(names)
         if options.time_columns:
-            starts, ends = ([_column(name)] if name in names else [] for name in options.time_columns)
-            durations = []
-            if _columns([column.name for column in ends], _ROLE_WORDS["duration"]):
-                ends, durations = [], ends
+            chosen = chosen_columns(options.time_columns)
+            starts, ends, durations = ([_column(name) for name in role if name in names] for role in chosen)
         # An export of whole recordings says for itself where its samples are.
         self.start = (
             None if options.times == "ignore" or "payload_start" in names else next(iter(starts), None)
@@ -189,7 +221,7 @@ def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False
     value = record.get(column.name) if column else None
     if not column or value in (None, "") or isinstance(value, date):  # a date is no place in a recording
         return None
-    if open_end and value in (-1, "-1", "-1.0"):
+    if open_end and value in _OPEN_ENDS:
         return None
     if isinstance(value, timedelta):
         return Time(as_seconds(value.total_seconds(), column.name), "seconds")

@@ -20,7 +20,6 @@ from hedgerow.corpus.corrections import (
     returned_places,
     without_defaults,
     without_guesses,
-    without_stale_places,
 )
 from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.held import Held
@@ -28,6 +27,7 @@ from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
+from hedgerow.corpus.places import without_stale_places
 from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound
 from hedgerow.util.threads import Pool
@@ -75,6 +75,8 @@ def import_corpus(
     corpus = _corpus(held, path if isinstance(path, str | os.PathLike) else list(path), settings, replace)
     report = corpus.settle()
     corpus.known.match(corpus.repeats.ids, corpus)
+    if replace:
+        require_same_spelling(corpus, report.columns, held)
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
@@ -82,7 +84,7 @@ def import_corpus(
     items: Iterable[Chunk | Problem] = corpus
     if replace:
         items = without_guesses(items, held, corpus, tally.pass_over) if has_audio else items
-        items = without_stale_places(items, held, has_audio)
+        items = without_stale_places(items, held, settings, has_audio, corpus.known.ids)
     if has_audio:
         items = with_payloads(items, jobs, corpus.bounds)
     items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
@@ -91,8 +93,6 @@ def import_corpus(
 
     def write(batch: list[Chunk]) -> _Written:
         table, commits, refused = _concat(batch), list[Commit](), list[int]()
-        if replace:
-            require_same_spelling(table, held)
         parts = corrections(batch, table, Held(store, into).types) if replace else None
         for rows, part in parts or [(np.arange(len(table)), table)]:
             made, left = _write_rows(branch, part, replace, message)
