@@ -17,4 +17,19 @@ After the later corrections, which put a bar and a look for lost segments on the
 
 A folder now [syncs twice for each commit](a-folder-without-sqlites-locks.md), which is the likely cause. It was not profiled.
 Five local nodes at 33 cycles a second had a merge p99 of 41 ms, in one run of 15 s that compared every cell.
-Clusters of seven or more zones, and separate machines, were not measured. [Each bug's account](bugs) has its other costs.
+
+## More zones
+
+A new cluster of seven or more machines [keeps more copies](bugs/three_machines_of_seven_lose_acknowledged_data.md) than it did. Each release made its default cluster, on one idle machine of 32 cores:
+`hedgerow bench --seconds 8 --rows 200000 --check-fraction 0.1 --saturate 24 --nodes N --cores 2`. They ran alternately, three times each, and no answer was wrong.
+
+| nodes | copies | 0.5.0 | 0.6.0 | of the medians | MB stored for a cycle |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 3 | 260, 366, 358 | 362, 334, 357 | 1.00 | 1.3 |
+| 7 | 4 | 330, 375, 381 | 293, 332, 338 | 0.88 | 1.8 |
+| 9 | 5 | 340, 386, 380 | 300, 304, 287 | 0.79 | 2.3 |
+| 15 | 8 | 321, 354, 372 | 226, 235, 231 | 0.65 | 3.7 |
+
+0.5.0 kept three copies, and stored 1.3 MB, at every size. The nodes share one disk, so the table does not predict separate machines, which were not measured.
+
+[Each bug's account](bugs) has its other costs.
