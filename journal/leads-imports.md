@@ -4,4 +4,3 @@
   Audio that is not hidden was imported in all nine, as the manual says. Such a line cannot be told from an ordinary manifest with absolute paths.
 - **`--id-column` is ignored for Common Voice**, **a "Total" row becomes a sample** and **a supervision clears `speaker`** no longer show. Each has its file in `bugs/`.
 - **Other defaults in a correction.** A Kaldi directory with fewer files, a NeMo line with fewer keys and Parquet audio with no path each kept the columns that they did not give.
-- **`sql --json` prints the largest `UHUGEINT` as -1.** DuckDB hands it to Arrow as a signed decimal of 128 bits. No column of a store has that type, so only a query's own cast makes one. It was left.

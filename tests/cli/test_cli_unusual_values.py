@@ -51,6 +51,25 @@ def test_json_has_it_as_text_and_the_rest_as_ever(value, tmp_path):
     assert row["p/plain"] == 1.5 and isinstance(row["p/k"], str)
 
 
+@pytest.mark.parametrize(
+    ("value", "kind", "text"),
+    [
+        (2**128 - 1, "uhugeint", str(2**128 - 1)),
+        (f"[{2**127}]", "uhugeint[]", f"[{2**127}]"),
+        (10**50, "bignum", str(10**50)),
+        ("101", "bit", "101"),
+        ("12:00:00+02", "timetz", "12:00:00+02"),
+    ],
+)
+def test_a_query_may_give_what_arrow_has_no_type_for(tmp_path, value, kind, text):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a", "b"]})
+    query = f"""select id, '{value}'::{kind} as "a ""b" from samples order by id desc"""
+
+    done = CliRunner().invoke(main, ["sql", "main", query, "--json", "--store", str(tmp_path)])
+
+    assert list(map(json.loads, done.output.splitlines())) == [{"id": id, 'a "b': text} for id in "ba"]
+
+
 def test_a_query_may_give_an_infinite_date(tmp_path):
     hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
     query = "select unnest(['2020-01-02'::date, 'infinity'::date]) as day"

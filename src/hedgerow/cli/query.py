@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
+from typing import TYPE_CHECKING
 
 import click
 import pyarrow as pa
@@ -12,7 +13,13 @@ from hedgerow.cli.options import columns_option, json_option, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table
 from hedgerow.values import as_objects, as_rows
 
+if TYPE_CHECKING:
+    from duckdb import DuckDBPyRelation
+    from duckdb.sqltypes import DuckDBPyType
+
 _ROWS_A_TABLE = 10_000
+_NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone"}
+_NESTED = {"list", "array", "struct", "map", "union"}
 
 
 @click.command()
@@ -33,7 +40,7 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
         try:
             connection.register("samples", samples)
             result = connection.sql(query)
-            for batch in () if result is None else result.to_arrow_reader(_ROWS_A_TABLE):
+            for batch in () if result is None else _exact(result).to_arrow_reader(_ROWS_A_TABLE):
                 _echo_rows(pa.table(batch), as_json, None)
         except BrokenPipeError:
             raise
@@ -42,6 +49,23 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
             renamed = [f'"{shown}"' for shown, stored in names if shown != stored]
             hint = f"\nSQL ignores case, so names that differ only in case are numbered: {', '.join(renamed):.500}"
             raise InvalidInput(f"the query failed: {error!s:.1000}{hint * bool(renamed)}") from None
+
+
+def _exact(result: DuckDBPyRelation) -> DuckDBPyRelation:
+    """With text for the columns whose values DuckDB would change on their way to Arrow."""
+    if not any(map(_is_lossy, result.types)):
+        return result
+    names = (name.replace('"', '""') for name in result.columns)
+    columns = enumerate(zip(names, map(_is_lossy, result.types), strict=True), 1)
+    return result.project(
+        ", ".join(f'#{at}{"::text" * is_lossy} as "{name}"' for at, (name, is_lossy) in columns)
+    )
+
+
+def _is_lossy(kind: DuckDBPyType) -> bool:
+    if kind.id in _NESTED:  # An array's size is among its children.
+        return any(isinstance(child, type(kind)) and _is_lossy(child) for _, child in kind.children)
+    return kind.id in _NOT_IN_ARROW
 
 
 @click.command()
