@@ -71,7 +71,18 @@ def test_one_text_is_no_column_of_its_letters(store, n, id):
         store.create_branch(n.main).import_rows({"id": id})
 
 
-@pytest.mark.parametrize("k", [{"a": 1, "b": 2}, {1, 2}, bytearray(b"xy"), memoryview(b"xy")])
+@pytest.mark.parametrize(
+    "k",
+    [
+        {"a": 1, "b": 2},
+        {1, 2},
+        bytearray(b"xy"),
+        memoryview(b"xy"),
+        pa.py_buffer(b"xy"),
+        pd.DataFrame({"a": [1, 2]}),
+        pd.DataFrame(np.eye(2)),
+    ],
+)
 def test_nor_is_a_dict_one_of_its_keys(store, n, k):
     with pytest.raises(hedgerow.InvalidInput, match="a column must be a list"):
         store.create_branch(n.main).import_rows({"id": ["a", "b"], "k": k})
@@ -88,11 +99,67 @@ def test_a_set_of_ids_is_the_same_request_in_any_process(store, n):
     assert main.import_rows({"id": ids}, op_id=n.op).added == 50
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="Arrow lists a set in its own order")
-def test_a_set_in_a_cell_is_the_same_value_in_any_order(store, n):
+@pytest.mark.parametrize(
+    "nest",
+    [lambda x: x, lambda x: [None, x], lambda x: {"n": 1, "s": x}, lambda x: ({"a": {"b": [x]}},)],
+    ids=["plain", "list", "struct", "deep"],
+)
+@pytest.mark.parametrize(
+    "shape",
+    [
+        dict,
+        pd.DataFrame,
+        lambda data: data | {"tags": iter(data["tags"])},
+        lambda data: dict(pd.DataFrame(data)),
+    ],
+    ids=["dict", "frame", "iterator", "series"],
+)
+def test_a_set_in_a_cell_is_the_same_value_in_any_order(store, n, nest, shape):
     main = store.create_branch(n.main)
-    for members in (0, 8), (8, 0):
-        main.import_rows({"id": ["a"], "tags": [set(members)]})
+    for tags in {16, 8, 0}, {8, 0, 16}, [0, 8, 16]:
+        main.import_rows(shape({"id": ["a", "b"], "tags": [nest(tags), None]}), op_id=n.op)
+    assert scan(store, n.main)["tags"].to_pylist() == pa.array([nest([0, 8, 16]), None]).to_pylist()
+
+
+def test_so_is_one_whose_members_cannot_be_compared(store, n):
+    main = store.create_branch(n.main)
+    main.import_rows(pd.DataFrame({"id": ["a", "b"], "k": [{"b", None, "a"}, np.nan]}))
+    assert scan(store, n.main)["k"].to_pylist() == [["a", "b", None], None]
+
+
+FRAME = pd.DataFrame({"id": list("abc"), "k": [3, 1, 2]})
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        {"id": FRAME["id"], "k": FRAME["k"].sort_values()},
+        {"id": list("abc"), "j": FRAME["k"][::-1], "k": FRAME["k"]},
+        {"id": FRAME["id"][1:], "k": FRAME["k"][::2]},
+        {"id": list("cba"), "k": FRAME.groupby("id")["k"].sum()},
+        {"id": FRAME["id"][::-1], "k": FRAME.groupby("id")["k"].sum()},
+    ],
+)
+def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
+    main = store.create_branch(n.main)
+    with pytest.raises(hedgerow.InvalidInput, match=r"'k'.*to_numpy"):
+        main.import_rows(data)
+    assert main.import_rows({name: np.asarray(column) for name, column in data.items()}).added
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        dict(FRAME.sort_values("k")),
+        {"id": FRAME["id"][1:], "k": pd.Series([1, 2])},
+        {"id": FRAME["id"], "k": FRAME.groupby("id")["k"].sum()},
+        {"id": list("bca"), "k": FRAME["k"].sort_values()},
+    ],
+)
+def test_others_are_paired_by_position(store, n, data):
+    store.create_branch(n.main).import_rows(data)
+    rows = scan(store, n.main).to_pylist()
+    assert rows and all(row in FRAME.to_dict("records") for row in rows)
 
 
 def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):

@@ -1,16 +1,15 @@
 """The caller's data, as the tables that are sent."""
 
-import sys
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
 from hedgerow import values
 from hedgerow.api import limits
+from hedgerow.client.columns import as_column, is_padded, loaded, require_one_order, with_sorted_sets
 from hedgerow.errors import InvalidInput
 
 _NOT_ARROW = TypeError, ValueError, OverflowError, pa.ArrowException
@@ -21,19 +20,22 @@ _VIEWS = types.is_string_view, types.is_binary_view, types.is_list_view, types.i
 
 def as_table(data: Any) -> pa.Table:
     try:
-        if isinstance(data, _loaded("pandas", "DataFrame")):
-            strings = {name: object for name, dtype in data.dtypes.items() if _is_padded(dtype)}
+        if isinstance(data, loaded("pandas", "DataFrame")):
+            strings = {name: object for name, dtype in data.dtypes.items() if is_padded(dtype)}
             frame = data.astype(strings) if strings else data
             # By default an index that is a range is no column.
             data = pa.Table.from_pandas(frame, preserve_index=bool(index_names(data)) or None)
-        elif isinstance(data, _loaded("polars", "DataFrame")):
+            data = with_sorted_sets(data, (column for _, column in frame.items()))
+        elif isinstance(data, loaded("polars", "DataFrame")):
             for series in data:
-                _column(series)
+                as_column(series)
         elif isinstance(data, dict):
             for name, column in data.items() if len(data) > 1 else ():
                 if isinstance(column, Mapping | set | frozenset):
                     raise InvalidInput(f"a column must be a list, and {name!r} is a {type(column).__name__}")
-            data = {name: _column(in_order(column)) for name, column in data.items()}
+            columns = {name: as_column(in_order(column)) for name, column in data.items()}
+            data = with_sorted_sets(pa.table(columns), columns.values())
+            require_one_order(columns, data)
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
         raise InvalidInput(f"the data is not Arrow data: {error}") from None
@@ -42,7 +44,7 @@ def as_table(data: Any) -> pa.Table:
 
 def index_names(data: Any) -> list[object]:
     """Those that the levels of a DataFrame's index have."""
-    is_frame = isinstance(data, _loaded("pandas", "DataFrame"))
+    is_frame = isinstance(data, loaded("pandas", "DataFrame"))
     return [name for name in data.index.names if name is not None] if is_frame else []
 
 
@@ -55,35 +57,11 @@ def id_table(ids: Any) -> pa.Table:
     if isinstance(ids, str | bytes):
         raise InvalidInput(f"ids must be a list of text, not the single value {ids!r:.80}")
     try:
-        ids = _column(ids)
+        ids = as_column(ids)
         table = pa.table({"id": ids if isinstance(ids, pa.Array | pa.ChunkedArray) else pa.array(ids)})
     except _NOT_ARROW as error:
         raise InvalidInput(f"ids must be a list of text: {error}") from None
     return _decoded(_joined(table))
-
-
-def _loaded(module: str, name: str) -> Any:
-    """A class for `isinstance`, if its module is in use. Another thread may be in the middle of importing it."""
-    return getattr(sys.modules.get(module), name, ())
-
-
-def _is_padded(dtype: object) -> bool:
-    return isinstance(dtype, np.dtype) and dtype.kind in "SU"
-
-
-def _column(column: Any) -> Any:
-    """Arrow would cut NumPy's strings at a NUL, and take one text's letters, or the addresses of Polars' objects."""
-    if isinstance(column, _loaded("pandas.arrays", "NumpyExtensionArray")) and column.dtype.kind in "SU":
-        column = column.to_numpy()
-    if _is_padded(getattr(column, "dtype", None)):
-        return pa.array(_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
-    if isinstance(column, str | bytes | bytearray) or (
-        isinstance(column, memoryview) and column.format == "B"
-    ):
-        raise InvalidInput(f"a column must be a list, not the single value {column!r:.80}")
-    if isinstance(column, _loaded("polars", "Series")) and column.dtype.is_object():
-        raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
-    return column
 
 
 def _joined(table: pa.Table) -> pa.Table:

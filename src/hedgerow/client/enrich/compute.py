@@ -141,8 +141,10 @@ def checked(result: Any, ids: pa.ChunkedArray, keys: Sequence[str]) -> pa.Table:
         result = result.reset_index(others, drop=True)
     try:
         table = as_table(result)
-    except InvalidInput:
-        raise InvalidInput(f"fn must return a table, not {type(result).__name__}") from None
+    except InvalidInput as error:
+        raise InvalidInput(
+            f"fn must return a table, and its {type(result).__name__} is none: {error}"
+        ) from None
     table = values.without_index(table)
     _refuse_differences("columns", ["id", *keys], table.column_names)
     if not table["id"].equals(ids) and not (table["id"].type == ids.type and _is_shuffle(table["id"], ids)):

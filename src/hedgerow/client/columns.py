@@ -1,0 +1,125 @@
+"""What a caller's column may be: cells in one dimension, in an order that is the same in every process."""
+
+import sys
+from array import array
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from itertools import chain, combinations
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from pyarrow import types
+
+from hedgerow.errors import InvalidInput
+
+_LISTS: tuple[type[Any], ...] = list, tuple, np.ndarray, type({}.values())
+"""What Arrow makes a list of, besides a set."""
+
+
+def loaded(module: str, name: str) -> Any:
+    """A class for `isinstance`, if its module is in use. Another thread may be in the middle of importing it."""
+    return getattr(sys.modules.get(module), name, ())
+
+
+def is_padded(dtype: object) -> bool:
+    return isinstance(dtype, np.dtype) and dtype.kind in "SU"
+
+
+def as_column(column: Any) -> Any:
+    """Arrow would cut NumPy's strings at a NUL, and take one text's letters, or the addresses of Polars' objects."""
+    if isinstance(column, loaded("pandas.arrays", "NumpyExtensionArray")) and column.dtype.kind in "SU":
+        column = column.to_numpy()
+    if is_padded(getattr(column, "dtype", None)):
+        return pa.array(as_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
+    if isinstance(column, str) or _is_bytes(column):
+        raise InvalidInput(f"a column must be a list, not the single value {column!r:.80}")
+    if (dimensions := getattr(column, "ndim", 1)) > 1:
+        raise InvalidInput(
+            f"a column must be a list, not a {type(column).__name__} of {dimensions} dimensions"
+        )
+    if isinstance(column, loaded("polars", "Series")) and column.dtype.is_object():
+        raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
+    return list(column) if isinstance(column, Iterator) else column
+
+
+def _is_bytes(column: Any) -> bool:
+    """Whether it is a buffer with no type of its own for its items."""
+    if not isinstance(column, list | np.ndarray | array):
+        with suppress(TypeError), memoryview(column) as view:
+            return view.format in ("B", "b", "c")
+    return False
+
+
+def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
+    """Arrow pairs Series by position, and pandas by their labels. Refuses them where both can be meant, and differ."""
+    series = loaded("pandas", "Series")
+    labels = {name: column.index for name, column in columns.items() if isinstance(column, series)}
+    for (one, ours), (other, theirs) in combinations(labels.items(), 2):
+        if not ours.equals(theirs) and not (_is_apart(ours, theirs) or _is_apart(theirs, ours)):
+            raise _two_orders(f"{one!r} and {other!r} have different indexes")
+    for name, index in labels.items() if "id" in columns else ():
+        if index.dtype.kind in "OU" and index.nlevels == 1 and not index.equals(labels.get("id")):
+            names, ids = index.tolist(), table["id"].to_pylist()
+            if names != ids and index.isin(ids).any():
+                raise _two_orders(f"the index of {name!r} has ids, and is not the column 'id'")
+
+
+def _is_apart(index: Any, other: Any) -> bool:
+    """Whether an index only counts its rows, so that it cannot be lined up with one that has other labels."""
+    counts = loaded("pandas", "RangeIndex")(len(index))
+    return bool(index.equals(counts) and (other.nlevels > 1 or not counts.isin(other).all()))
+
+
+def _two_orders(cause: str) -> InvalidInput:
+    return InvalidInput(
+        f"{cause}; to pair the values by position, use .to_numpy(), and by index, make one DataFrame of them"
+    )
+
+
+def with_sorted_sets(table: pa.Table, columns: Iterable[Any]) -> pa.Table:
+    """Arrow lists a set in the order of its hashes. `columns` are what the table's first columns were made of."""
+    for at, (field, column) in enumerate(zip(table.schema, columns, strict=False)):
+        if (depth := _list_depth(field.type)) and _holds_objects(column) and _has_set(column, depth):
+            is_pandas = isinstance(column, loaded("pandas", "Series"))
+            cells = column.tolist() if isinstance(column, np.ndarray) else column
+            table = table.set_column(
+                at, field, pa.array(list(map(_sorted, cells)), field.type, from_pandas=is_pandas)
+            )
+    return table
+
+
+def _list_depth(type: pa.DataType) -> int:
+    """The level of its deepest list, or 0. No set can lie below that."""
+    below = max((_list_depth(type.field(at).type) for at in range(type.num_fields)), default=0)
+    return below + 1 if below or types.is_list(type) else 0
+
+
+def _holds_objects(column: Any) -> bool:
+    if hasattr(column, "dtype"):
+        return str(column.dtype) == "object"
+    return not any(hasattr(column, f"__arrow_{name}__") for name in ("array", "c_array", "c_stream"))
+
+
+def _has_set(cells: Iterable[Any], depth: int) -> bool:
+    """It looks at no member of the deepest lists, and `map` looks at those lists with no loop in Python."""
+    if any(issubclass(kind, set) for kind in set(map(type, cells))):
+        return True
+    return depth > 1 and _has_set(list(chain.from_iterable(map(_members, cells))), depth - 1)
+
+
+def _members(cell: Any) -> Iterable[Any]:
+    if isinstance(cell, np.ndarray) and cell.dtype != object:
+        return ()
+    return cell.values() if isinstance(cell, dict) else cell if isinstance(cell, _LISTS) else ()
+
+
+def _sorted(cell: Any) -> Any:
+    if isinstance(cell, set):
+        members = sorted(cell, key=repr)  # which also settles those that cannot be compared
+        with suppress(TypeError):
+            return sorted(members)
+        return members
+    if isinstance(cell, dict):
+        return {name: _sorted(value) for name, value in cell.items()}
+    return list(map(_sorted, _members(cell))) or cell
