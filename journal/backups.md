@@ -19,7 +19,7 @@ A cut in three scans is planted in the simulator's tests, which catch it.
 
 **The collector.** A lease for the whole run would keep op records in the ref store for the hours that a first backup takes.
 A new kind of root would keep garbage for ever if the backup died. So the first pass holds nothing. If it loses an object, the
-next starts from a new cut under a short lease. An object that two cuts in a row need, and that neither pass could read, is really lost.
+next starts from a new cut under [a hold on its objects](bugs/slow_backup_is_overtaken_by_forced_deletes.md). An object that two cuts in a row need, and that neither pass could read, is really lost.
 
 **Writing to a backup** would reuse segment numbers that the store has since given out, so the next run would have to lose
 those writes or refuse for good. The folder is read-only instead, and restoring it in place is the explicit way out.
@@ -69,5 +69,5 @@ Marking from the heads, which was dropped above for its round trips, is now the 
 - Each run reads the ref store whole, which the collector keeps to some tens of MB. With 45 MB, that took 2.5 s.
 - After a full collection or a stopped run, the next run lists the backup and reads its op records and packs, to delete what is
   no longer needed. That reads nothing more from the store.
-- A backup that is slower than the writers, beside forced deletes and full collections, fails after 20 passes.
+- A backup that may not write to its folder and is slower than the writers, beside forced deletes and full collections, fails after 20 passes.
 - One process copies eight objects at a time.

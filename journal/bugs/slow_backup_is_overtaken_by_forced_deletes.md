@@ -1,16 +1,23 @@
-# A backup that is slower than the writers fails beside forced deletes (open)
+# A backup that was slower than the writers failed beside forced deletes (open if it may not write)
 
-**Found by** the design of [backups](../backups.md), and repeated in the simulator.
+**Found by** the design of [backups](../backups.md), and repeated in the simulator. 0.5.0 has it.
 
-**How it shows.** Jobs are written, deleted by force and collected faster than the backup copies. It fails after 20 passes with "the collector overtook the copy". The last whole backup stays as it was.
+**How it showed.** Jobs were written, deleted by force and collected faster than the backup copied. It failed after 20 passes with "the collector overtook the copy". The last whole backup stayed as it was.
 
-**Cause.** A pass copies one instant, and holds the collector back for 120 s at most. If the collector takes something first, the next pass starts from a later instant, which has more to copy.
+**Cause.** A pass copies one instant, and held the collector back for 120 s at most. If the collector took something first, the next pass started from a later instant, which had more to copy.
 
-**Open.** Until a slow copy ends, either the store keeps what was deleted, or the copy loses its instant. Both ways were weighed, and neither was built:
+**Fix.** From its second pass on, a backup holds the objects of its instant for as long as it runs (`collect/holds.py`). Only their deletion waits. Epochs close, op records leave the refs, `gc` returns, and later garbage is freed.
+A hold lapses after 10 s of silence. A full collection becomes due once the last one has ended.
+
+**Wrong guess.** A long hold seemed to mean that `gc` waits for hours and that op records pile up. That came from holding the epochs open, which a copy does not need.
+
+**Cost.** While such a pass runs, or hangs, the store keeps up to all that it had at that instant. `gc` says so. Each deletion of the collector's reads the holds first.
+
+**Open.** A process that may only read a folder cannot leave a hold there. Its error says so.
 
 | not built | why |
 | --- | --- |
-| Holding for as long as the pass moves | `gc` would wait for hours, a full disk could not be freed, and op records would pile up in every member's memory. |
+| A shared lock on the refs as a hold, which needs only the right to read | It would not reach another host's collector, nor lapse while its holder is paused. |
 | Leaving out the branches that were deleted meanwhile | The backup would be a state that the store never had. |
 
-**Test.** `tests/simulation/test_slow_backups.py`, an expected failure with 3 passes for the 20.
+**Test.** `tests/simulation/test_slow_backups.py`, with 3 passes for the 20. The backup that may not write is an expected failure.

@@ -121,6 +121,8 @@ class Collected(msgspec.Struct, frozen=True, array_like=True, tag="collected"):
     """In seconds since 1970."""
     epoch: int = 0
     """It dealt with everything from before this epoch."""
+    kept_for_backup: bool = False
+    """Whether it left garbage that a running backup is copying. That is freed after the backup."""
 
 
 @public()

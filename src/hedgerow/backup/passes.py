@@ -1,7 +1,7 @@
 """Copying the objects of a cut out of a store that goes on collecting.
 
 Nothing stops the collector during a first pass, however long. If it takes an object that the cut needs, the next pass
-starts from a new cut, copies what is new, and holds the epochs open for a short while.
+starts from a new cut, copies what is new, and has the store keep that cut's objects until it ends.
 """
 
 import asyncio
@@ -24,8 +24,7 @@ from hedgerow.storage.objects import Bytes, Lost, Objects, Span, is_intact
 from hedgerow.util.tasks import map_limited, offload
 
 CALLS_AT_ONCE = 8
-HOLD_SECONDS = 120
-"""Op records pile up in the ref store while epochs are held, so a pass that takes longer goes on without."""
+_ALL_EPOCHS = 1 << 62
 _MAX_PASSES = 20
 _NAMES_AT_ONCE = 4096
 _ANSWER_BYTES = 8 << 20
@@ -100,23 +99,19 @@ class Copier:
         """Returns this cut or a later one, all of whose objects the receiver now has."""
         if not (lost := await _Pass(self, cut).run(base_for(cut))):
             return cut
-        lease = os.urandom(8).hex()
-        try:
+        async with _Hold(self.source) as hold:
             while self.passes < _MAX_PASSES:
-                await self._hold(lease, True)
-                renewing = asyncio.create_task(self._renew(lease))
-                try:
-                    cut = await self.take_cut()
-                    lost, earlier = await _Pass(self, cut).run(base_for(cut)), lost
-                finally:
-                    renewing.cancel()
+                await hold.cover(_ALL_EPOCHS)
+                cut = await self.take_cut()
+                await hold.cover(cut.epoch.number)
+                lost, earlier = await _Pass(self, cut).run(base_for(cut)), lost
                 if not lost:
                     return cut
                 if again := lost & earlier:  # The collector deletes nothing that the refs still need.
                     return await self._do_without(cut, again)
-        finally:
-            await self._hold(lease, False)
-        raise Unavailable(f"the collector overtook the copy {_MAX_PASSES} times; run it again")
+        raise Unavailable(
+            f"the collector overtook the copy {_MAX_PASSES} times; run it again, with the right to write to the store"
+        )
 
     def copied(self) -> Copied:
         """Call it last."""
@@ -147,15 +142,35 @@ class Copier:
                 return rest
         raise HedgerowError(f"{what}: run `hedgerow check` on it")
 
-    async def _renew(self, lease: str) -> None:
-        for _ in range(int(HOLD_SECONDS / SLOW_SECONDS)):
-            await asyncio.sleep(SLOW_SECONDS)
-            await self._hold(lease, True)
 
-    async def _hold(self, lease: str, is_held: bool) -> None:
-        """A lease only spares passes. It cannot be had in a folder that is read-only, and lapses by itself."""
+class _Hold:
+    """It only spares passes. It cannot be had in a folder that is read-only, and lapses by itself."""
+
+    def __init__(self, source: Exchange) -> None:
+        self._source = source
+        self._name = os.urandom(8).hex()
+        self._epoch = 0
+        self._in_order = asyncio.Lock()
+
+    async def __aenter__(self) -> "_Hold":
+        self._renewing = asyncio.create_task(self._renew())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self._renewing.cancel()
+        await self.cover(0)
+
+    async def cover(self, epoch: int) -> None:
+        """The store then deletes no object of this epoch or an earlier one."""
+        self._epoch = epoch
         with suppress(Unauthorized, Unavailable):
-            await self.source(protocol.HoldEpochs(lease, is_held), None)
+            async with self._in_order:
+                await self._source(protocol.HoldObjects(self._name, epoch), None)
+
+    async def _renew(self) -> None:
+        while True:
+            await asyncio.sleep(SLOW_SECONDS)
+            await self.cover(self._epoch)
 
 
 class _Pass:

@@ -42,12 +42,12 @@ class ReadObjects(Transfer[None], frozen=True):
     names: Annotated[list[ObjectName], msgspec.Meta(min_length=1, max_length=OBJECTS_A_READ)]
 
 
-class HoldEpochs(Transfer[None], frozen=True):
-    """Renews, or gives up, a lease on every open epoch."""
+class HoldObjects(Transfer[None], frozen=True):
+    """Renews a hold on the objects of all epochs up to this one. Epoch 0 gives it up."""
 
     cost = Cost("heartbeat", NAMES_BYTES)
-    lease: Nonce
-    is_held: bool
+    hold: Nonce
+    epoch: int
 
 
 class BeginRestore(Transfer[bool], frozen=True):

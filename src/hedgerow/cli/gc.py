@@ -19,4 +19,5 @@ def gc(store: Store, as_json: bool) -> None:
     """
     freed = store.gc()
     unheld = f"{freed.packs:,} packs of commits and {freed.segments:,} segments had lost their last ref"
-    echo_result(as_json, freed, f"Freed {freed.objects:,} objects in {freed.seconds:.1f} s; {unheld}.")
+    kept = " More will go once a running backup has ended." if freed.kept_for_backup else ""
+    echo_result(as_json, freed, f"Freed {freed.objects:,} objects in {freed.seconds:.1f} s; {unheld}.{kept}")

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from hedgerow.collect import sparing
+from hedgerow.collect import holds, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 
@@ -20,7 +20,7 @@ async def delete(engine: Engine, names: Sequence[str]) -> int:
     if found.kept or found.identity.role:
         return 0
     is_spared = await sparing.spared(engine)
-    if names := [name for name in names if not is_spared(name)]:
+    if names := await holds.not_held(engine.refs, [name for name in names if not is_spared(name)]):
         await engine.objects.delete(names)
     return len(names)
 

@@ -11,7 +11,7 @@ from contextlib import suppress
 from datetime import datetime
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import deletion, epochs, keys, ledger, logparts, mark, parts, survivors
+from hedgerow.collect import deletion, epochs, holds, keys, ledger, logparts, mark, parts, survivors
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
@@ -44,14 +44,15 @@ _GLANCE_SECONDS = 0.02
 
 
 async def collect_if_due(engine: Engine) -> None:
-    """Collect if one was left unfinished. Once the last is long enough ago, also if enough is unheld, or if a node
-    that missed it is back."""
+    """Collect if one was left unfinished. Once the last is long enough ago, also if enough is unheld, if a node
+    that missed it is back, or if the backups for which garbage was kept have ended."""
     last, _ = await keys.load(engine.refs, keys.FULL_REPORT, Collected())
-    unfinished, unfreed = await engine.refs.get(keys.FULL, keys.UNFREED)
+    unfinished, unfreed, withheld = await engine.refs.get(keys.FULL, keys.UNFREED, keys.WITHHELD)
     unheld = await engine.refs.scan(records.UNHELD, prefix_end(records.UNHELD), DUE_BRANCHES)
     old = any(time.time() - decode(e.value, type=datetime).timestamp() > DUE_SECONDS for _, e in unheld)
     rested = abs(time.time() - last.finished) >= _rest_seconds(last)
-    is_due = old or len(unheld) == DUE_BRANCHES or (unfreed and await _all_answer(engine))
+    is_released = withheld and not await keys.suffixes(engine.refs, keys.HOLD)
+    is_due = old or is_released or len(unheld) == DUE_BRANCHES or (unfreed and await _all_answer(engine))
     if unfinished or (rested and is_due):
         await collect(engine, last.epoch)
 
@@ -131,6 +132,8 @@ class _Collection:
 
     async def _collect(self) -> Collected:
         began = asyncio.get_running_loop().time()
+        await holds.release_lapsed(self._refs)
+        await keys.swap(self._refs, self._guard, {keys.WITHHELD: None})
         start = await epochs.open_next(self._refs)
         await self._sweep_before(start)
         await move_packs(self._engine, start.epoch)
@@ -147,7 +150,8 @@ class _Collection:
         async for page in keys.pages(self._refs, records.UNHELD):
             await keys.write_in_lanes(self._refs, ((k, None) for k, e in page if e.revision < start.revision))
         seconds = asyncio.get_running_loop().time() - began
-        report = Collected(self._freed, packs, segments, seconds, time.time(), start.epoch)
+        (withheld,) = await self._refs.get(keys.WITHHELD)
+        report = Collected(self._freed, packs, segments, seconds, time.time(), start.epoch, bool(withheld))
         ending = {keys.FULL: None, keys.FULL_LEASE: None, keys.FULL_REPORT: encode(report)}
         await keys.swap(self._refs, self._guard, ending | {keys.UNFREED: unfreed})
         return report

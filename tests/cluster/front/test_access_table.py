@@ -179,7 +179,7 @@ OF_THE_STORE = [
     tokens.ListTokens(),
     backups.ReadRefs(),
     backups.ReadObjects(["0" * 48]),
-    backups.HoldEpochs("0" * 16, False),
+    backups.HoldObjects("0" * 16, 0),
     backups.BeginRestore("0" * 16, b"cut"),
     backups.FindLacking([]),
     backups.RestoreObject("0" * 16, "0" * 48),

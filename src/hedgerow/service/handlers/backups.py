@@ -3,8 +3,8 @@
 import pyarrow as pa
 
 from hedgerow.backup import cut, filling, passes, protocol
+from hedgerow.collect import holds
 from hedgerow.engine.core import Engine
-from hedgerow.format import records
 from hedgerow.service.registry import handler
 
 
@@ -19,9 +19,8 @@ async def read_objects(engine: Engine, request: protocol.ReadObjects) -> pa.Tabl
 
 
 @handler
-async def hold_epochs(engine: Engine, request: protocol.HoldEpochs) -> None:
-    before_all = records.encode(0)
-    await engine.refs.commit({}, {records.LEASE + request.lease: before_all if request.is_held else None})
+async def hold_objects(engine: Engine, request: protocol.HoldObjects) -> None:
+    await holds.renew(engine.refs, request.hold, request.epoch)
 
 
 @handler
