@@ -62,6 +62,6 @@ Applying only the WAL's new frames would cut the last figure, but we would have 
 Last, four writers on two mounts ran cycles and `gc` for 25 s, with sizes cached for 60 s and names for 3 s, beside a reader on a third.
 All 164 acknowledged rows were there, `check` was clean, and none of 4,704 scans went back in time. Turns are not fair: one host made 145 of the cycles.
 
-The evidence and the copy have since [been made stricter](a-folder-without-sqlites-locks.md).
+The evidence and the copy have since [been made stricter](a-folder-without-sqlites-locks.md), and [a death can show on another host](bugs/killed_writer_blocks_other_hosts.md).
 
 None of this has run on a real NFS or Lustre.

@@ -1,11 +1,24 @@
-# A killed writer blocks other hosts
+# A killed writer blocked other hosts (open where its death cannot be known)
 
-**Found by** a model that tested the store for hangs.
+**Found by** a model that tested the store for hangs. 0.5.0 has it.
 
 **How it showed.** After a writer of a shared folder was killed in its turn, another host's write timed out.
 
-**Cause.** That host cannot tell a killed writer from a paused one, which would wake and write its cached pages.
+**Cause.** That host could not tell a killed writer from a paused one, which would wake and write its cached pages.
 
-**Open.** A free lock is no evidence across hosts: `nolock`, `localflock` and most FUSE mounts keep locks to themselves, and NFS frees those of a client that is merely cut off. Only [refs that need no turns](../a-folder-on-two-hosts.md#options) would end it. The wait ends at the timeout, with the holder's name and what to delete.
+**Fix.** A writer deletes a file that it keeps open. An NFS client, or a FUSE one that works by paths, hides that file and deletes it at the last close. So the writer's own kernel reports its death, by emptying a folder on the server (`storage/witnesses.py`).
+Another host that can remove that folder [displaces the writer](../../docs/internals/folder.md#hosts). A pause, a cut link or a wrong clock leaves the file in place.
 
-**Test.** The expected failure `test_a_killed_writer_does_not_keep_other_hosts_waiting`, in `tests/storage/test_hosts.py`.
+**Cost,** only on a shared file system. A turn takes about ten more calls to the server. The first write after a kill copies `refs.sqlite`.
+
+**Open.** Nothing reports the death of a whole host, nor of a process on a file system that hides no files, nor of one that is killed in the moment of taking its turn. The wait then ends at the timeout, with the holder's name and what to delete.
+
+| not built | why |
+| --- | --- |
+| Taking a free lock for a death | `nolock`, `localflock` and most FUSE mounts keep locks to themselves, and NFS frees those of a client that is merely cut off. |
+| Displacing any holder that is silent for 10 s | It may wake. A third host could then read its last commit just before the new files drop that. And a FUSE client that works by paths gives the old and the new file one cache, so it could spoil what its own host writes next. |
+| [Refs that need no turns](../a-folder-on-two-hosts.md#options) | They would end it, but are a new format. |
+
+**Wrong guess.** That no file system shows a death to another host. Only locks had been considered.
+
+**Tests.** `test_a_writer_keeps_its_turn_while_it_is_paused_and_loses_it_once_it_is_killed` and the three after it, of which the last is an expected failure, in `tests/storage/test_hosts.py`. They use `bindfs`. None has run on a real NFS.

@@ -97,6 +97,14 @@ class Lab(contextlib.ExitStack):
         assert host("store().create_branch('main').name") == "main"
         return host
 
+    def go_down(self, host, *ids):
+        """As at a power cut, which leaves the files that a process had open and deleted."""
+        host("setattr(sqlite, 'IDLE_SECONDS', 600)")
+        host(f"add(*{ids})")
+        for witness in self.disk.glob("store/writer/witnesses/*/.fuse_hidden*"):
+            witness.with_name(".fuse_hidden").touch()
+        host.crash_while_writing()
+
 
 @pytest.fixture(params=["pretended", "mounted"])
 def lab(request, tmp_path):
@@ -144,13 +152,13 @@ def test_a_reader_on_another_host_sees_each_acknowledged_write(lab):
 
 
 def test_after_a_crash_its_host_goes_on_and_others_are_told_what_to_do(lab):
-    lab.founder("ash").crash_while_writing("a")
+    lab.go_down(lab.founder("ash"), "a")
     elm = lab.host("elm")
     assert "from the host ash" in elm("add('b', timeout=2)")
     again = lab.host("ash", mount="mounted again")
     assert again("add('c', timeout=1)") == "1"
-    again.crash_while_writing("d")
-    lab.host("ash", boot="2").crash_while_writing("e")
+    lab.go_down(again, "d")
+    lab.go_down(lab.host("ash", boot="2"), "e")
     shutil.rmtree(Path(elm("add('b', timeout=0)").rpartition("delete ")[2]))
     assert elm("add('b'), ids()") == "(1, ['a', 'b', 'c', 'd', 'e'])"
 
@@ -288,8 +296,57 @@ def test_a_writer_that_is_paused_in_another_container_keeps_its_hosts_turn(tmp_p
         assert "from the host ash" in lab.host("elm")("add('d', timeout=0)")
 
 
+@pytest.fixture
+def mounted(tmp_path):
+    if not CAN_MOUNT:
+        pytest.skip("needs bindfs, and the right to mount")
+    with Lab(tmp_path, "mounted") as lab:
+        yield lab
+
+
+@pytest.mark.parametrize(
+    ("step", "then"),
+    [
+        ("sqlite_commits.commit_all", "add('late')"),
+        ("sqlite.Database._publish", "add('late')"),
+        ("sqlite.Database.close", "sqlite._disconnect_all()"),
+        ("sqlite.Database._join", "sqlite._disconnect_all(), add('late')"),
+    ],
+)
+def test_a_writer_keeps_its_turn_while_it_is_paused_and_loses_it_once_it_is_killed(mounted, step, then):
+    ash, _ = pause_before(mounted, step, then)
+    elm = mounted.host("elm")
+    assert "from the host ash" in elm("add('b', timeout=0)")
+    ash.process.kill()
+    assert elm("add('b', timeout=20)") == "1"
+    elm.exit()
+    again = mounted.host("ash")
+    assert again("add('c'), [each for each in ids() if each != 'late'], store().check().missing") == (
+        "(1, ['a', 'b', 'c'], 0)"
+    )
+
+
+def test_a_killed_writer_does_not_cost_a_paused_one_of_its_host_the_turn(mounted):
+    ash = mounted.founder("ash")
+    ash(PAUSE)
+    os.waitpid(ash.process.pid, os.WUNTRACED)
+    mounted.host("ash").crash_while_writing("b")
+    elm = mounted.host("elm")
+    assert f"by process {ash.process.pid}" in elm("add('never', timeout=1)")
+    wake(ash)
+    assert ash("add('c')") == "1"
+    ash.exit()
+    assert elm("add('d'), ids()") == "(1, ['a', 'b', 'c', 'd'])"
+
+
+def test_witnesses_do_not_pile_up(lab):
+    ash = lab.founder("ash")
+    ash("[(add(str(n)), sqlite._disconnect_all()) for n in range(20)]")
+    assert len(list(lab.disk.glob("store/writer/witnesses/*"))) < 10
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="from another host, killed looks like paused")
-def test_a_killed_writer_does_not_keep_other_hosts_waiting(tmp_path):
+def test_a_killed_writer_keeps_no_host_waiting_on_a_file_system_that_hides_no_open_files(tmp_path):
     with Lab(tmp_path, "pretended") as lab:
         lab.founder("ash").crash_while_writing("a")
         assert lab.host("elm")("add('b', timeout=4)") == "1"

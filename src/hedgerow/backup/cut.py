@@ -33,7 +33,14 @@ RESTORED = "restored"
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
     *(records.UPLOAD, records.BARRED, RESERVED, keys.HOLD),
-    *(CHECKED, LACKING, LACKING_OBJECTS, SPARED, GIVEN_UP, keys.WITHHELD),  # They speak of the files beside them.
+    *(
+        CHECKED,
+        LACKING,
+        LACKING_OBJECTS,
+        SPARED,
+        GIVEN_UP,
+        keys.WITHHELD,
+    ),  # They speak of the files beside them.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     keys.UNCHANGED,  # It means something only by its revision.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.

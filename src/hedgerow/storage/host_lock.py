@@ -7,6 +7,7 @@ No file is taken from a holder for being slow, since it may be paused with write
 
 What looks like an earlier boot of this host may be a paused clone of it. Such a holder is only *displaced*: the next
 view puts new files in place of those that it has open. So it must have said that it will use no others.
+One that a witness shows to have died on another host is displaced too, since its last writes may still be on their way.
 """
 
 import errno
@@ -28,6 +29,7 @@ import psutil
 from hedgerow.errors import Unavailable
 from hedgerow.storage import byte_locks, rights
 from hedgerow.storage.mounts import is_local, refresh
+from hedgerow.storage.witnesses import Witnesses
 
 QUIET_SECONDS = 3.0
 """A holder that runs renews its file more often. This is only ever a second witness."""
@@ -64,8 +66,9 @@ class HostLock:
         self._root = folder / "writer"
         self._lock = self._root / "lock"
         self._displaced = self._root / "displaced"
+        self._witnesses = Witnesses(self._root / "witnesses")
         self._mine: Path | None = None
-        self._alive = ExitStack()
+        self._alive, self._witness = ExitStack(), ExitStack()
 
     def acquire(self) -> None:
         """Raises `Unavailable`, with the name of the host, while another has the lock."""
@@ -142,7 +145,7 @@ class HostLock:
     def release(self) -> None:
         mine, self._mine = self._mine, None
         if mine:
-            with suppress(OSError):
+            with suppress(OSError), self._witness:
                 self._alive.close()
                 mine.unlink(missing_ok=True)
                 self._sweep(_Holder(*mine.name.split(",")))
@@ -151,8 +154,10 @@ class HostLock:
         return self._lock / (_LOCAL_VIEW if self.is_local else f"{me.boot}-{self._root.stat().st_dev}")
 
     def _show_life(self, mine: Path) -> None:
-        """So that its death shows in other containers too. On a local disk no host waits for that."""
+        """So that its death shows in other containers, and on other hosts. On a local disk no host waits for that."""
         if not self.is_local:
+            self._witnesses.clear(lambda: {name.rpartition(",")[2] for name in os.listdir(mine.parent)})
+            self._witnesses.post(_Holder(*mine.name.split(",")).nonce, self._witness)
             with suppress(OSError):
                 file = self._alive.enter_context(mine.open("r+b"))
                 rights.match(file.fileno(), mine.parent)
@@ -207,7 +212,7 @@ class HostLock:
                         self._set_aside(file)
                     elif self._is_gone(file, holder, me):
                         file.unlink()
-                    elif self._may_be_displaced(file, holder, me):
+                    elif self._may_be_displaced(file, holder, me) or self._witnesses.has_ended(holder.nonce):
                         rights.mkdir(self._displaced)
                         file.rename(self._displaced / view.name)
                     else:
