@@ -1,4 +1,4 @@
-# Times under names from `--time-columns` were corrected, and the row kept its old place
+# Times under names from `--time-columns` were corrected, and the row kept its old place (open for a first end)
 
 **Found by** a model that tested corrections. 0.5.0 keeps the old span too.
 
@@ -10,8 +10,8 @@
 
 **Weighed.** Recording the names in a column would change the rows of every such import, so that its rerun would conflict. Refusing every new number would stop ordinary corrections.
 
-**What remains.** Without the option, a start of 0 beside a plain `end` or `duration` is not told from any other 0, unless the correction has a later row too. Nor is an end known that none of its rows had.
+**Open.** If the option is not repeated, an end under an unusual name that none of the corrected rows had looks like any other new number, so the row still runs to the end of its recording. Other rows might show what the column is, but finding one can take a scan of the branch.
 
 **Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A number that happens to equal a place may be reported, and the report says what decides.
 
-**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and the four after it, in `tests/corpus/test_corpus_corrections.py`.
+**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and the six after it, one of which is in part an expected failure, in `tests/corpus/test_corpus_corrections.py`.

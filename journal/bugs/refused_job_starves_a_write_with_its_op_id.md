@@ -9,7 +9,7 @@
 **Fix.** The key of a bar covers the ref that the token was let in for, and the request's arguments. A client that is barred again after its `timeout` raises `Unavailable`, and says why.
 The manual also claimed that no earlier try lands after a refusal. A live copy of the job sends its try again, as it should, and may land it. The manual now says so.
 
-**Not done.** The key leaves out the data, since the store has no hash of data that it cannot read, or of an upload that it refused at the start. So the same call on the same branch, with the same op id and other data, is still barred.
+**Not done.** The key leaves out the data, since the store has no hash of data that it cannot read, or of an upload that it refused at the start. So the same call on the same branch, with the same op id and other data, is still barred. That breaks no promise: its client sends it again at once, and it lands. Only a refusal during each of its tries holds it back, and it then ends in `Unavailable`.
 
 **Cost.** A key stays if another request takes its op id.
 

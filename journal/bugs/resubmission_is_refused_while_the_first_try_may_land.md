@@ -16,5 +16,6 @@ It does so for any op id that it did not just draw, since another process may ha
 
 **Open.** A token that is revoked, expired or may not write the ref can bar nothing, and a new process knows of no doubt. It gets `Unauthorized`, though an earlier process's try may have landed or may yet.
 Letting it bar would let anyone write to the store. Answering `Unavailable` would do so for every mistyped token.
+Nothing lies between those two. The earlier try may still be in the network, under a valid token, so the store and the new process see exactly what they see when there was none. Checking a token again as its try commits would not cover that try, nor one that has landed.
 
 **Tests.** `tests/client/test_failed_calls.py`, where that is an expected failure, and `tests/simulation/test_barred_tries.py`.

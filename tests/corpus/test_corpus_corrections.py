@@ -230,6 +230,8 @@ def correct(lab, columns, cells, **options):
         ("cue_in,cue_out", "0.25,0.5", ",", None, "payload_start payload_duration"),
         ("start,cue_out", "0,0.5", "0,0.75", None, "payload_duration"),
         ("cue_in,end", "0.25,0.5", "0.125,0.5", None, "payload_start"),
+        ("cue_in,end", "0.0,0.5", "0.125,0.5", None, "payload_start"),
+        ("cue_in,duration", "0.0,0.5", "0.125,0.5", None, "payload_start"),
         ("cue_in,dur", "0.25,0.5", "0.125,0.5", None, "payload_start"),
         ("cue_in,dur", "0.25,0.5", "0.25,0.75", None, "payload_duration"),
     ],
@@ -252,6 +254,7 @@ def test_new_times_under_chosen_names_do_not_keep_the_old_place(
         ("start,end,label", ["1,2,1"], None),
         ("start,end,label", ["1,2,2"], None),
         ("start,duration,label", ["0,2,0"], None),
+        ("start,duration,label", ["60,4,0"], None),  # The file is that part alone, so its place starts at 0.
         ("cue_in,cue_out,label", ["1,2,5"], ("cue_in", "cue_out")),
         ("cue_in,cue_out,label", ["0,1,0", "1,2,0"], ("cue_in", "cue_out")),
         ("cue_in,cue_out,label", ["1,2.5,1", "2,3.5,1", "3,3.5,1"], ("cue_in", "cue_out")),
@@ -261,6 +264,27 @@ def test_a_number_that_only_equals_a_time_can_be_corrected(lab, columns, cells, 
     rows = load_parts(lab, columns, *cells, time_columns=chosen)
     fix = "id,label\n" + "".join(f"{id},7\n" for id in rows)
     assert {row["label"] for row in lab.load({"f.csv": fix}, "f.csv", replace=True).values()} == {7}
+
+
+def test_a_row_that_other_columns_placed_does_not_hide_one_at_the_start(lab):
+    load_parts(lab, "cue_in,cue_out", "0.0,0.5", time_columns=("cue_in", "cue_out"))
+    before = lab.load({"u.csv": "id,path,start,end\nz,r.wav,1,2\n"}, "u.csv", whole_recordings=True)
+    assert lab.load({"f.csv": "id,cue_out\na,0.75\nz,\n"}, "f.csv", replace=True) == before
+
+
+@pytest.mark.parametrize(
+    "chosen",
+    [
+        ("cue_in", "cue_out"),
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any number"),
+        ),
+    ],
+)
+def test_a_first_end_under_a_chosen_name_does_not_leave_the_row_open(lab, chosen):
+    before = load_parts(lab, "cue_in,cue_out", "0.25,", "1.0,1.5", time_columns=("cue_in", "cue_out"))
+    assert correct(lab, "cue_in,cue_out", "0.25,0.75", time_columns=chosen) == before
 
 
 def test_the_option_says_which_of_two_equal_columns_is_the_time(lab):

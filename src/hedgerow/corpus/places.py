@@ -120,17 +120,23 @@ def _says(cells: Cells, name: str, seconds: float, unit: str | None = None, with
 
 def _found(rows: Collection[Cells], columns: list[str]) -> Span:
     """The columns that agree with the place of at least half of these rows. No record says which ones gave it."""
-    later = [cells for cells in rows if cells["payload_start"]]
-    tried = [(cells, _bounds(cells)) for cells in later or rows]
-    found = Span([], [], [])
+    later = [cells for cells in rows if cells["payload_start"]]  # A start of 0 agrees with any other 0.
+    usual, found = span_columns(frozenset(columns)).starts, Span([], [], [])
     for name in columns:
-        filled = list(islice((row for row in tried if row[0][name] is not None), ROWS_TRIED))
+        filled = _filled(later, name) or _filled(rows, name)
         for role, names in enumerate(found):
-            if filled and 2 * sum(_says(cells, name, at[role]) for cells, at in filled) >= len(filled):
+            if filled and 2 * sum(_says(cells, name, _bounds(cells)[role]) for cells in filled) >= len(
+                filled
+            ):
                 names.append(name)
-    if not later and all(map(_is_usual, found.ends + found.durations)):  # A 0 alone may be anything.
-        found.starts.clear()
+        # A clip that was cut already starts at 0, whatever its own start says.
+        if name in found.starts and not _filled(later, name) and any(_filled(filled, each) for each in usual):
+            found.starts.remove(name)
     return found
+
+
+def _filled(rows: Iterable[Cells], name: str) -> list[Cells]:
+    return list(islice((cells for cells in rows if cells[name] is not None), ROWS_TRIED))
 
 
 def _moves(old: Cells, new: Cells, others: Span, options: Options) -> Iterator[tuple[str, str]]:
