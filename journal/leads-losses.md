@@ -9,6 +9,5 @@
 
 ## From reading, and not tried
 
-- A node that has not caught up answers listings. If it was emptied, and is asked again, a listing may count as complete (`collect/sweep.py`).
 - The rights of a copy trust the access list of a folder above it, even if its mask is empty.
 - A dict of pandas Series is paired by position, and not by index. A `pa.Buffer` as a column becomes a row for each byte, and a DataFrame as one raises `KeyError`. These three were seen.

@@ -137,7 +137,8 @@ def test_a_listing_asks_again_a_node_that_was_restarting():
         await asyncio.sleep(20)
         assert not listing.done()
         world.machines["b"].start()
-        assert (names := await asyncio.wait_for(listing, 30)) == [NAME] and not isinstance(names, Partial)
+        assert (names := await asyncio.wait_for(listing, 30)) == [NAME]
+        assert isinstance(names, Partial)  # Without c, b cannot tell that its disk is not an old one.
 
     simulate(0, "a b c", story)
 

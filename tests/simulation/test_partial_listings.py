@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from copy import deepcopy
 
 import pytest
 from replica_world import simulate
@@ -9,12 +10,14 @@ from test_cold_starts import lose_the_last_write
 from world import MemoryRefs
 from world import simulate as simulate_engine
 
+from hedgerow.collect import keys
 from hedgerow.collect.routine import Collector
+from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
 from hedgerow.errors import Unavailable
 from hedgerow.storage.copies import misses
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.objects import Lagging, Partial, complete, object_name
+from hedgerow.storage.objects import Lagging, Partial, complete, epoch_of, object_name
 
 NAME = object_name(1, b"data")
 
@@ -158,3 +161,76 @@ def test_the_copy_that_a_stand_in_lost_comes_to_its_owner():
             assert NAME in owner.held()
 
     simulate(0, "a1 a2 b1 b2 c1 c2", story)
+
+
+async def return_without(world, disk):
+    """Only b and c acknowledge an object and a mark. Then c dies, and b returns without them."""
+    await world.start()
+    a, b, c = world.machines.values()
+    await a.objects.put_mark("earlier")
+    b.save_disk()
+    await a.crash()
+    await b.objects.put(NAME, b"data")
+    await b.objects.put_mark("later")
+    await b.crash()
+    await c.crash()
+    b.lose_disk(to_old=disk == "old")
+    a.start()
+    b.start()
+    await asyncio.sleep(30)
+    return a.objects
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_node_that_has_not_caught_up_makes_no_listing_complete(disk):
+    async def story(world):
+        objects = await return_without(world, disk)
+        for listing in await objects.epochs(), await objects.names(1), await objects.marks():
+            assert isinstance(listing, Partial)
+        world.machines["c"].start()
+        assert not any(machine.is_whole() for machine in world.machines.values())
+        assert complete(await objects.names(1)) == [NAME]  # No more than a minority has lost it.
+        await world.until(lambda: all(machine.is_whole() for machine in world.machines.values()))
+        await world.machines["c"].crash()
+        assert complete(await objects.names(1)) == [NAME]
+
+    simulate(0, "a b c", story)
+
+
+def test_older_refs_open_and_are_noticed_though_no_node_can_catch_up():
+    async def story(world):
+        await world.start()
+        (a, b, c), refs = world.machines.values(), Refs()
+        store = (await identity.open_store(refs, a.objects)).store
+        older = deepcopy(refs)
+        await identity.stamp(refs, a.objects, store)
+        for machine in a, b, c:
+            await machine.crash()
+        a.start()
+        b.start()
+        assert "older" in (await identity.stamp(older, a.objects, store)).kept
+
+    simulate(0, "a b c", story)
+
+
+@pytest.mark.parametrize("hides_epochs", [False, True])
+def test_sweeps_go_on_if_listings_stay_partial_and_spare_what_they_may_lack(hides_epochs):
+    async def story(world):
+        process, _, lost = await lose_the_last_write(world)
+        names, epochs = world.objects.names, world.objects.epochs
+        world.objects.names = lambda epoch: Partial(set(names(epoch)) - {lost})
+        if hides_epochs:
+            world.objects.epochs = Partial
+        collector = Collector(process.engine)
+        with pytest.raises(Unavailable):
+            await collector.round()
+        await asyncio.sleep(100)
+        for _ in range(4):
+            await collector.round()
+        assert (await keys.load(process.engine.refs, keys.SWEPT, Swept()))[0].epoch >= epoch_of(lost)
+        world.objects.names, world.objects.epochs = names, epochs
+        for _ in range(20):
+            await collector.round()
+        assert lost in world.objects.stored
+
+    simulate_engine(0, story)

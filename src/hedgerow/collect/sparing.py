@@ -7,16 +7,17 @@ No clock says which writes came before the start. A folder's process knows which
 looked. A cluster notes which of its members' processes were running at the last look.
 """
 
-from collections.abc import Callable, Collection
+import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from hedgerow.collect import keys
+from hedgerow.collect import epochs, keys
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
@@ -24,7 +25,7 @@ from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import pack, segment
 from hedgerow.format.published import Ledger
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import Absent, Objects, epoch_prefix, hash_of, prefix_of
+from hedgerow.storage.objects import Absent, Objects, Partial, complete, epoch_prefix, hash_of, prefix_of
 from hedgerow.storage.refs import Refs
 from hedgerow.util.tasks import map_limited
 
@@ -37,9 +38,13 @@ _MOST_NAMED = 4096
 """With more, their epochs are spared whole."""
 _MOST_GIVEN_UP = 32768
 _START_BYTES = 8
+_PARTIAL_SECONDS = 10
+_LOST_EPOCHS = 8
+"""More than can open between two stamps."""
 
 _have_looked: WeakSet[Packs] = WeakSet()
 """One for each opening of a store."""
+_partial_since: WeakKeyDictionary[Packs, float] = WeakKeyDictionary()
 
 
 class Spared(msgspec.Struct, frozen=True, array_like=True):
@@ -117,27 +122,44 @@ class Look:
             return None
         return cls(engine, noted, revision)
 
-    async def spare(self, unpublished: Collection[str]) -> None:
+    async def spare(self, unpublished: list[str], first_epoch: int) -> None:
         """A lost write leaves a pack, or only a segment if its pack rode in the lost refs.
 
-        Without such a sign, none of these is spared.
+        Without such a sign, none of these is spared. If the listing stays partial, the unswept epochs are, whole.
         """
         engine = self._engine
         now = (await engine.now()).timestamp()
         until = {name: end for name, end in self._last.until.items() if end > now}
-        given_up = set((await keys.load(engine.refs, GIVEN_UP, list[bytes]()))[0] if unpublished else ())
-        names = [name for name in unpublished if _start(name) not in given_up]
-        for start in range(0, len(names), _READS_AT_ONCE):
-            if any(await map_limited(partial(_is_sign, engine), names[start : start + _READS_AT_ONCE])):
-                is_many = len(until) + len(unpublished) > _MOST_NAMED
-                kept = map(prefix_of, unpublished) if is_many else unpublished
-                until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
-                break
+        if self._stays_partial(unpublished):
+            unswept = range(first_epoch, (await epochs.current(engine.refs)).epoch + _LOST_EPOCHS)
+            kept = [*map(epoch_prefix, unswept), *map(prefix_of, unpublished)]
+            until |= dict.fromkeys(kept, now + SPARED_SECONDS)
+        elif await _has_sign(engine, complete(unpublished)):
+            is_many = len(until) + len(unpublished) > _MOST_NAMED
+            kept = list(map(prefix_of, unpublished)) if is_many else unpublished
+            until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
         garbage = [name for name in self._last.garbage if name in until]
         record = encode(replace(self._last, until=until, garbage=garbage))
         await keys.swap(engine.refs, {SPARED: self._revision}, {SPARED: record})
         if not engine.commits.packs.may_ride:
             _have_looked.add(engine.commits.packs)
+
+    def _stays_partial(self, listing: list[str]) -> bool:
+        """After a cold start without a dead machine, no node catches up. The op records must not wait for that."""
+        packs, now = self._engine.commits.packs, asyncio.get_running_loop().time()
+        if isinstance(listing, Partial):
+            return now - _partial_since.setdefault(packs, now) > _PARTIAL_SECONDS
+        _partial_since.pop(packs, None)
+        return False
+
+
+async def _has_sign(engine: Engine, unpublished: list[str]) -> bool:
+    given_up = set((await keys.load(engine.refs, GIVEN_UP, list[bytes]()))[0] if unpublished else ())
+    names = [name for name in unpublished if _start(name) not in given_up]
+    for start in range(0, len(names), _READS_AT_ONCE):
+        if any(await map_limited(partial(_is_sign, engine), names[start : start + _READS_AT_ONCE])):
+            return True
+    return False
 
 
 async def _is_sign(engine: Engine, name: str) -> bool:

@@ -16,7 +16,7 @@ from hedgerow.format import records
 from hedgerow.format.published import Ledger
 from hedgerow.format.published import read_op as read_op
 from hedgerow.format.records import Root, decode, encode
-from hedgerow.storage.objects import complete, epoch_of
+from hedgerow.storage.objects import Partial, epoch_of
 from hedgerow.storage.refs import Refs
 
 
@@ -38,7 +38,7 @@ async def sweep(engine: Engine, share: Callable[[keys.Page], Awaitable[None]] = 
     closed = range(swept.epoch + 1, (await epochs.oldest_open(refs)).epoch)
     packs, written = await _mark_commits(refs, closed.start, share)
     if look := await sparing.Look.if_due(engine):  # It may be overtaken, so `share` comes first.
-        await look.spare(await _unpublished(engine, swept, packs, written))
+        await look.spare(await _unpublished(engine, swept, packs, written), closed.start)
     others = Names()
     others.update([name async for name in roots(refs) if epoch_of(name) in closed])
     others.update(await directory.objects(engine, lambda epoch: epoch in closed))
@@ -79,15 +79,19 @@ async def roots(refs: Refs) -> AsyncIterator[str]:
                     yield name
 
 
-async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[int]) -> set[str]:
+async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[int]) -> list[str]:
     """The objects of the unswept epochs that nothing names yet."""
-    later = [epoch for epoch in complete(await engine.objects.epochs()) if epoch > swept.epoch]
-    names = {name for epoch in later for name in complete(await engine.objects.names(epoch))}
+    stored = await engine.objects.epochs()
+    later = [epoch for epoch in stored if epoch > swept.epoch]
+    names, is_partial = set[str](), isinstance(stored, Partial)
+    for epoch in later:
+        names.update(listing := await engine.objects.names(epoch))
+        is_partial |= isinstance(listing, Partial)
     names.difference_update(*map(packs.of, later), [name async for name in roots(engine.refs)])
     async for number, segment in logparts.entries(engine, swept.log):
         if segment and number in written:
             names.discard(segment.object)
-    return names
+    return Partial(names) if is_partial else list(names)
 
 
 async def _mark_commits(

@@ -119,7 +119,9 @@ async def survey(refs: Refs, objects: Objects, store: Store) -> Survey:
         if is_marked or suspected == identity.revision:
             break
         suspected = identity.revision
-    if identity.revision and not is_marked:
+    # A mark of a later stamp shows that the refs went back, whatever the listing lacks.
+    is_behind = any(mark.store == store.id and not history.includes(mark) for mark in made)
+    if identity.revision and not (is_marked or is_behind):
         complete(listing)
     strangers = [mark for mark in made if not (is_marked and history.includes(mark))]
     has_stamp = any(mark.stamps and mark.store == store.id for mark in made)

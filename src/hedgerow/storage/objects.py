@@ -85,7 +85,7 @@ class Damaged(Lost):
 
 
 class Partial(list[T]):
-    """A listing that may lack what was stored, because too few of the holders answered.
+    """A listing that may lack what was stored, because too few of the holders answered, or had caught up.
 
     What it has is there. To conclude that something is not, pass it through `complete`.
     """
@@ -93,7 +93,7 @@ class Partial(list[T]):
 
 def complete(listing: list[T]) -> list[T]:
     if isinstance(listing, Partial):
-        raise Unavailable("too few storage nodes answer to tell what is stored")
+        raise Unavailable("too few storage nodes answer, and have caught up, to tell what is stored")
     return listing
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from collections.abc import Awaitable
 
 from msgspec import structs
 
@@ -10,7 +11,7 @@ from hedgerow.cluster.replicas import messages
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.feed import Feed
 from hedgerow.cluster.replicas.fetching import is_full
-from hedgerow.cluster.replicas.messages import GET, PUT, Inspection, NodeStatus, Read
+from hedgerow.cluster.replicas.messages import GET, PUT, Inspection, Listed, N, NodeStatus, Read
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
@@ -46,6 +47,10 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
     async def get_many(reads: list[Read]) -> list[bytes | None]:
         return await disk.objects.read_many([(read.name, read.offset, read.length) for read in reads])
 
+    async def listed(listing: Awaitable[list[N]]) -> Listed[N]:
+        whole_layout = disk.whole_layout()
+        return Listed(await listing, whole_layout)
+
     async def inspect(names: list[str]) -> Inspection:
         is_whole = disk.whole_layout() == layout
         return Inspection(layout, await disk.inspect(names), is_whole)
@@ -75,10 +80,10 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         GET.name: get,
         **messages.GET_MANY.served_by(get_many),
         **messages.STATUS.served_by(status),
-        **messages.EPOCHS.served_by(lambda _: disk.objects.epochs()),
-        **messages.NAMES.served_by(disk.objects.names),
+        **messages.EPOCHS.served_by(lambda _: listed(disk.objects.epochs())),
+        **messages.NAMES.served_by(lambda epoch: listed(disk.objects.names(epoch))),
         **messages.DELETE.served_by(disk.delete),
-        **messages.MARKS.served_by(lambda _: disk.objects.marks()),
+        **messages.MARKS.served_by(lambda _: listed(disk.objects.marks())),
         **messages.PUT_MARK.served_by(disk.objects.put_mark),
         **messages.DELETE_MARKS.served_by(disk.objects.delete_marks),
         **messages.INSPECT.served_by(inspect),

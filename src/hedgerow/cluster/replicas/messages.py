@@ -2,7 +2,7 @@
 
 import asyncio
 import struct
-from typing import Literal, NamedTuple, TypeAlias
+from typing import Generic, Literal, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 
@@ -15,6 +15,7 @@ from hedgerow.storage.copies import Verdict
 from hedgerow.storage.objects import NAME_LENGTH, Bytes
 from hedgerow.storage.reserve import reserve_is_open
 
+N = TypeVar("N", int, str)
 Condition: TypeAlias = Literal["good", "damaged", "missing", "deleted"]
 
 
@@ -68,6 +69,12 @@ class Inspection(msgspec.Struct):
     conditions: list[Condition]
     whole: bool = False
     """Whether the node was whole before it verified them."""
+
+
+class Listed(msgspec.Struct, Generic[N]):
+    found: list[N]
+    whole_layout: str | None
+    """The layout under which the node was whole before it looked, if it was."""
 
 
 class Cursor(NamedTuple):
@@ -127,10 +134,10 @@ GET = _Get()
 GET_MANY = Method[list[Read], list[bytes | None]]("blobs", "get_many")
 """It answers as many of the first reads as make a call's worth of bytes, with None for each that failed."""
 STATUS = Method[None, NodeStatus]("blobs", "status")
-EPOCHS = Method[None, list[int]]("blobs", "epochs")
-NAMES = Method[int, list[str]]("blobs", "names")
+EPOCHS = Method[None, Listed[int]]("blobs", "epochs")
+NAMES = Method[int, Listed[str]]("blobs", "names")
 DELETE = Method[list[str], None]("blobs", "delete")
-MARKS = Method[None, list[str]]("blobs", "marks")
+MARKS = Method[None, Listed[str]]("blobs", "marks")
 PUT_MARK = Method[str, None]("blobs", "put_mark")
 DELETE_MARKS = Method[list[str], None]("blobs", "delete_marks")
 INSPECT = Method[list[str], Inspection]("blobs", "inspect")

@@ -17,6 +17,8 @@ from hedgerow.cluster.replicas.messages import (
     MARKS,
     NAMES,
     PUT_MARK,
+    Listed,
+    N,
 )
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
@@ -34,7 +36,6 @@ VERIFY_BATCH = 256
 
 R = TypeVar("R")
 T = TypeVar("T")
-N = TypeVar("N", int, str)
 
 
 def open_objects(cluster: Cluster, me: Node, peers: Peers) -> Objects:
@@ -105,7 +106,7 @@ class ReplicatedObjects(Local, Choosing, Gathering):
         """A disk with no mark at all may be new. It speaks for nothing that its node had before."""
         replies = await self._ask_most(MARKS, None)
         if len(replies) < len(self._placement.nodes):
-            replies = {node: listed for node, listed in replies.items() if listed}
+            replies = {node: listed for node, listed in replies.items() if listed.found}
         return self._union(replies)
 
     async def put_mark(self, name: str) -> None:
@@ -149,10 +150,16 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     def misses(self) -> int:
         return self._misses
 
-    def _union(self, replies: Mapping[str, list[N]]) -> list[N]:
-        """Any one machine may have taken its zone's copy, so a zone is heard only if all of its machines are."""
-        found = sorted(set[N]().union(*replies.values()))
-        is_complete = len(self._placement.zones_within(set(replies))) >= self._placement.majority
+    def _union(self, replies: Mapping[str, Listed[N]]) -> list[N]:
+        """Any one machine may have taken its zone's copy, so a zone is heard only if all of its machines are.
+
+        One that has not caught up may have lost what it acknowledged. Then only all together are sure to have it.
+        """
+        placement = self._placement
+        found = sorted(set[N]().union(*(listed.found for listed in replies.values())))
+        whole = {node for node, listed in replies.items() if listed.whole_layout == placement.layout}
+        are_all_heard = len(replies) == len(placement.nodes)
+        is_complete = are_all_heard or len(placement.zones_within(whole)) >= placement.majority
         return found if is_complete else Partial(found)
 
     async def _ask_all(self, method: Method[R, T], request: R) -> dict[str, T]:
