@@ -200,6 +200,19 @@ def test_closing_a_copy_to_its_group_lets_in_nobody_whom_its_list_shut_out(machi
     assert backup.stat().st_mode & 0o777 == 0o700  # Linux heeds no list whose mask is empty.
 
 
+def test_a_list_whose_mask_is_empty_keeps_nobody_from_a_copy(machine):
+    store, above = machine.top / "lab", machine.top / "backups"
+    for folder, mask in (store, 5), (above, 0):
+        make(folder, 0o755, ROOT)
+        give_list(folder, (1, 7, -1), (2, 0, ADA), (4, 5, -1), (16, mask, -1), (32, 5, -1))
+    make(backup := above / "nightly", 0o755, ROOT)
+    hedgerow.connect(store).create_branch("main")
+    hedgerow.connect(store).backup(backup)
+    ada = machine.login(ADA, 0o022)
+    reach = (ask(ada, f"os.access('{folder}', os.X_OK)") for folder in (store, above, backup))
+    assert list(reach) == ["False", "True", "False"]
+
+
 def test_a_folder_that_may_not_be_entered_is_refused(machine):
     machine.store.chmod(0o700)
     ada, own = machine.login(ADA, 0o022), f"'{machine.top}/own'"

@@ -59,7 +59,7 @@ def granted(path: Path) -> dict[Who, int]:
 
 
 def _access_list(path: Path, mask: int) -> dict[Who, int]:
-    if sys.platform == "linux":
+    if sys.platform == "linux" and mask:  # Linux heeds no list whose mask is empty.
         with suppress(OSError):
             stored = _ENTRY.iter_unpack(os.getxattr(path, _ACL).removeprefix(_ACL_HEADER))
             return {(kind, who): rights & mask for kind, rights, who in stored}
