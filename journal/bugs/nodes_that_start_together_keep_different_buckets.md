@@ -7,6 +7,6 @@
 **Fix.** It names the bucket as soon as it listens, before it asks, and asks a silent node three times.
 
 **Cost.** Both may be refused, and the right one must then be started again. A silent node delays a start by 3 s, not 1.
-A node that can reach no other when it starts compares nothing. `status` then names it, and allows no failure.
+A node that can reach no other when it starts [compares later](node_that_starts_cut_off_serves_from_a_copy_of_the_bucket.md).
 
 **Test.** `test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused` in `tests/cluster/node/test_status_of_links.py`.

@@ -211,6 +211,40 @@ def test_a_node_with_another_prefix_is_refused_and_one_with_another_endpoint_is_
 
 
 @pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
+def test_a_node_that_starts_cut_off_does_not_serve_from_a_copy_of_the_bucket(tmp_path):
+    import obstore
+
+    with (
+        garage(tmp_path) as ([table], _),
+        running(tmp_path, "s3", msgspec.to_builtins(table)) as (cluster, store),
+    ):
+        store.create_branch("main")
+        keys = tomllib.loads(Path(table.credentials).read_text())
+        bucket = obstore.store.S3Store(
+            table.bucket,
+            config={"endpoint": table.endpoint, "region": table.region, **keys},
+            client_options={"allow_http": True},
+        )
+        text = (tmp_path / setup.CLUSTER_FILE).read_text().replace('prefix = "hedgerow"', 'prefix = "copy"')
+        command = restart(tmp_path / "other.toml", text, cluster)
+        for item in bucket.list("hedgerow").collect():
+            with suppress(FileNotFoundError):  # A stamp has replaced that mark.
+                bucket.copy(item["path"], item["path"].replace("hedgerow", "copy", 1))
+        supervisors, log = [node["pid"] for node in cluster["nodes"][:2]], tmp_path / "other.log"
+        for pid in supervisors:
+            os.kill(pid, signal.SIGSTOP)
+        with log.open("w") as output, subprocess.Popen(command, stderr=output) as node:
+            try:
+                eventually(log.read_text, lambda it: "members keep the objects in samples/hedgerow" in it)
+                assert store.branch("main").import_rows({"id": ["a"], "payload": [bytes(100_000)]})
+                assert not [it for it in bucket.list("copy").collect() if it["size"] >= 100_000]
+            finally:
+                node.terminate()
+                for pid in supervisors:
+                    os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
 @pytest.mark.parametrize("quota", [("--max-size", "1"), ("--max-objects", "1"), ("--max-size", "50000")])
 def test_a_bucket_at_its_quota_is_no_bucket(tmp_path, quota):
     with garage(tmp_path) as ([table], _):

@@ -38,6 +38,8 @@ class Status(msgspec.Struct, frozen=True):
     is_displaced: bool = False
     """Whether the others take another machine for its zone's member."""
     life: Life | None = None
+    bucket: str | None = None
+    """Where its cluster file keeps the objects."""
 
 
 class Greeting(msgspec.Struct, frozen=True):

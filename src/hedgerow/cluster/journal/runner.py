@@ -60,6 +60,7 @@ class Runner:
     ) -> None:
         self._zone = me.zone
         self._me = me
+        self._bucket = cluster.bucket()
         self._address = me.address("journal")
         self._nodes = Machines(cluster.members(), lambda node: peers.is_suspect(node, "journal"))
         self._rivals: dict[str, Node | None] = {}
@@ -142,6 +143,7 @@ class Runner:
             segments=records.decode(log_end[0], type=int) if log_end else 0,
             is_displaced=self._rival() is not None,
             life=self._life,
+            bucket=self._bucket,
         )
 
     def _state(self) -> State:

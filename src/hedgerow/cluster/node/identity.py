@@ -14,16 +14,17 @@ from msgspec import msgpack
 from hedgerow.cluster.calls.frames import Body
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler
-from hedgerow.cluster.journal import JournalRefs
+from hedgerow.cluster.journal import JournalRefs, ask_status
 from hedgerow.cluster.node.looks import Looks
 from hedgerow.cluster.replicas import open_objects
-from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.cluster.settings.config import Cluster, Node, majority
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import marks
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.refs import Refs
+from hedgerow.util.tasks import abandon, spawn
 
 T = TypeVar("T")
 
@@ -56,19 +57,42 @@ async def when_available(
             await asyncio.sleep(WATCH_SECONDS)
 
 
+async def check_bucket(cluster: Cluster, peers: Peers) -> None:
+    """Raise unless most members name our bucket. A copy of it has its marks, and would pass for it."""
+    if not (ours := cluster.bucket()):
+        return
+    asking, named = [spawn(ask_status(peers, node)) for node in cluster.members()], list[str | None]()
+    try:
+        for answer in asyncio.as_completed(asking):
+            with suppress(Unavailable):
+                named.append((await answer).bucket)
+            if named.count(ours) >= majority(asking):
+                return
+    finally:
+        abandon(asking)
+    if other := next((bucket for bucket in named if bucket != ours), None):
+        raise WrongStore(f"members keep the objects in {other}, but this node's file says {ours}")
+    raise Unavailable("too few members answer to say where the objects are kept")
+
+
 class IdentityWatch:
     """One process's check that the node's disk is not another store's, and that the refs stay the same refs."""
 
-    def __init__(self, me: Node, refs: Refs) -> None:
+    def __init__(
+        self, me: Node, refs: Refs, check_bucket: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+    ) -> None:
         self.is_foreign = False
         """Whether the disk has been found to be another store's."""
         self._me = me
         self._refs = refs
+        self._check_bucket = check_bucket
         self._seen: identity.Identity | None = None
         self._disk = FolderObjects(Path(me.data, "objects"))
         self._refusal: str | None = f"{me.name} has yet to check its disk against the refs"
 
     async def check_disk(self) -> None:
+        """Each role calls it before it uses any object."""
+        await self._check_bucket()
         stores = {mark.store for mark in marks.parse(await self._disk.marks()) if mark.stamps}
         if stores and (found := await identity.read(self._refs)) and found.store.id not in stores:
             self._refusal = (

@@ -29,7 +29,7 @@ from hedgerow.cluster.journal.segments import SegmentService
 from hedgerow.cluster.journal.service import Service
 from hedgerow.cluster.node.changes import Changes
 from hedgerow.cluster.node.folder import Folder
-from hedgerow.cluster.node.identity import IdentityWatch, stamp_forever, when_available
+from hedgerow.cluster.node.identity import IdentityWatch, check_bucket, stamp_forever, when_available
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.reach import Prober
 from hedgerow.cluster.node.status import Survey
@@ -199,7 +199,7 @@ async def _main(cluster_file: str, name: str, role: str) -> None:
     gc.set_threshold(20_000)
     peers = Peers(cluster, me)
     refs = JournalRefs(cluster, peers, me)
-    watcher = IdentityWatch(me, refs)
+    watcher = IdentityWatch(me, refs, partial(check_bucket, cluster, peers))
     # The journal's process remembers nothing but the refs themselves.
     watching = [] if role == "journal" else [_end_with_history(watcher)]
     await asyncio.gather(_ROLES[role](cluster, me, peers, refs, watcher), *watching)
