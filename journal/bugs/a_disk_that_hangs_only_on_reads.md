@@ -20,6 +20,6 @@
 | A plain deadline on each read | If all disks were slow, nothing would be read. |
 
 **Cost.** `check` calls a node's copies unreachable if it is ten times slower than the majority and over 15 s late. In an overload, reads that have waited 5 s are sent twice.
-`status` still shows the node as up.
+`status` [counts the node as failed](status_says_up_while_a_disk_hangs_on_reads.md).
 
 **Test.** `tests/simulation/test_hung_reads.py`. On three real nodes whose reading threads hung on one, 200 reads, `check` and `gc` ended within 23 s.

@@ -14,6 +14,6 @@ It does so only while a majority of zones have lately had no wait a quarter as l
 | A deadline on each call | Each hung call keeps a thread, until the pool is empty. |
 | Processes that answer no pings | They would still renew leases, lead the journal and hold the collector's turn. Each would need a rule of its own, and a paused node is tested already. |
 
-**Cost.** One sync a second on each node. A disk that alone stalls for over 3 s takes its node out until the stall ends. A disk that takes writes and [hangs only on reads](a_disk_that_hangs_only_on_reads.md) pauses nothing: callers go round it.
+**Cost.** One sync a second on each node. A disk that alone stalls for over 3 s takes its node out until the stall ends. A disk that [hangs only on the reads of some files](a_disk_that_hangs_only_on_reads.md) pauses nothing: callers go round it.
 
 **Test.** `tests/cluster/node/test_hung_disks.py`.

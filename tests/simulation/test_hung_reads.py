@@ -213,6 +213,34 @@ def test_repair_goes_round_a_node_that_hangs():
     simulate(0, "a b c", story)
 
 
+def test_repair_goes_round_a_node_that_fails_a_read_and_then_hangs():
+    async def story(world):
+        emptied = await empty_disk(world)
+        hang_reads(hung := world.machines["c"])
+        hung.handlers |= GET_MANY.served_by(lambda reads: asyncio.sleep(0, [None] * len(reads)))
+        delay(world.machines["a"], FEED, 1)
+        emptied.start()
+        await world.until(emptied.is_whole, 60)
+        assert NAME in emptied.held()
+
+    simulate(0, "a b c", story)
+
+
+def test_copies_are_handed_over_to_the_owners_that_do_not_hang():
+    async def story(world):
+        await world.start()
+        names = {object_name(1, bytes([it])): bytes([it]) for it in range(30)}
+        hung, well, holder = (world.machines[name] for name in ("a1", "a2", "a3"))
+        hung.handlers |= {INSPECT.name: hang}
+        await holder.disk.objects.put_new(names)
+        theirs = {it for it in names if world.placement.owners(it) == [well.node]}
+        assert theirs
+        await world.until(lambda: theirs.isdisjoint(holder.held()), 100)
+        assert holder.held() == names.keys() - theirs
+
+    simulate(0, "a1 a2 a3", story)
+
+
 def test_repair_ends_if_every_node_is_slow():
     async def story(world):
         emptied = await empty_disk(world)

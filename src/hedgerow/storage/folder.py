@@ -10,11 +10,12 @@ import fcntl
 import os
 import re
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from contextvars import copy_context
-from functools import cache
+from functools import cache, partial
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
@@ -71,6 +72,7 @@ class FolderObjects(Local):
         self._marks = self.path / "marks"
         self._prepared_epoch = -1
         self._next_tidy = 0.0
+        self._reading_since: dict[int, float] = {}
 
     async def put(self, name: str, data: Bytes) -> None:
         await self._in_thread("write", lambda: self._write(name, data))
@@ -174,7 +176,20 @@ class FolderObjects(Local):
                 if _is_abandoned(path):
                     path.unlink()
 
+    def longest_read_seconds(self) -> float:
+        """Of those that a thread is making now, though their callers may have given up."""
+        now = time.monotonic()
+        return now - min(self._reading_since.copy().values(), default=now)
+
+    def _timed(self, read: Callable[[], T]) -> T:
+        self._reading_since[thread := threading.get_ident()] = time.monotonic()
+        try:
+            return read()
+        finally:
+            del self._reading_since[thread]
+
     async def _in_thread(self, purpose: str, work: Callable[[], T]) -> T:
+        work = partial(self._timed, work) if purpose == "read" else work
         try:
             threads = _threads(os.getpid(), purpose)
             return await asyncio.get_running_loop().run_in_executor(threads, copy_context().run, work)

@@ -1,15 +1,24 @@
 """A node whose disk hangs counts as failed, though its loops could answer. Disks that are all slow pause nobody."""
 
+import asyncio
 import os
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import psutil
 import pytest
 from operator_rig import eventually
 
+from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cli.status import _state
-from hedgerow.cluster.node.disk_watch import can_be_spared
-from hedgerow.cluster.settings import config
+from hedgerow.cluster.node.disk_watch import DiskWatch, can_be_spared
+from hedgerow.cluster.node.protocol import Status
+from hedgerow.cluster.node.status import Survey
+from hedgerow.cluster.replicas import blob_handlers, disk
+from hedgerow.cluster.replicas.messages import GET_MANY, Read
+from hedgerow.cluster.settings import config, setup
+from hedgerow.errors import Unavailable
+from hedgerow.storage.object_logs import LoggedObjects
 
 HANGING = """
 import os, sys, threading, time
@@ -65,6 +74,51 @@ def test_reads_and_upkeep_go_on_without_a_node_whose_disk_hangs(site, flag):
         finally:
             flag.unlink()
     eventually(lambda: site.spare_failures("a") == 1)
+
+
+def test_the_watch_reads_from_the_disk_too(tmp_path, monkeypatch):
+    cluster, ended = config.parse('[[nodes]]\nhost = "a"\ndata = "."', tmp_path), Event()
+    monkeypatch.setattr(os, "pread", lambda *_: ended.wait())
+    monkeypatch.setattr(DiskWatch, "_can_be_spared", lambda _: asyncio.sleep(0, False))
+    with DiskWatch(cluster, cluster.nodes[0], None) as watch:
+        try:
+            eventually(lambda: watch.waiting_for)
+        finally:
+            ended.set()
+        eventually(lambda: not watch.waiting_for)
+
+
+def test_a_node_has_failed_while_the_read_of_one_copy_hangs(tmp_path, monkeypatch):
+    cluster = setup.create(tmp_path, {}, [{"name": "a", "host": "127.0.0.1", "data": "a"}])
+    began, ended, [me] = Event(), Event(), cluster.nodes
+    monkeypatch.setattr(LoggedObjects, "_read_many", lambda *_: began.set() or (ended.wait() and [None]))
+    monkeypatch.setattr(disk, "PATIENCE_SECONDS", 0)
+    handlers = blob_handlers(cluster, me)
+
+    class Peers:
+        async def call(self, node, role, method, body):
+            if role != "blobs":
+                raise Unavailable("it does not run")
+            return await handlers[method](body)
+
+    async def main():
+        survey = Survey(cluster, Peers())
+        async with survey._supervisors as supervisors:
+            supervisors.status = lambda _: asyncio.sleep(0, Status("a", 1, True, {}, PROTOCOL))
+            supervisors.usage = lambda _: asyncio.sleep(0)
+            assert "blobs" not in (await survey.report(me)).stopped
+            reading = asyncio.ensure_future(GET_MANY.call(Peers(), me, [Read("0" * 48, 0, None)]))
+            try:
+                await asyncio.to_thread(began.wait)
+                reading.cancel()
+                report = await survey.report(me)
+                assert "blobs" in report.stopped and "disk" in report.waiting_for
+            finally:
+                ended.set()
+            while "blobs" in (await survey.report(me)).stopped:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(asyncio.wait_for(main(), 60))
 
 
 def test_no_node_is_paused_while_every_disk_is_slow(site, flag):

@@ -96,8 +96,10 @@ class DiskWatch(AbstractContextManager["DiskWatch"]):
             with suppress(OSError):
                 if device not in self._files:
                     self._files[device] = TemporaryFile(buffering=0, dir=folder)  # noqa: SIM115
-                os.pwrite(self._files[device].fileno(), os.urandom(8), 0)
-                os.fdatasync(self._files[device].fileno())
+                os.pwrite(file := self._files[device].fileno(), os.urandom(8), 0)
+                os.fdatasync(file)
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+                os.pread(file, 8, 0)
 
     async def _can_be_spared(self) -> bool:
         nodes = [node for node in self._cluster.nodes if node.zone != self._me.zone]

@@ -135,6 +135,8 @@ class Survey:
             report.objects, report.whole, report.full = copies.objects, copies.whole, copies.full
             report.missing_copies, report.misplaced_copies = copies.missing, copies.misplaced
             report.beyond_repair, report.only_in_history = copies.beyond_repair, copies.only_in_history
+            if copies.hung and not report.waiting_for:
+                report.waiting_for = f"the disk of {node.data} to answer a read"
         if member:
             report.refs_serving = member.is_voter and member.leader is not None
             report.refs_leading, report.queues = member.state == "leading", queues
@@ -143,7 +145,7 @@ class Survey:
         if report.up:
             silent = {
                 "supervisor": not (status and usage),
-                "blobs": node.storage and not copies,
+                "blobs": node.storage and (not copies or copies.hung),
                 "refs": node.refs and not member,
                 "home": queues is None,
             }

@@ -31,6 +31,7 @@ from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.losses import Losses
 from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.cluster.replicas.names import RECORD, distinct, unpack, without
+from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
@@ -62,6 +63,10 @@ class Disk:
             with suppress(OSError, ZeroDivisionError):
                 self._free_share = max(self.objects.room(), 0) / shutil.disk_usage(self.objects.path).total
         return self._free_share
+
+    def is_hung(self) -> bool:
+        """As far as this process has tried. The keeper's scrub tries every copy."""
+        return self.objects.longest_read_seconds() > PATIENCE_SECONDS
 
     def explain_miss(self, name: str, layout: str) -> Unavailable:
         """`Absent` if this node can vouch that it never acknowledged the object, or deleted it since."""

@@ -8,7 +8,7 @@ from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.messages import INSPECT
 from hedgerow.cluster.replicas.names import pack
 from hedgerow.cluster.replicas.reading import READS_A_CALL, Reader
-from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
+from hedgerow.cluster.replicas.stragglers import Patience
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
 from hedgerow.format.payloads import PART_BYTES
@@ -17,7 +17,6 @@ from hedgerow.util.tasks import map_limited
 BATCHES_AT_ONCE = 8
 BATCHES_A_SOURCE = 2
 LEAST_BATCH = 16
-_TIMES_SLOWER = 10
 
 
 def is_full(disk: Disk) -> bool:
@@ -34,8 +33,8 @@ class Fetcher:
         self._turns = asyncio.Semaphore(BATCHES_AT_ONCE)
         self._taken: dict[str, asyncio.Event] = {}
         """The names that some batch is fetching, and its end."""
-        self._patience: dict[str, float] = {}
-        """The seconds that each node has for its next answer."""
+        self._patience = Patience()
+        """A node that hangs must let go of its names, for others to give."""
 
     async def fetch(self, node: Node, lacking: set[str]) -> None:
         """Take each name out of `lacking` once we have it, or know that this node has no good copy."""
@@ -64,28 +63,16 @@ class Fetcher:
         while names:
             if is_full(self._disk):
                 raise Unavailable("the disk is full")
-            answers = await self._read(node, names)
+            reading = self._reader.read_some_from(node, [(name, None) for name in names])
+            answers = await self._patience.wait(node, reading)
             pairs, names = list(zip(names, answers, strict=False)), names[len(answers) :]
             await self._disk.objects.put_new({name: it for name, it in pairs if it is not None})
             if failed := [name for name, data in pairs if data is None]:
                 await self._explain(node, failed)
 
-    async def _read(self, node: Node, names: list[str]) -> list[bytes | None]:
-        """A node that hangs must let go of its names, for others to give. One that is only slow gets ever longer."""
-        clock = asyncio.get_running_loop().time
-        began, seconds = clock(), self._patience.get(node.name, PATIENCE_SECONDS)
-        try:
-            async with asyncio.timeout(seconds):
-                answers = await self._reader.read_some_from(node, [(name, None) for name in names])
-        except TimeoutError:
-            self._patience[node.name] = 2 * seconds
-            raise Unavailable(f"{node.name} gave no copy in {seconds:.0f} s") from None
-        self._patience[node.name] = max(PATIENCE_SECONDS, _TIMES_SLOWER * (clock() - began))
-        return answers
-
     async def _explain(self, node: Node, failed: list[str]) -> None:
         """Deleted copies need nothing more. Any other must come from elsewhere: the node may have yet to miss it."""
-        conditions = (await INSPECT.call(self._peers, node, failed)).conditions
+        conditions = (await self._patience.wait(node, INSPECT.call(self._peers, node, failed))).conditions
         for name, condition in zip(failed, conditions, strict=True):
             if condition in ("damaged", "missing"):
                 self._disk.want(name)

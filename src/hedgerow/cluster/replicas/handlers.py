@@ -65,9 +65,9 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
 
     async def status(_: None) -> NodeStatus:
         disk.objects.path.mkdir(parents=True, exist_ok=True)
-        usage = shutil.disk_usage(disk.objects.path)
+        usage, progress = shutil.disk_usage(disk.objects.path), disk.progress()
         return NodeStatus(
-            **structs.asdict(disk.progress()),
+            **structs.asdict(structs.replace(progress, hung=progress.hung or disk.is_hung())),
             whole=disk.whole_layout() == layout,
             disk_total_bytes=usage.total,
             disk_free_bytes=usage.free,

@@ -24,6 +24,7 @@ from hedgerow.cluster.replicas.messages import (
 from hedgerow.cluster.replicas.names import unpack
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
+from hedgerow.cluster.replicas.stragglers import Patience
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Damaged, Lost, epoch_of
@@ -89,6 +90,7 @@ class Keeper:
         self._beyond_repair: set[str] = set()
         """The objects that have no intact copy, whether published or not."""
         self._reader = Reader(placement, me, disk, peers)
+        self._patience = Patience()
         self._follower = Follower(placement, me, disk, peers, catalog, followed)
 
     async def run(self) -> None:
@@ -112,7 +114,8 @@ class Keeper:
             ruined = len(missing & self._beyond_repair.copy() | lost)
             past = len(lost & self._disk.losses.only_in_history())
             counts = held.objects, len(missing | lost), held.misplaced
-            self._disk.report(Progress(*counts, waiting_for, held.stored_bytes, ruined, past))
+            progress = Progress(*counts, waiting_for, held.stored_bytes, ruined, past, self._disk.is_hung())
+            self._disk.report(progress)
             return thread_time() - began
 
         while True:
@@ -233,7 +236,7 @@ class Keeper:
     ) -> set[str]:
         with suppress(Unavailable):
             if not self._peers.is_suspect(owner, "blobs"):
-                found = await method.call(self._peers, owner, names)
+                found = await self._patience.wait(owner, method.call(self._peers, owner, names))
                 if found.layout == self._placement.layout:
                     pairs = list(zip(names, found.conditions, strict=True))
                     await self._give(owner, [name for name, condition in pairs if condition == "deleted"])

@@ -118,6 +118,8 @@ class Progress(msgspec.Struct):
     """Those of the missing copies of which no node has an intact one."""
     only_in_history: int = 0
     """Those of these of which no node has any, and that no branch or pin showed at the last `check`."""
+    hung: bool = False
+    """Whether its disk has kept a read waiting for so long that others give up on it."""
 
 
 class NodeStatus(Progress, kw_only=True):

@@ -1,13 +1,14 @@
 """Calls to many nodes that do not wait long for a few. A node whose disk hangs on reads still answers pings."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import TypeVar
 
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.settings.config import Node
+from hedgerow.errors import Unavailable
 from hedgerow.util.tasks import abandon, spawn
 
 PATIENCE_SECONDS = 15
@@ -16,6 +17,26 @@ _AGAIN_SECONDS = 1
 
 R = TypeVar("R")
 T = TypeVar("T")
+
+
+class Patience:
+    """Repair gives up on a node that hangs, and turns to others. One that is only slow gets ever longer."""
+
+    def __init__(self) -> None:
+        self._seconds: dict[str, float] = {}
+        """What each node has for its next answer."""
+
+    async def wait(self, node: Node, answer: Awaitable[T]) -> T:
+        clock = asyncio.get_running_loop().time
+        began, seconds = clock(), self._seconds.get(node.name, PATIENCE_SECONDS)
+        try:
+            async with asyncio.timeout(seconds):
+                given = await answer
+        except TimeoutError:
+            self._seconds[node.name] = 2 * seconds
+            raise Unavailable(f"{node.name} gave no answer in {seconds:.0f} s") from None
+        self._seconds[node.name] = max(PATIENCE_SECONDS, _TIMES_SLOWER * (clock() - began))
+        return given
 
 
 class Stragglers:
