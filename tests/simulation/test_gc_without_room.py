@@ -24,8 +24,12 @@ def blocks_in_the_refs(world):
     return [part for part in parts if not isinstance(part.entries, str) and len(part.entries) >= 7]
 
 
+@pytest.mark.parametrize("are_large", [False, True])
 @pytest.mark.parametrize("seed", range(4))
-def test_gc_needs_no_room_and_the_log_moves_out_again_once_there_is(seed):
+def test_gc_needs_no_room_and_the_log_moves_out_again_once_there_is(seed, are_large, monkeypatch):
+    if are_large:  # A block has more than one transaction may.
+        monkeypatch.setattr(logparts, "_EDIT_BYTES", 250)
+
     async def story(world):
         history = History(world, [process := await world.start()])
         collector, garbage = Collector(process.engine), set()
@@ -45,12 +49,14 @@ def test_gc_needs_no_room_and_the_log_moves_out_again_once_there_is(seed):
         world.objects.put = refuse
         await collect(process)
         assert garbage and garbage.isdisjoint(world.objects.stored)
-        assert blocks_in_the_refs(world)
+        assert bool(blocks_in_the_refs(world)) != are_large
+        returned = len(await logparts.objects(process.engine))
         del world.objects.put
         await history.verify()
         for _ in range(2):
             await collector.round()
         assert not blocks_in_the_refs(world)
+        assert len(await logparts.objects(process.engine)) > returned
         await history.verify()
 
     simulate(seed, story)

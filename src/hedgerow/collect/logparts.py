@@ -4,7 +4,7 @@ Parts may overlap, since a block's object is published before the small parts th
 """
 
 from bisect import bisect_left
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import suppress
 
 from hedgerow.collect import epochs, keys
@@ -76,7 +76,7 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                 changes[key] = inline = encode(LogPart(part.first, listed))
                 if isinstance(part.entries, str):
                     changes[records.RETIRED + part.entries] = b""
-                    may_return = len(inline) <= min(_EDIT_BYTES, _RETURNED_BYTES - returned_bytes)
+                    may_return = len(inline) <= _RETURNED_BYTES - returned_bytes
                     if not (may_return and returned_bytes):
                         with suppress(*[Unavailable] if may_return else []):
                             fence, edits = await _store_block(engine, part.first, listed)
@@ -84,6 +84,8 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                     if changes[key] == inline:
                         returned_bytes += len(inline)
                         moved = min(moved, part.first // BLOCK)
+                        *leading, (_, changes[key]) = _pieces(part.first, listed)
+                        guards[keys.LOG_MOVED] = await _return(engine, leading, moved, guards[keys.LOG_MOVED])
                 size_bytes = sum(len(value or b"") for value in changes.values())
                 if len(changes) >= BULK_KEYS or size_bytes > _EDIT_BYTES:
                     break
@@ -112,6 +114,25 @@ async def _without(engine: Engine, part: LogPart, numbers: Sequence[int]) -> lis
     for number in numbers:
         listed[number - part.first] = None
     return listed
+
+
+def _pieces(first: int, listed: list[Segment | None]) -> Iterator[tuple[str, bytes]]:
+    """These entries as parts of the log, in order, of which each suits one transaction."""
+    if len(part := encode(LogPart(first, listed))) <= _EDIT_BYTES or len(listed) == 1:
+        yield log_key(first + len(listed) - 1), part
+    else:
+        half = len(listed) // 2
+        yield from _pieces(first, listed[:half])
+        yield from _pieces(first + half, listed[half:])
+
+
+async def _return(engine: Engine, leading: list[tuple[str, bytes]], moved: int, revision: int) -> int:
+    """Put the start of a block in the refs, while its object has the rest. The guard is stale if another edits."""
+    with suppress(keys.Overtaken):
+        for key, part in leading:
+            changes = {key: part, keys.LOG_MOVED: encode(moved)}
+            revision = await keys.swap(engine.refs, {keys.LOG_MOVED: revision}, changes)
+    return revision
 
 
 async def _store_block(
