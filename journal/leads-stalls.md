@@ -9,5 +9,6 @@
 - **Rerun storms slow down as abandoned copies grow.** On three nodes, the same 10,000 rows and keys were written to 2,000 branches in turn, and none was merged or deleted. The median was 38 ms for the first 200, and 40 to 50 ms for each later 200. The slowest took 139 ms.
 - **A commit that no ref holds is `Unavailable` after a full collection dies.** It is, and that ends by itself: after 10 to 38 s, at ten moments of a round in the simulator. The bound is a round of 30 s and a lease of 10 s, within the client's usual 60 s of retries.
   An answer before then could pin a commit that a collection which is only paused goes on to delete.
-- **One large refused upload** made every node fail its probe of the bucket, though a small write still landed. The probe tries the refused size, so this lasts until there is that much room.
-- **Not tried:** a repair's `INSPECT` call still waits 300 s for a disk that hangs on reads. `status` may pass its 8 s limit as it rechecks a loss against thousands of moving heads.
+- **One large refused upload** makes its node fail its probe of the bucket only while there is no room for 8 MiB. With 12 MB of quota left, 20 MiB were refused, and the next probe passed. A disk with less than 8 MiB counts as full too, since it would refuse audio.
+- **Repair over a slow link** ends, though a source's patience starts anew after each quick answer. In the simulator, 12 MiB in clips of 1 MiB took 1.7 times as long as their bytes need at 200 kB/s, and 3 times at 50 kB/s, since answers that came too late were sent again. Letting the patience shrink by only a tenth each time did not bring that lower.
+- **`status` may pass its 8 s limit** as it rechecks a loss against thousands of moving heads. By reading: it then answers, and allows no failure. The next call goes on from the heads that were read.

@@ -11,6 +11,6 @@ so if it meets such a key, the store goes from folder to folder instead. That co
 If an epoch's listing meets such a part deeper down, as in `PREFIX/00000002/old//README`, it is made again with a delimiter.
 
 **Open.** Two such keys at different levels still fail both kinds of listing. obstore has no raw listing, no upper bound and no page size,
-and its signed addresses take no query. The cure would be a second S3 client.
+and its signed addresses take no query. A query in the endpoint, to give one listing both an offset and a delimiter, is dropped from the request. The cure would be a second S3 client.
 
 **Tests.** `tests/storage/test_s3_foreign_keys.py`, whose last case is the expected failure.

@@ -275,6 +275,18 @@ def test_the_pauses_between_tries_grow(connect, script, monkeypatch, is_refused)
     assert run_stepped(story, monkeypatch) == [0, 1, 4, 16, 64]
 
 
+def test_first_tries_that_hang_do_not_lengthen_the_wait_for_the_second(connect, script, monkeypatch):
+    async def story(loop):
+        objects = connect()
+        for _ in range(40):
+            tries = [asyncio.Event().wait, lambda: asyncio.sleep(0)]
+            calling = asyncio.ensure_future(objects._hedged(lambda tries=tries: tries.pop(0)()))
+            await let_pass(loop, 2)
+            assert calling.done()
+
+    run_stepped(story, monkeypatch)
+
+
 def test_an_answer_that_stops_half_way_does_not_hold_up_its_call(connect, script):
     script += [lambda handler: answer(handler, sent=3) or True, answer]
     assert run(connect().get(NAME)) == DATA

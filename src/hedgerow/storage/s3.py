@@ -254,10 +254,16 @@ class S3Objects(Lagging):
     async def _hedged(self, call: Callable[[], Awaitable[T]], size_bytes: int = 0) -> T:
         """Only the first try can fail the call. The others must do no harm if they arrive late."""
 
+        async def timed() -> T:
+            """The wait for a hedge must not count, or each would lengthen the next."""
+            sent, result = monotonic(), await call()
+            took.append(monotonic() - sent)
+            return result
+
         async def hedge(times: int) -> T:
             await asyncio.sleep(began + times * seconds - monotonic())
             try:
-                return await call()
+                return await timed()
             except FileNotFoundError:  # That is an answer.
                 raise
             except (BaseError, OSError) as error:
@@ -266,9 +272,7 @@ class S3Objects(Lagging):
         took, began = self._took[_size_class(size_bytes)], monotonic()
         seconds = HEDGE_SECONDS + size_bytes / HEDGE_BYTES_PER_SECOND + 2 * median_low(took)
         hedges: list[Callable[[], Awaitable[T]]] = [partial(hedge, times) for times in _HEDGES]
-        result = await first_answer([call, *hedges], seconds)
-        took.append(monotonic() - began)
-        return result
+        return await first_answer([timed, *hedges], seconds)
 
     async def _keys(self, folder: str) -> list[str]:
         async with self._calling():
