@@ -8,6 +8,7 @@ from world import simulate
 from hedgerow.api.outcomes import Commit, Failure
 from hedgerow.collect import check
 from hedgerow.format import records
+from hedgerow.format.marks import Mark
 from hedgerow.service import messages
 
 A = pa.table({"id": ["a"]})
@@ -58,16 +59,30 @@ def test_a_revert_still_refuses_its_source_and_counts_what_it_keeps_out():
     simulate(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing makes a lost record again")
 def test_a_store_that_lost_a_record_can_pass_check_again():
     async def story(world):
         history = History(world, [await world.start()])
         await history.branch("main")
-        await forget(history, await history.do(messages.ImportRows, "main", False, data=A))
+        for commit in [await history.add("main", {id: 0}) for id in "ab"]:
+            await forget(history, commit)
+            [process] = history.processes
+            [finding] = (await check.check(process.engine)).findings
+            assert commit.id in finding.detail
+            assert commit.op_id in await process.request(messages.AcceptRefs())
+            assert not (await check.check(process.engine)).missing
+            assert not await process.request(messages.AcceptRefs())
+
+    simulate(0, story)
+
+
+def test_accepting_a_mix_up_gives_up_no_record():
+    async def story(world):
+        history = History(world, [await world.start()])
+        await history.branch("main")
+        await forget(history, await history.add("main", {"a": 0}))
         [process] = history.processes
-        if not (await check.check(process.engine)).missing:
-            pytest.fail("the first check must report it")
-        await process.request(messages.AcceptRefs())
-        assert not (await check.check(process.engine)).missing
+        await process.engine.objects.put_mark(Mark("1" * 16, "1" * 16, 1, "1" * 16).name)
+        assert "1" * 16 in await process.request(messages.AcceptRefs())
+        assert (await check.check(process.engine)).missing == 1
 
     simulate(0, story)

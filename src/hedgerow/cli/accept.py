@@ -17,6 +17,7 @@ def accept_refs(store: tuple[str, str | None, float]) -> None:
     """Go on from refs that are older than the objects beside them, and give up the newer objects.
 
     Until then, the store deletes no object, so that the newer refs can still be put back.
+    If no objects wait for that, it gives up the lost records of op ids that `check` reports.
     """
     if found := hedgerow.accept_refs(*store):
         click.echo(f"Accepted, although {found}. What the refs do not hold will be collected.")

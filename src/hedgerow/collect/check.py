@@ -17,12 +17,15 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import pack, records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.published import commit_in
+from hedgerow.format.records import decode, encode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import Copies, NotingLosses, Verdict, verify_copies
 from hedgerow.storage.objects import Absent, Lost
 from hedgerow.storage.refs import BULK_KEYS
 
 MAX_FINDINGS = 1000
+UNRECORDED = "collector/unrecorded/"
+"""Each key lists commits whose op records an operator has given up."""
 _SEGMENTS_AT_ONCE = 64
 
 
@@ -37,6 +40,17 @@ async def check(engine: Engine) -> Checked:
     if isinstance(objects, NotingLosses) and (verdicts := await checking.verdicts(noted)):
         await objects.judge_losses(verdicts)
     return report
+
+
+async def give_up_lost_records(engine: Engine) -> list[str]:
+    """Have no later check report the op records that are gone now. Returns their op ids."""
+    lost = await _Check(engine).lost_records()
+    commits = sorted(lost)
+    for start in range(0, len(commits), BULK_KEYS):
+        await engine.refs.commit(
+            {}, {UNRECORDED + commits[start]: encode(commits[start : start + BULK_KEYS])}
+        )
+    return sorted(lost.values())
 
 
 class _Check:
@@ -96,6 +110,12 @@ class _Check:
         if kept := await deletion.why_kept(engine):
             self._report.kept = identity.advice(kept)
         return self._report
+
+    async def lost_records(self) -> dict[Pointer, str]:
+        """The op ids of the commits that `run` would report for lacking their records."""
+        await self._mark.walk(await mark.heads(self._engine))
+        await self._look_for_records()
+        return {it: self._unrecorded[it] for it in await self._still_unrecorded()}
 
     async def verdicts(self, noted: set[str]) -> dict[str, Verdict]:
         """On the objects with no good copy, and on those that were noted as such before the check began."""
@@ -198,9 +218,16 @@ class _Check:
         found = await self._engine.read_settled([records.OP + op_id for op_id in op_ids.values()])
         return {it: record for it, record in zip(op_ids, found, strict=True) if commit_in(record) != it}
 
-    async def _report_unrecorded(self) -> None:
+    async def _still_unrecorded(self) -> dict[Pointer, bytes | None]:
         """They are looked for again, since the index may have been wrong."""
-        for commit_id, record in (await self._misrecorded(self._unrecorded)).items():
+        async for page in keys.pages(self._engine.refs, UNRECORDED):
+            for _, entry in page:
+                for given_up in decode(entry.value, type=list[Pointer]):
+                    self._unrecorded.pop(given_up, None)
+        return await self._misrecorded(self._unrecorded)
+
+    async def _report_unrecorded(self) -> None:
+        for commit_id, record in (await self._still_unrecorded()).items():
             fate = "it was run again" if record else "a resubmission would run it again"
             what = f"the op id {self._unrecorded[commit_id]!r}"
             self._lose(what, f"the record that it made commit {commit_id} is gone, so {fate}")

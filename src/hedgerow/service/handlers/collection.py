@@ -21,6 +21,7 @@ T = TypeVar("T")
 _POLL_SECONDS = 0.5
 _KEPT_SECONDS = 60
 _TRIES = 4
+_NAMED_OP_IDS = 20
 _OUTAGE_SECONDS = 60
 _LONGEST_PAUSE_SECONDS = 5
 
@@ -47,7 +48,11 @@ async def collect(engine: Engine, request: messages.Collect) -> Collected | Fail
 async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
     given_up = await sparing.giving_up(engine.refs, engine.objects)
     found = await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, beside=given_up)
-    return found.kept
+    # Whoever decides about a mix-up has not decided about these.
+    if found.kept or not (op_ids := await check.give_up_lost_records(engine)):
+        return found.kept
+    named = ", ".join(map(repr, op_ids[:_NAMED_OP_IDS])) + ", ..." * (len(op_ids) > _NAMED_OP_IDS)
+    return f"the records of op ids are gone, {len(op_ids):,} in all, so do not resubmit those: {named}"
 
 
 @handler
