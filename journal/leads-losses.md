@@ -7,7 +7,3 @@
 - **One proposal's error is every proposal's.** By reading: a batch fails only on a read or a commit, with `Unavailable`, which is saved for nobody and tried again.
 - **A backup is refused if a block of its log is damaged, and the store has replaced that block.** By reading: only the block says which op records the backup holds, so nothing can show that the store has them all. The refusal says to keep it, and to use a new folder.
 - **A node that runs on, cut off, while the members are restarted with another bucket** keeps writing to the old one when it returns. By reading: a process compares buckets only as it starts. The move is documented as a stop of every node, and `status` names that one.
-
-## From reading, and not tried
-
-- A dict of pandas Series is paired by position, and not by index. A `pa.Buffer` as a column becomes a row for each byte, and a DataFrame as one raises `KeyError`. These three were seen.
