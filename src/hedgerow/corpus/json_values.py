@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
+from hedgerow.values.decimals import as_decimal
 from hedgerow.values.logical import bare_type
 
 _DIGITS = {"s": 0, "ms": 3, "us": 6, "ns": 9}
@@ -115,14 +116,14 @@ def _leaf(kind: pa.DataType) -> tuple[_Convert | None, _Convert | None]:
     if types.is_binary(kind) or types.is_fixed_size_binary(kind):
         return lambda data: base64.b64encode(data).decode(), base64.b64decode
     if types.is_decimal(kind):
-        return str, Decimal
+        return str, lambda text: as_decimal(text, kind)
     if types.is_interval(kind):
         return list, tuple
     if types.is_duration(kind):
-        digits = _DIGITS[kind.unit]
+        seconds = pa.decimal128(19, digits := _DIGITS[kind.unit])
         return (
             lambda count: f"{'-' * (count < 0)}PT{Decimal(abs(count)).scaleb(-digits).normalize():f}S",
-            lambda text: int(Decimal(text.replace("PT", "").removesuffix("S")).scaleb(digits)),
+            lambda text: int(as_decimal(text.replace("PT", "").removesuffix("S"), seconds).scaleb(digits)),
         )
     return _instants(kind) if types.is_temporal(kind) else (None, None)
 

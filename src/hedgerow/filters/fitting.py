@@ -13,7 +13,7 @@ from pyarrow import types
 
 from hedgerow import values
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.filters import comparisons, steps
+from hedgerow.filters import comparisons, decimals, steps
 from hedgerow.filters.comparisons import MIRRORED, Clash, call
 from hedgerow.filters.cost import Cost, pattern_size
 from hedgerow.filters.terms import Call, Term
@@ -136,6 +136,10 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
     if is_constant and name in _TESTS:
         tested = " and ".join(map(str, operands))
         raise InvalidInput(f"where has a test of {tested} that names no column. {_HOW_TO_NAME}")
+    for each in operands if name not in _GLANCES else ():
+        decimals.require_usual_scale(each.type)
+    if name == "cast" and term.options:
+        operands = [_castable(operands[0], term.options["to_type"].type)]
     column = varying[0].column if varying else None
     if len(varying) == 1 and (test := _test(term, operands, varying[0])) is not None:
         return _Operand(test, pa.bool_(), column, repeats=varying[0].repeats)
@@ -163,6 +167,15 @@ def _apply(term: Call, operands: list[_Operand]) -> _Operand:
     stand_ins = [pc.field(at) if each.value is None else each.expression for at, each in enumerate(operands)]
     type = evaluate(over(stand_ins), empty if operands else _ONE_ROW, about).type
     return _Operand(expression, type, column, is_copy=_is_long(type), repeats=repeats)
+
+
+def _castable(operand: _Operand, type: pa.DataType) -> _Operand:
+    decimals.require_near_scales(operand.type, type)
+    if not (comparisons.is_text(operand.type) and types.is_decimal(type)):
+        return operand
+    if (repeats := 2 * operand.repeats) > _MOST_REPEATS:
+        raise InvalidInput("where has too many casts of text to a decimal within each other")
+    return operand._replace(expression=decimals.readable(operand.expression, type), repeats=repeats)
 
 
 def _test(term: Call, operands: list[_Operand], tested: _Operand) -> pc.Expression | None:

@@ -6,7 +6,6 @@ The bytes are part of a request's fingerprint, so a filter's encoding must not c
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from decimal import Decimal
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
@@ -15,6 +14,7 @@ import pyarrow.compute as pc
 
 from hedgerow.errors import InvalidInput
 from hedgerow.filters.comparisons import BINARIES, UNKNOWN, call, whole
+from hedgerow.values import as_decimal
 
 MAX_BYTES = 16 << 20
 MAX_STEPS = 1024
@@ -161,5 +161,5 @@ def _unpack(described: Type, raw: msgspec.Raw) -> pa.Array:
     if pa.types.is_temporal(type):
         return pa.array(values, whole(type)).view(type)
     if pa.types.is_decimal(type):
-        return pa.array([None if text is None else Decimal(text[:80]) for text in values], type)
+        return pa.array([None if text is None else as_decimal(text[:80], type) for text in values], type)
     return pa.array(values, type)
