@@ -28,6 +28,7 @@ from hedgerow.corpus.model import (
     without_guess,
 )
 from hedgerow.corpus.names import DURATION_KEY, SPEAKER_COLUMNS, TRANSCRIPT_COLUMNS, folded, free_name
+from hedgerow.corpus.partitions import with_partitions
 from hedgerow.corpus.times import Timing
 from hedgerow.corpus.types import ARROW_ERRORS, force_type, widen
 from hedgerow.errors import InvalidInput
@@ -38,7 +39,12 @@ MAX_NESTED_KEYS = 1024  # every row has a slot for each, whether it has the key 
 
 
 def chunks(
-    items: Iterable[Item], path: Path, reading: Reading, untyped: bool, fixed: Mapping[str, pa.DataType]
+    items: Iterable[Item],
+    path: Path,
+    reading: Reading,
+    untyped: bool,
+    fixed: Mapping[str, pa.DataType],
+    may_be_partitioned: bool,
 ) -> Iterator[Chunk | Problem]:
     """`untyped` says that the rows' values are the text of cells; `fixed` gives the format's own types."""
     timing = Timing(reading)
@@ -47,9 +53,9 @@ def chunks(
             yield group
             continue
         chunk = group if isinstance(group, Chunk) else _to_chunk(group, str(path), reading, untyped, fixed)
-        yield from _with_ids(
-            _with_columns(timing(_with_guesses(chunk)), reading), reading.options.prefix_for(path)
-        )
+        chunk = timing(_with_guesses(chunk))
+        chunk = with_partitions(chunk, reading) if may_be_partitioned else chunk
+        yield from _with_ids(_with_columns(chunk, reading), reading.options.prefix_for(path))
 
 
 def _with_guesses(chunk: Chunk) -> Chunk:
@@ -187,7 +193,7 @@ def _to_array(
 
 def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
     """Applies --type, and renames columns whose names the store reserves."""
-    columns = {"id": chunk.table.column(0)}
+    columns, partitions = {"id": chunk.table.column(0)}, set[str]()
     _count_columns(chunk.table.column_names[1:], chunk.file, reading)
     for written, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
         forced = reading.options.types.get(written)
@@ -205,7 +211,9 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
         if name in columns:
             raise InvalidInput(f"{chunk.file}: two columns are named {name!r}; use --type {written}=skip")
         columns[name] = column if forced is None else force_type(column, written, forced, chunk)
-    return replace(chunk, table=pa.table(columns))
+        if written in chunk.partitions:
+            partitions.add(name)
+    return replace(chunk, table=pa.table(columns), partitions=frozenset(partitions))
 
 
 def _as_on_branch(name: str, chunk: Chunk, reading: Reading) -> str:

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from hedgerow.corpus import id_columns
+from hedgerow.corpus import id_columns, partitions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
 from hedgerow.corpus.formats import FORMATS
@@ -67,7 +67,10 @@ class Corpus:
         self.bounds = Bounds((source.root for source in self._sources), options.audio_root)
         self.known = KnownClips(held, self._sources, self._reading, self.bounds)
         self._reading = replace(
-            self._reading, owns=self.bounds.holds, require_shown=self.bounds.require_shown
+            self._reading,
+            owns=self.bounds.holds,
+            require_shown=self.bounds.require_shown,
+            top=partitions.top_of(source.root for source in self._sources),
         )
         for source in self._sources:
             if source.in_folder and (real := self.bounds.hidden(str(source.path), str(source.root))):
@@ -138,7 +141,14 @@ class Corpus:
         formats = {source.format for source in self._sources}
         for path in self.inventory.unread():
             root = next(root for root in folders if path.is_relative_to(root))
-            reading = Reading(self._reading.options, root, {}, keys=self._reading.keys, in_folder=True)
+            reading = Reading(
+                self._reading.options,
+                root,
+                {},
+                keys=self._reading.keys,
+                in_folder=True,
+                top=self._reading.top,
+            )
             reading.clips.update(self._reading.clips)
             try:
                 with reading_of(path):
@@ -200,7 +210,7 @@ def _chunks(source: Source, reading: Reading) -> Iterator[Chunk | Problem]:
             items = id_columns.renamed(items, path, reading)
         if reading.options.id_column:
             items = id_columns.required(items, path, reading.options.id_column)
-        yield from chunks(items, path, reading, kind.untyped, kind.types)
+        yield from chunks(items, path, reading, kind.untyped, kind.types, source.format in partitions.FORMATS)
 
 
 def _check(options: Options) -> None:

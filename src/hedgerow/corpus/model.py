@@ -196,6 +196,10 @@ class Chunk:
         frozenset()
     )  # the columns that were added to say where each row is in its payload
     defaults: Sequence[frozenset[str]] = ()  # those of each `Row`, or none at all
+    partitions: frozenset[str] = frozenset()  # the columns that come from the names of folders
+
+    def is_untyped(self, name: str) -> bool:
+        return self.untyped or name in self.partitions
 
     def __len__(self) -> int:
         return len(self.lines)
@@ -270,6 +274,7 @@ class Reading:
     clips: dict[tuple[Path, bool], Any] = field(default_factory=dict)  # a cache of `Clips`
     manifests: list[Path] = field(default_factory=list)
     in_folder: bool = False  # the user named the root
+    top: Path = Path(os.sep)  # the folder that holds every root
     owns: Callable[[str], bool] = lambda _: False  # whether a file is within the corpus's `Bounds`
     require_shown: Callable[[str, str], None] = lambda *_: None  # as in `Bounds`
     guessed_ids: dict[str, tuple[str, str | None]] = field(default_factory=dict)  # id and audio columns

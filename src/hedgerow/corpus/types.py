@@ -153,7 +153,7 @@ class Types:
                 seen.filled = f"{chunk.file}:{chunk.lines[row]}"
             if column.type.num_fields:
                 seen.nested.add(column.type)
-            cells = chunk.untyped and column.type == pa.string() and name not in self._forced
+            cells = chunk.is_untyped(name) and column.type == pa.string() and name not in self._forced
             if cells and not is_text_column(name):
                 if "text" not in seen.cells:
                     seen.cells = _cell_kinds(column, chunk) | seen.cells
@@ -255,12 +255,12 @@ class Types:
         for name, kind in self.settled.items():
             if name in present:
                 columns[name] = _conformed(chunk, name, kind)
-        return replace(chunk, table=pa.table(columns), untyped=False)
+        return replace(chunk, table=pa.table(columns), untyped=False, partitions=frozenset())
 
 
 def _conformed(chunk: Chunk, name: str, kind: pa.DataType) -> pa.ChunkedArray:
     column = chunk.table[name]
-    if chunk.untyped and column.type == pa.string() and name not in TRANSCRIPT_COLUMNS:
+    if chunk.is_untyped(name) and column.type == pa.string() and name not in TRANSCRIPT_COLUMNS:
         column = pc.if_else(pc.equal(column, ""), None, column)
     return pa.nulls(len(chunk)) if kind == pa.null() else _cast(column, name, kind, chunk)
 
