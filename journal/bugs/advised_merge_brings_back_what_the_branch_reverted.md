@@ -1,13 +1,15 @@
-# Merging a subset's source brings back what the branch reverted (open)
+# Merging a subset's source brought back what the branch had reverted
 
 **Found by** a model that tested the refusal of restores on a subset's branch.
 
-**How it shows.** The branch reverts an attach from before the subset, or detaches the key. It then merges the subset's source. The rows that come have the undone values, against law 6. 0.5.0 has that too.
+**How it showed.** The branch reverted an attach from before the subset, or detached the key. It then merged the subset's source. The rows that came had the undone values, against law 6. The rows of a reverted import came too, and a reverted detach stayed in force for them. 0.5.0 has all that.
 
-**Cause.** `_revert_values` in `undo.py` passes over a value whose row the branch lacks, and records nothing. So does a detach.
+**Cause.** A branch can store no removal for a row that it lacks, so the undo passed over it.
 
-**Done.** No refusal [advises that merge](reverting_a_job_that_took_the_advice_empties_the_trunk.md) any more.
+**Fix.** Such an undo leaves a note in the commit (`writing/missed.py`). A later merge is a `Conflict` if it would bring a cell just as the undo would have found it. Undoing it on the source, `prefer="source"` or reverting the undo ends that.
 
-**Not tried,** for lack of time. The revert would have to record removals for rows that the branch lacks, or the merge would have to refuse.
+**Rejected.** Storing the removals would take values from held-out rows when the branch is merged back. Refusing the undo would stop `detach` on nearly every branch of a subset.
 
-**Test.** `test_a_value_that_the_branch_reverted_does_not_come_with_the_rest_of_the_source` in `tests/behaviour/test_removals_before_a_subset.py`, an expected failure.
+**Cost.** While a note stands, a merge into that branch compares two trees for it, and looks up the cells that it brings of the undone keys. An undo by 0.5.0 left no note, and refuses nothing.
+
+**Test.** `tests/behaviour/test_undoing_on_a_subset.py`.

@@ -315,16 +315,3 @@ def test_the_advice_on_a_refused_merge_works_and_keeps_the_held_out_rows_apart(s
     store.create_branch(n.fork, store.pin(n.main, n.smaller, where="id != 'b'").id)
     assert store.snapshot(n.fork).scan(["id", "p/k"]).read_all().to_pylist() == [{"id": "a", "p/k": 1}]
     assert store.merge(n.fork, n.main).removed == 0
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a revert passes over the rows that a branch lacks"
-)
-def test_a_value_that_the_branch_reverted_does_not_come_with_the_rest_of_the_source(store, n):
-    (main := store.create_branch(n.main)).import_rows(ROWS)
-    wrong = main.attach("p", {"id": ["a", "b"], "k": [1, 2]})
-    main.attach("p", {"id": ["gone"], "k": [3]})
-    team_of(store, n)
-    store.revert(wrong.id, n.team)
-    store.merge(n.main, n.team)
-    assert store.snapshot(n.team).get(["a", "b"])["p/k"].to_pylist() == [None, None]

@@ -36,7 +36,7 @@ class Clash(NamedTuple):
     source_values: pa.Array
     into_stored: I64
     source_stored: I64
-    cause: Refusal | Literal["changed", "forgotten", "outdated", "keyless"] = "differs"
+    cause: Refusal | Literal["changed", "forgotten", "outdated", "keyless", "missed"] = "differs"
 
 
 class Conflicts:
@@ -97,6 +97,8 @@ class Conflicts:
             "outdated": f"was replaced {_BEFORE_A_SUBSET}",
             "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
             "restore it on the branch that the subset was made from, and make the subset again",
+            "missed": "was left out by a subset, so a revert or detach on this branch missed it; "
+            'undo it on the source too, or take it as it is with prefer="source"',
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -37,14 +37,15 @@ async def if_kept(engine: Engine, commit_id: Pointer) -> StoredCommit | None:
     return None
 
 
-async def commit_of(attempt: Attempt, op_id: str) -> Pointer:
-    """For a revert that is listed by one of the attempt's refs."""
+async def commit_of(attempt: Attempt, op_id: str, key: str = "") -> Pointer:
+    """For an undo that is listed by one of the attempt's refs: under this key, or else as a value."""
     commits, (revert,) = attempt.engine.commits, await outcomes(attempt.engine, [op_id])
     if isinstance(revert, Commit):
         return revert.id
 
     async def lists_it(commit_id: Pointer) -> bool:
-        return op_id in (await commits.version(commit_id)).reverts.values()
+        notes = (await commits.version(commit_id)).reverts
+        return key in notes if key else op_id in notes.values()
 
     for name in attempt.entries:
         if await lists_it(head := await attempt.resolve(name)):

@@ -35,16 +35,16 @@ from hedgerow.util.tasks import offload
 
 _STANDS, _REMOVED, _REPLACED = range(3)
 _NO_CELL = stored_cells.encode(EMPTY)
-_Question: TypeAlias = Callable[[Cell, Cell, Namer], int]
+Question: TypeAlias = Callable[[Cell, Cell, Namer], int]
 S = TypeVar("S")
 
 
-class _Rows(NamedTuple):
+class Rows(NamedTuple):
     version: Version
     found: Found
 
 
-class _Values(NamedTuple):
+class Values(NamedTuple):
     version: Version
     anchors: I64
     stored: I64
@@ -57,12 +57,12 @@ async def unseen_wholes(draft: Draft, source: Version) -> list[Version]:
     shared = await forgotten.sources(draft.engine, draft.source_id)
     found = [whole for commit, whole in ours.items() if commit not in shared]
     is_any_news = any(
-        [await _has_missed(draft.target, each) and await _has_missed(source, each) for each in found]
+        [await has_missed(draft.target, each) and await has_missed(source, each) for each in found]
     )
     return found if is_any_news else []
 
 
-async def _has_missed(version: Version, whole: Version) -> bool:
+async def has_missed(version: Version, whole: Version) -> bool:
     _, states, seen = await whole.beyond(version)
     return bool(((states & LIVE != 0) & (seen & SEEN == 0)).any())
 
@@ -131,8 +131,8 @@ async def check_rows(
         is_asked = (past.revisions != ours.revisions[which]) & (past.revisions != theirs.revisions[which])
         if commit in await forgotten.sources(engine, draft.source_id):
             is_asked &= is_new[which] & (past.rows == 0)
-        sides = _Rows(whole, past), _Rows(source, theirs.take(which)), _Rows(draft.target, ours.take(which))
-        fates = await _fates(partial(_ask_rows, engine, claims.take(which)), sides, is_asked, is_new[which])
+        sides = Rows(whole, past), Rows(source, theirs.take(which)), Rows(draft.target, ours.take(which))
+        fates = await _fates(partial(ask_rows, engine, claims.take(which)), sides, is_asked, is_new[which])
         _refuse(draft, None, None, fates, theirs.rows[which], past.revisions, theirs.rows[which])
 
 
@@ -142,10 +142,10 @@ async def check_values(
     """By key, a merge's source has values for these of its rows at the addresses `offered`, or 0."""
     engine, left = draft.engine, dict(offered)
 
-    async def find(version: Version) -> dict[str, _Values]:
+    async def find(version: Version) -> dict[str, Values]:
         anchors = await row_revisions.translate(engine, rows, source, version)
         found = await lookup.find_values(engine, version, producer, list(left), anchors, with_removals=True)
-        return {key: _Values(version, anchors, stored) for key, stored in found.items()}
+        return {key: Values(version, anchors, stored) for key, stored in found.items()}
 
     ours = await find(draft.target)
     for whole in wholes:
@@ -153,15 +153,17 @@ async def check_values(
             theirs, left[key] = left[key], left[key] * (past.stored == 0)
             is_asked = (past.stored != 0) & (theirs != 0)
             is_asked &= (past.stored != theirs) & (past.stored != ours[key].stored)
-            sides = past, _Values(source, rows, theirs), ours[key]
-            ask = partial(_ask_values, engine, producer, key)
+            sides = past, Values(source, rows, theirs), ours[key]
+            ask = partial(ask_values, engine, producer, key)
             if (fates := await _fates(ask, sides, is_asked, ours[key].stored == 0)).any():
-                origins = [await _origins(engine, key, each * (fates != 0)) for each in (past.stored, theirs)]
+                origins = [
+                    await origins_of(engine, key, each * (fates != 0)) for each in (past.stored, theirs)
+                ]
                 _refuse(draft, producer, key, fates, rows, *origins)
 
 
 async def _fates(
-    ask: Callable[[_Question, S, S, I64], Awaitable[I64]], sides: tuple[S, S, S], is_asked: Mask, is_new: Mask
+    ask: Callable[[Question, S, S, I64], Awaitable[I64]], sides: tuple[S, S, S], is_asked: Mask, is_new: Mask
 ) -> I64:
     """What the subset's source would make of each offer that the merge takes, unless the target has that past."""
     (whole, source, target), fates = sides, np.zeros(len(is_asked), np.int64)
@@ -190,7 +192,7 @@ def _lacks(mine: Cell, other: Cell, _: Namer) -> bool:
     return not (other.puts.keys() <= mine.puts.keys() and other.removals.keys() <= mine.removals.keys())
 
 
-async def _ask(question: _Question, one: list[Step], other: list[Step], count: int) -> I64:
+async def _ask(question: Question, one: list[Step], other: list[Step], count: int) -> I64:
     def work(mine: Cell, theirs: Cell, name: Namer) -> tuple[int, bytes]:
         return question(mine, theirs, name), _NO_CELL
 
@@ -199,8 +201,8 @@ async def _ask(question: _Question, one: list[Step], other: list[Step], count: i
     )[0]
 
 
-async def _ask_rows(
-    engine: Engine, claims: Claims, question: _Question, one: _Rows, other: _Rows, at: I64
+async def ask_rows(
+    engine: Engine, claims: Claims, question: Question, one: Rows, other: Rows, at: I64
 ) -> I64:
     mine, theirs = [
         await dating.read_rows(engine, side.version, side.found.take(at), claims.take(at))
@@ -209,8 +211,8 @@ async def _ask_rows(
     return await _ask(question, mine, theirs, len(at))
 
 
-async def _ask_values(
-    engine: Engine, producer: str, key: str, question: _Question, one: _Values, other: _Values, at: I64
+async def ask_values(
+    engine: Engine, producer: str, key: str, question: Question, one: Values, other: Values, at: I64
 ) -> I64:
     answers = np.zeros(len(at), np.int64)
     async for group, *pair in value_revisions.read_pairs(
@@ -224,7 +226,7 @@ async def _ask_values(
     return answers
 
 
-async def _origins(engine: Engine, key: str, stored: I64) -> I64:
+async def origins_of(engine: Engine, key: str, stored: I64) -> I64:
     found = np.zeros_like(stored)
     async for at, revisions in value_revisions.read(engine.segments, [key], stored):
         found[at] = revisions[key].origins()

@@ -17,7 +17,18 @@ from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
-from hedgerow.engine.writing import column_types, detach_notes, forgotten, keys, moves, reverted, rows
+from hedgerow.engine.writing import (
+    column_types,
+    descent,
+    detach_notes,
+    forgotten,
+    keys,
+    missed,
+    moves,
+    reverted,
+    revivals,
+    rows,
+)
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
@@ -77,6 +88,9 @@ async def detach(
     # Where many ids are named, their revisions speak for those that had every key.
     named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
     detach_notes.note_detach(draft, Detached.of(producer, names, named if intake else None))
+    for whole in () if intake else (await forgotten.wholes(draft)).values():
+        if producer in whole.keys_by_producer() and await revivals.has_missed(draft.target, whole):
+            missed.note(draft)
     return await draft.land(f"the detach from {branch!r}")
 
 
@@ -133,9 +147,12 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     intent = replace(attempt.intent, message=attempt.intent.message or f"Revert {commit_id}")
     draft = await Draft.begin(replace(attempt, intent=intent), branch)
     before, after = await commits.version(undone.parents[0]), await commits.version(commit_id)
-    await _Revert(draft, before, after).plan()
+    await (plan := _Revert(draft, before, after)).plan()
     draft.reverted = commit_id
     reverted.note_revert(draft, commit_id, undone, before, after)
+    missed.note_revert(draft, before, after)
+    if plan.may_miss and await descent.descends(draft.engine, attempt.branch(branch)[0].head, undone):
+        missed.note(draft)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 
@@ -147,13 +164,17 @@ class _Revert:
         self._engine = draft.engine
         self._before = before
         self._after = after
+        self.may_miss = False
+        """Whether the branch may never have had something that the commit brought."""
 
     async def plan(self) -> None:
         draft, before, after = self._draft, self._before, self._after
         came, left = await self._gained(after, before), await self._gained(before, after)
         # If the branch never had the commit, a cell may be absent there without a revision that a premise could watch.
-        if not (await draft.target.states(number for number, _, _ in came) & SEEN).all():
-            draft.rests_on_all_rows = draft.rests_on_all_values = True
+        for number, segment, own in came:
+            if not await draft.target.state(number) & SEEN:
+                draft.rests_on_all_rows = draft.rests_on_all_values = True
+                self.may_miss |= bool((own & ~await draft.target.held(number, segment.size)).any())
         restored = [np.zeros(0, np.int64)]
         for gained, is_new in (came, True), (left, False):
             found = [addresses_of(number, s)[at] for number, s, at in gained if s.producer is None]
