@@ -234,11 +234,24 @@ def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(
     assert [problem.id for problem in lab.report.problems] == ["3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removing a reverted row records nothing")
-def test_a_row_that_is_removed_after_its_revert_stays_out(lab):
+@pytest.mark.parametrize("where", ["main", "job", "job of two writes", "large job", "unmerged job"])
+def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, where):
+    if where == "large job":
+        monkeypatch.setattr("hedgerow.engine.writing.bulk.LEAST_SEGMENTS", 1)
     lab.store.revert(many_clips(lab), "main")
-    lab.store.branch("main").remove(["3"])
-    assert "say 3" not in lab.load({}, id_column="sentence")
+    branch = lab.store.branch("main") if where == "main" else lab.store.create_branch("job", "main")
+    past = lab.store.history("main", "3"), list(lab.store.log("main", id="3", merged=True))
+    commit = branch.remove(["3", "5"])
+    assert (commit.removed, commit.unchanged) == (0, 2)
+    if where in ("job of two writes", "large job"):
+        branch.remove(["5"])
+    if where not in ("main", "unmerged job"):
+        lab.store.merge("job", "main")
+        lab.store.delete_branch("job")
+    assert (lab.store.history("main", "3"), list(lab.store.log("main", id="3", merged=True))) == past
+    assert lab.store.check().findings == []
+    out = () if where == "unmerged job" else (3, 5)
+    assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n not in out}
 
 
 @pytest.mark.parametrize("replace", [False, True])

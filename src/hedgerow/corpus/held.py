@@ -77,10 +77,10 @@ class Held:
             found.update(zip(named["id"].to_pylist(), named["name"].to_pylist(), strict=True))
         return found
 
-    def removed(self, ids: Iterable[str]) -> Iterator[str]:
-        """Those whose rows were removed."""
+    def removed(self, ids: Iterable[str], again: bool = False) -> Iterator[str]:
+        """Those whose rows were removed, or with `again` those that a `remove` named when they were gone already."""
         for part in _in_parts(ids if self.exists else ()):
-            request = ListRemoved(self._snapshot.id)
+            request = ListRemoved(self._snapshot.id, again=again)
             yield from self._snapshot.session.fetch(request, pa.table({"id": part}))["id"].to_pylist()
 
     def all_removed(self) -> Iterator[list[str]]:
@@ -100,16 +100,17 @@ class Held:
     def withdrawals(self, ids: Iterable[str]) -> dict[str, Commit | None]:
         """The last removal of each of these rows that was removed, or None where history does not say.
 
-        A row that only reverts took away was never meant to be there, so it is not among them.
+        A row that only reverts took away was never meant to be there, so it is left out until a `remove` names it.
         """
         removed, found = list(self.removed(ids)), dict[str, Commit | None]()
         last = self._last_removals(removed)
         if reverted := [sample for sample, commit in last.items() if _is_revert(commit)]:
             for sample in self._may_be_withdrawn(reverted):
                 del last[sample]
+        named = set(self.removed(removed, again=True))
         for sample in removed:
             removals = [last[sample]] if sample in last else self._removals(sample)
-            if not removals or not all(map(_is_revert, removals)):
+            if not removals or sample in named or not all(map(_is_revert, removals)):
                 found[sample] = removals[0] if removals else None
         return found
 

@@ -26,6 +26,8 @@ PAGE_BYTES = 64 << 10
 _HASH_BYTES = 16
 CELL = "\tcell"
 """It ends the name of each column of puts, removals and pasts. No key can have a tab in its name."""
+AGAIN_PRODUCER = "/removed"
+"""Marks the ids that a `remove` named when they were gone already. A commit sees such a segment, and never holds it."""
 
 CLAIM = np.dtype([("key", "<u8"), ("detail", "<u8"), ("position", "<u2")])
 _MAGIC = b"hedgerow segment"

@@ -75,6 +75,8 @@ class ListRemoved(Request[None], frozen=True):
     commit: str
     after: int | None = None
     """Asks instead for the next of all such ids, with their "segment", which is above this. None are the end."""
+    again: bool = False
+    """Asks instead for those that a `remove` named when they were gone already."""
 
 
 class OnlyAdd(Request[list[bool]], frozen=True):

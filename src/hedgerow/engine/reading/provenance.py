@@ -20,8 +20,9 @@ from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.operations.operation import writers
 from hedgerow.engine.reading.ancestry import entrance, knows, turns
 from hedgerow.format import records
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Matches, claim_addresses, claim_ids
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, Matches, claim_addresses, claim_ids
 from hedgerow.format.pack import Pointer
+from hedgerow.format.segment import AGAIN_PRODUCER
 from hedgerow.util.pace import pace
 
 
@@ -51,7 +52,7 @@ async def history(
     """The writes of the row and then of each key, newest first, each with its value. A row's is null."""
     ids = checked_ids(pa.array([sample_id]))
     claims = claim_ids(engine.store.secret, ids)
-    sample = _Sample(engine, claims, await engine.index.probe(claims, await _log_end(engine)))
+    sample = _Sample(engine, claims, await engine.index.probe(claims, await log_end(engine)))
     found = await sample.find(version)
     lookup.require(ids, found.rows | found.revisions)
     cells: dict[_Cell, list[_Write]] = {}
@@ -171,8 +172,9 @@ async def candidates(engine: Engine, head: Pointer, version: Version, claims: Cl
 async def _candidates_with_rows(
     engine: Engine, head: Pointer, version: Version, claims: Claims
 ) -> tuple[I64, I64]:
-    upto = await _log_end(engine)
+    upto = await log_end(engine)
     rows = np.unique((await _probe(engine, head, claims, upto)).addresses)
+    rows = rows[~await are_repeats(engine, rows >> POSITION_BITS)]
     producers = sorted(version.keys_by_producer())
     if not (producers and len(rows)):
         return rows, rows
@@ -199,7 +201,13 @@ async def _probe(engine: Engine, head: Pointer, claims: Claims, upto: int) -> Ma
     return matches
 
 
-async def _log_end(engine: Engine) -> int:
+async def are_repeats(engine: Engine, numbers: I64) -> Mask:
+    """Which of these segments only note that a `remove` named ids which were gone already."""
+    entries = await engine.log.get(np.unique(numbers).tolist())
+    return np.isin(numbers, [n for n, each in entries.items() if each.producer == AGAIN_PRODUCER])
+
+
+async def log_end(engine: Engine) -> int:
     (end,) = await engine.refs.get(records.LOG_END)
     last: int = records.decode(end.value, type=int) if end else 0
     return last

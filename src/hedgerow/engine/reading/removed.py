@@ -8,9 +8,11 @@ import pyarrow as pa
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.reading import provenance
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
+from hedgerow.format.states import SEEN
 
 PAGE_SEGMENTS = 256
 PAGE_ROWS = 1 << 15
@@ -20,6 +22,15 @@ async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
     matches = await lookup.probe(engine, version, claim_ids(engine.store.secret, ids))
     found = await lookup.find(version, matches, len(ids))
     return ids.filter((found.rows == 0) & (found.revisions != 0))
+
+
+async def named_again(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
+    """Those that a `remove` in its history named when they were gone already."""
+    claims = claim_ids(engine.store.secret, ids)
+    matches = await engine.index.probe(claims, await provenance.log_end(engine))
+    matches = (await lookup.complete_for(matches, version, with_past=True)).spread()
+    matches = matches.take(await version.states(matches.numbers()) & SEEN != 0)
+    return ids.take(distinct(matches.queries[await provenance.are_repeats(engine, matches.numbers())]))
 
 
 async def page(engine: Engine, version: Version, after: int) -> pa.Table:

@@ -52,7 +52,8 @@ async def list_removed(engine: Engine, request: questions.ListRemoved, data: pa.
     ids, version = await _ids(data), await version_at(engine, request.commit)
     if request.after is not None:
         return await removed.page(engine, version, request.after)
-    return pa.table({"id": await removed.among(engine, version, ids)})
+    find = removed.named_again if request.again else removed.among
+    return pa.table({"id": await find(engine, version, ids)})
 
 
 @handler
