@@ -1,3 +1,3 @@
-# The merge of a job with a lost past stops `history` (open)
+# The merge of a job with a lost past stopped `history`
 
-See [a merge can still bring a lost segment](paused_index_lets_a_lost_segment_be_merged.md).
+See [a merge could still bring a lost segment](paused_index_lets_a_lost_segment_be_merged.md).

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from contextlib import suppress
 
 import pyarrow.compute as pc
 import pytest
@@ -152,9 +151,6 @@ def test_a_merge_brings_no_lost_segment_to_its_target(tmp_path, lost, writes):
     assert store.merge("job", into="main").added
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Unavailable, reason="only known losses of live segments refuse a merge"
-)
 @pytest.mark.parametrize("is_reverted", [False, True], ids=["unheard of", "in the past"])
 def test_no_merge_brings_a_loss_that_stops_its_target(tmp_path, is_reverted):
     store = anew(path := tmp_path / "store")
@@ -169,9 +165,11 @@ def test_no_merge_brings_a_loss_that_stops_its_target(tmp_path, is_reverted):
     if is_reverted:
         store.snapshot("main").get(["a"])
 
-    with suppress(Unavailable):
+    with pytest.raises(Unavailable, match="is lost"):
         hasty.merge("job", into="main")
     assert hasty.history("main", "a")
+    shutil.move(tmp_path / "aside", file)
+    assert store.merge("job", into="main").added == (not is_reverted)
 
 
 def test_a_cluster_serves_the_other_branches(tmp_path):
@@ -189,12 +187,11 @@ def test_a_cluster_serves_the_other_branches(tmp_path):
 
         hasty, deadline = hedgerow.connect(cluster["url"], cluster["token"], timeout=2), time.monotonic() + 60
         refusal = ""
-        while "is lost" not in refusal:  # Once the index has come by the segment.
+        while "is lost" not in refusal:  # No try passes while the index has yet to come by the segment.
             assert time.monotonic() < deadline
-            try:
+            with pytest.raises(Unavailable) as error:
                 hasty.merge("job", into="main", dry_run=True)
-            except Unavailable as error:
-                refusal = str(error)
+            refusal = str(error.value)
         assert store.branch("main").import_rows(table("ax")).added == 1
         assert ids(store, "main") == ["a", "x"]
         with pytest.raises(Unavailable, match="is lost"):

@@ -1,5 +1,6 @@
 """What the engine asks of the index."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable, Mapping
 from typing import TypeAlias
@@ -53,8 +54,11 @@ class Index(ABC):
         """Forget everything, and read the log again."""
 
     @abstractmethod
-    async def lacking(self) -> set[int]:
-        """The segments that it has found lost. This costs next to nothing, never fails, and may be out of date."""
+    async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
+        """The segments that it has found lost, with all those up to number `upto`.
+
+        If their writer had the index's answer a moment ago, a copy that is costly to ask may go by what it has heard.
+        """
 
     def copies(self) -> Mapping[str, "Index"]:
         """Each copy that may answer a probe, by a name for people."""

@@ -162,7 +162,8 @@ class Shard(Index):
         self._spare = set()
         self._on_rebuild()
 
-    async def lacking(self) -> set[int]:
+    async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
+        await self.reach(upto)
         return set(self._lost(self._cover.sources))
 
     async def warm(self) -> None:

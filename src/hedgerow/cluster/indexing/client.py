@@ -4,6 +4,7 @@ import asyncio
 import copy
 import math
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import TypeAlias
 
@@ -15,6 +16,7 @@ from hedgerow.cluster.indexing.batches import Batches, Beat
 from hedgerow.cluster.indexing.holders import Holders
 from hedgerow.cluster.indexing.protocol import Crowd, Found, Part, Probe, Rivals
 from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, SLOTS, Claims, Matches
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
@@ -28,7 +30,9 @@ _Share: TypeAlias = tuple[Part, Probe, I64 | None]
 
 _CROWD_HEDGE_SECONDS = 1.5
 _LACKING_FRESH_SECONDS = 2
-_LACKING_WAIT_SECONDS = 0.25
+_LACKING_WAIT_SECONDS = 0.5
+"""Long enough for a second holder to be asked."""
+_EVERY_SLOT = np.arange(SLOTS, dtype=np.uint64)
 
 
 class ClusterIndex(Index):
@@ -64,17 +68,23 @@ class ClusterIndex(Index):
         nodes = {node.name: node for part in self._parts for node in part.holders}.values()
         await asyncio.gather(*(protocol.REBUILD.call(self._peers, node, None) for node in nodes))
 
-    async def lacking(self) -> set[int]:
-        async def ask() -> None:
-            nodes = [self._peers.healthy_first(list(part.holders), "index")[0] for part in self._parts]
-            answers = await protocol.LACKING.each(self._peers, nodes, None)
-            self._lacking = set[int]().union(
-                *answers.values(), self._lacking if any(it.name not in answers for it in nodes) else ()
-            )
+    async def lacking(self, upto: int = 0, age_seconds: float = math.inf) -> set[int]:
+        async def ask() -> set[int]:
+            # A probe goes to whichever holder answers, and that names only the losses of the probe's kind.
+            probes = (Claims(_EVERY_SLOT, _EVERY_SLOT * 0, exact) for exact in (True, False))
+            found = await asyncio.gather(*(self.probe(claims, upto) for claims in probes))
+            self._lacking = {number for each in found for number in each.lacking.tolist()}
+            return self._lacking
 
+        async def refresh() -> None:
+            with suppress(Unavailable):
+                await ask()
+
+        if age_seconds > _LACKING_FRESH_SECONDS:
+            return await ask()
         if (now := asyncio.get_running_loop().time()) > self._lacking_asked_at + _LACKING_FRESH_SECONDS:
             self._lacking_asked_at = now
-            await asyncio.wait([spawn(ask())], timeout=_LACKING_WAIT_SECONDS)
+            await asyncio.wait([spawn(refresh())], timeout=_LACKING_WAIT_SECONDS)
         return self._lacking
 
     def announce(self, segment: Segment, data: Bytes) -> None:

@@ -162,7 +162,6 @@ ASK = Frequent[Questions, Answers]("index", "ask")
 CROWD = Method[Crowd, Found]("index", "crowd")
 POSITION = Method[None, int]("index", "position")
 REBUILD = Method[None, None]("index", "rebuild")
-LACKING = Method[None, set[int]]("index", "lacking")
 OFFER = Method[str, list[Extent] | None]("index", "offer")
 READ = Method[tuple[str, Extent, int], bytes]("home", "read_run")
 """Not the index's process, which is answering for two while another copies its runs."""

@@ -71,7 +71,6 @@ class ShardServer:
             **protocol.CROWD.served_by(self._crowd),
             **protocol.POSITION.served_by(self._position),
             **protocol.REBUILD.served_by(lambda _: self._shard.rebuild()),
-            **protocol.LACKING.served_by(lambda _: self._shard.lacking()),
             **self._copier.handlers(),
         }
 

@@ -79,11 +79,14 @@ async def complete_for(matches: Matches, *versions: Version, with_past: bool = F
 
 
 async def refuse_lost(engine: Engine, source: Pointer, target: Pointer) -> None:
-    """Refuse if a merge would bring a segment that is known to be lost, which would stop the target's look-ups."""
-    if lacking := await engine.index.lacking():
+    """Refuse if a merge would bring a lost segment, which would stop the target's look-ups, or else its history."""
+    commit = await engine.commits.get(source)
+    # A stamp that lies far ahead of the clock says nothing of its age.
+    age_seconds = abs((await engine.now() - commit.time).total_seconds())
+    if lacking := await engine.index.lacking(commit.manifest.last, age_seconds):
         numbers = np.array(sorted(lacking), np.int64)
         ours, theirs = [await (await engine.commits.version(it)).states(numbers) for it in (source, target)]
-        brought = numbers[(ours & LIVE != 0) & (theirs & (LIVE | SEEN) == 0)]
+        brought = numbers[(ours & (LIVE | SEEN) != 0) & (theirs & (LIVE | SEEN) == 0)]
         for number, segment in (await engine.log.get(brought.tolist())).items():
             if await engine.log.is_lost(segment):
                 raise _lost(number)
