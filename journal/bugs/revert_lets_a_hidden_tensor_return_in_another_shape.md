@@ -6,8 +6,6 @@
 
 **Cause.** A revert that narrowed a type looked only at the values that show.
 
-**Fix.** It asks [`column_types.may_return`](revert_of_a_merge_keeps_its_extension_type.md), and keeps the extension for such a value.
+**Fix.** At first the revert kept the extension for such a value, which [outlasted the value's own revert](two_reverts_leave_an_extension_type.md). Now [the restore brings it back, or is refused](hidden_tensor_returns_in_another_shape.md).
 
-**Rejected.** Keeping it where the column returns to the value's own plain type. One later write would then make a wrong extension permanent. Such a value reads as it was given, and takes a later extension as any plain value does.
-
-**Test.** `test_a_revert_keeps_an_extension_only_if_a_hidden_value_relies_on_it` in `tests/behaviour/test_types_follow_contents.py`.
+**Test.** `test_a_hidden_value_brings_back_the_extension_that_a_revert_took` in `tests/behaviour/test_types_follow_contents.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The revert asked `column_types.may_change`, which supposes that any hidden value may rely on the extension.
 
-**Fix.** Only a value that was written after the reverted commit can rely on it. `column_types.may_return` reads the types of those segments, removed ones too.
+**Fix.** The revert goes by the values that show. A hidden one [is checked when it returns](hidden_tensor_returns_in_another_shape.md).
 
 **Cost.** A revert that takes back an extension reads the headers of that column's later segments.
 

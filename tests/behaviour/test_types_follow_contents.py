@@ -149,15 +149,7 @@ def test_a_type_that_only_untyped_nulls_are_left_in_refuses_a_merge_in_neither_d
 
 
 @PREFIXES
-@pytest.mark.parametrize(
-    "is_emptied",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="an empty column forgets its extension")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_emptied", [False, True])
 def test_a_hidden_value_that_was_given_without_its_extension_returns_in_no_other_shape(
     store, n, main, fork, prefix, is_emptied
 ):
@@ -239,13 +231,13 @@ def test_a_revert_takes_back_the_extension_that_a_merge_gave_to_nulls(store, n, 
 
 @PREFIXES
 @pytest.mark.parametrize("is_plain", [False, True])
-def test_a_revert_keeps_an_extension_only_if_a_hidden_value_relies_on_it(store, n, main, prefix, is_plain):
+def test_a_hidden_value_brings_back_the_extension_that_a_revert_took(store, n, main, prefix, is_plain):
     write(main, prefix, "f", pa.nulls(1))
     first = write(main, prefix, "d", wide := tensor(2, 3))
     write(main, prefix, "e", FLAT if is_plain else wide)
     removal = main.remove(["e"])
     store.revert(first.id, n.main)
-    assert type_of(store, n.main, prefix + "x") == (wide.type if is_plain else pa.null())
+    assert type_of(store, n.main, prefix + "x") == pa.null()
     store.revert(removal.id, n.main)
     assert type_of(store, n.main, prefix + "x") == wide.type
 
@@ -258,12 +250,72 @@ def test_so_it_does_in_a_struct_whose_fields_come_in_another_order(store, n, mai
     write(main, prefix, "f", pa.nulls(1))
     first = write(main, prefix, "d", wide := struct(n=pa.array([1]), t=tensor(2, 3)))
     write(main, prefix, "e", struct(t=FLAT, n=pa.array([1])))
-    main.remove(["e"])
+    removal = main.remove(["e"])
     store.revert(first.id, n.main)
+    store.revert(removal.id, n.main)
     assert type_of(store, n.main, prefix + "x") == wide.type
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reverted value counts as a hidden one")
+@PREFIXES
+@pytest.mark.parametrize("frees", ["removal", "revert"])
+@pytest.mark.parametrize("how", ["revert", "replace", "merge", "after another payload"])
+@pytest.mark.parametrize(
+    "later", [None, FLAT, tensor(2, 3), tensor(3, 2)], ids=["none", "plain", "same", "other"]
+)
+def test_a_plain_value_returns_as_it_was_read_or_as_it_was_given(
+    store, n, main, fork, prefix, frees, how, later
+):
+    main.import_rows(table("e", payload=[b"E"], **({} if prefix else {"x": FLAT})))
+    if prefix:
+        main.attach("p", table("e", x=FLAT))
+    first = write(main, prefix, "d", wide := tensor(2, 3))
+    if how == "after another payload" and prefix:
+        main.import_rows(table("e", payload=[b"cut again"]), replace=True)
+    removal = main.remove(["e"])
+    if how == "merge":
+        store.revert(removal.id, fork(n.job).name)
+    main.remove(["d"]) if frees == "removal" else store.revert(first.id, n.main)
+    if later is not None:
+        write(main, prefix, "g", later)
+
+    def restore():
+        if how == "merge":
+            return store.merge(n.job, n.main)
+        if how == "revert":
+            return store.revert(removal.id, n.main)
+        return main.import_rows(table("e", payload=[b"E"]), replace=True)
+
+    if later is not None and later.type == tensor(3, 2).type:
+        with pytest.raises(hedgerow.Conflict, match="clash of types"):
+            restore()
+    else:
+        restore()
+        assert column(store, n.main, prefix + "x")["e"] == list(range(6))
+        assert type_of(store, n.main, prefix + "x") in (wide.type, FLAT.type)
+        if how != "merge" and later is None and frees == "removal":
+            assert type_of(store, n.main, prefix + "x") == wide.type
+
+
+@pytest.mark.parametrize("how", ["detached", "came hidden", "on a job"])
+def test_nor_does_a_plain_key_take_another_shape_by_other_ways(store, n, main, fork, how):
+    first, job = main.attach("p", table("a", x=tensor(2, 3))), fork(n.job)
+    writer = job if how in ("came hidden", "on a job") else main
+    writer.attach("p", table("b", x=FLAT))
+    undone = (
+        None
+        if how == "on a job"
+        else main.detach("p", ids=["b"])
+        if how == "detached"
+        else main.remove(["b"])
+    )
+    if how == "came hidden":
+        store.merge(n.job, n.main)
+    store.revert(first.id, n.main)
+    main.attach("p", table("c", x=tensor(3, 2)))
+    with pytest.raises(hedgerow.Conflict, match="clash of types"):
+        store.revert(undone.id, n.main) if undone else store.merge(n.job, n.main)
+
+
 def test_the_reverts_of_both_values_take_the_extension_back(store, n, main):
     write(main, "", "f", pa.nulls(1))
     first, second = write(main, "", "d", tensor(2, 3)), write(main, "", "e", FLAT)

@@ -115,6 +115,14 @@ async def read_pairs(
             yield group[within], here[key].take(within), there[key]
 
 
+async def origins(segments: Segments, key: str, stored: I64) -> I64:
+    """Where the revisions at these addresses were first stored."""
+    found = np.zeros_like(stored)
+    async for at, revisions in read(segments, [key], stored):
+        found[at] = revisions[key].origins()
+    return found
+
+
 async def read_from(segments: Segments, segment: Segment, stored: I64) -> dict[str, Revisions]:
     """The revisions of all of one segment's keys, at some of its addresses."""
     types = {

@@ -72,24 +72,6 @@ async def may_change(engine: Engine, version: Version, column: str) -> bool:
     return True
 
 
-async def may_return(
-    engine: Engine, version: Version, since: Version, column: str, type: pa.DataType
-) -> bool:
-    """Whether a column may return to an earlier type from the one that it got in `since`.
-
-    Not if a later value, even a removed one, has its extension only from the schema, and could then get another.
-    """
-    given = version.type(column)
-    if given == values.bare_type(given):
-        return True
-    is_clash = values.unify(type, given) is None
-    async for _, _, _, stored in _types_in(engine, (await version.beyond(since)).numbers, column):
-        relies = values.unify(given, stored) == given and values.reads_otherwise(stored, given)
-        if relies and (is_clash or values.unify(type, stored) != type):
-            return False
-    return True
-
-
 async def _live_types(engine: Engine, version: Version, column: str) -> AsyncIterator[_Stored]:
     async for numbers, _ in version.live():
         async for each in _types_in(engine, numbers, column):

@@ -18,7 +18,7 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
-from hedgerow.engine.writing import forgotten
+from hedgerow.engine.writing import extensions, forgotten
 from hedgerow.engine.writing.descent import writers_of
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format import payloads, segment
@@ -69,6 +69,10 @@ async def _with_columns(
     async for at, carried in layouts.read(segments, starts, ["id", *lacking]):
         await lookup.confirm(engine, starts[at], claims.take(at))
         columns = {name: column for name, column in carried.items() if _is_carried(draft, name, column)}
+        given_types = {name: each.type for name, each in columns.items() if each.null_count < len(each)}
+        await extensions.of_rows(
+            draft, starts[at], {n: t for n, t in given_types.items() if n not in ("payload", APART)}
+        )
         if "payload" in columns:
             columns |= await _left_in_place(engine, starts[at], columns)
         columns |= {name: values.canonical(given[name].take(at)) for name in given.column_names}

@@ -32,6 +32,7 @@ from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import (
     bulk,
     detach_notes,
+    extensions,
     keys,
     left_out,
     missed,
@@ -212,6 +213,7 @@ class _Planner:
             await self._take_all({n: s for n, s in segments.items() if n not in of_rows}, self._take_values)
         await old_keys.take_back(draft, self._source)
         await moves.count(draft)
+        extensions.of_merge(draft, self._source)
         if draft.revises_rows:
             self._parts.clear()
 

@@ -11,7 +11,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.cells import lookup, merge_rules, row_revisions, stored_cells
+from hedgerow.engine.cells import lookup, merge_rules, row_revisions, stored_cells, value_revisions
 from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.writing import descent, forgotten, revivals
@@ -140,7 +140,10 @@ async def _values(
             continue
         rows = claimed_addresses(producer, await engine.segments.claims(segment))[is_new]
         theirs, ours = await find(source, key, rows), await find(draft.target, key, rows)
-        origins, is_out = await revivals.origins_of(engine, key, stored), np.zeros(len(rows), bool)
+        origins, is_out = (
+            await value_revisions.origins(engine.segments, key, stored),
+            np.zeros(len(rows), bool),
+        )
         for undo in own:
             then = await find(undo.then, key, rows)
             is_asked = (theirs.stored == stored) & (then.stored != 0)

@@ -10,7 +10,7 @@ from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import LINK
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.writing import keys, patches
+from hedgerow.engine.writing import extensions, keys, patches
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.keys import Sight
 from hedgerow.engine.writing.patches import Patch
@@ -46,11 +46,15 @@ async def count(draft: Draft) -> None:
         lost = int(np.count_nonzero(await draft.engine.segments.have_values(stored)))
         draft.counts.removed += lost * len(names)
         draft.lost.update({key_column(producer, key): lost for key in names})
-    async for producer, names, _, stored in find(draft, await draft.so_far(), list(draft.types), came):
+    returning = []
+    async for producer, names, part, stored in find(draft, await draft.so_far(), list(draft.types), came):
         draft.counts.added += len(stored) * len(names)
         for at, types in await layouts.groups(draft.engine.segments, stored, names):
             for key in names:
                 draft.gain(key_column(producer, key), types[key], len(at))
+                if extensions.is_in_doubt(draft, key_column(producer, key), types[key]):
+                    returning.append(extensions.Returning(producer, key, types[key], part[at], stored[at]))
+    await extensions.of_keys(draft, came, returning)
 
 
 def sight(draft: Draft, rows: I64, is_held: Mask, is_brought: Mask) -> Sight:

@@ -157,7 +157,8 @@ async def check_values(
             ask = partial(ask_values, engine, producer, key)
             if (fates := await _fates(ask, sides, is_asked, ours[key].stored == 0)).any():
                 origins = [
-                    await origins_of(engine, key, each * (fates != 0)) for each in (past.stored, theirs)
+                    await value_revisions.origins(engine.segments, key, each * (fates != 0))
+                    for each in (past.stored, theirs)
                 ]
                 _refuse(draft, producer, key, fates, rows, *origins)
 
@@ -224,13 +225,6 @@ async def ask_values(
         ]
         answers[group] = await _ask(question, mine, theirs, len(group))
     return answers
-
-
-async def origins_of(engine: Engine, key: str, stored: I64) -> I64:
-    found = np.zeros_like(stored)
-    async for at, revisions in value_revisions.read(engine.segments, [key], stored):
-        found[at] = revisions[key].origins()
-    return found
 
 
 def _refuse(

@@ -21,6 +21,7 @@ from hedgerow.engine.writing import (
     column_types,
     descent,
     detach_notes,
+    extensions,
     forgotten,
     keys,
     missed,
@@ -199,6 +200,7 @@ class _Revert:
         of_values = [each for each in came if not each[1].claims_ids]
         await map_limited(lambda each: self._revert_values(now, *each), of_values, _SEGMENTS_AT_ONCE)
         await moves.count(draft)
+        extensions.of_revert(draft, before)
         if not (draft.conflicts.total or draft.clashes):
             await self._revert_types()
 
@@ -218,11 +220,7 @@ class _Revert:
             else:
                 least = pa.null() if old is None else old
                 type = await column_types.needed(self._engine, await draft.so_far(), column, least)
-                if (
-                    type not in (None, given)
-                    and values.unify(type, given) in (None, given)
-                    and await column_types.may_return(self._engine, draft.target, after, column, type)
-                ):
+                if type not in (None, given) and values.unify(type, given) in (None, given):
                     draft.narrow(column, type)
 
     async def _gained(self, ours: Version, theirs: Version) -> list[tuple[int, Segment, Mask]]:
