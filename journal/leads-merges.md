@@ -34,9 +34,7 @@ The next merge then counts that revision as unchanged. Both counts are true of w
 No race is needed. That history was made again one commit at a time, in 120 orders with the same parents. The 8 that gave 0 all had a rerun of an attach come after a detach on another branch, and the other 112 gave 1.
 So the order of writes across branches decides, as above, and the replay that showed it did not keep that order. Whether the manual settles both counts was not judged. About 100 new races of two or four samples had no count that differed.
 
-## Not tried
+## A subset of reverted work that is refused, or counted
 
-Each was seen once, by a model that compared histories.
-
-- Whether a subset of reverted work is refused, or counted, depended on its size.
-- One `history` gained an entry after a collection.
+This repeats. A job imported twice, and its merge was reverted. A subset of the job is refused if it has any row of the job's last segment, and otherwise counted in `suppressed`, whatever its size.
+Either way no reverted row comes, and none is left out unseen. The manual allows both for a subset. To refuse all would also refuse a subset that has none of the work, so this was left.

@@ -1,4 +1,4 @@
-# A collection changed how a reverted merge was judged
+# A collection changed how a reverted merge was judged (open for earlier releases' reverts)
 
 **Found by** a model that tested merges, and reduced by another. 0.5.0 has it too.
 
@@ -10,6 +10,9 @@
 
 **Fix.** A revert that changes what may be merged lists the reverted commit's pack in its `packs`, which marks and backups already follow. The second answer stays for reverts by earlier releases, whose merge may be gone. It refuses or counts, so nothing is left out unseen.
 
+**Open** for those reverts, and repeated on a store that 0.5.0 wrote. It takes a revert of another branch's merge, and that branch's forced delete.
+Where 0.5.0 has collected the merge, the facts are gone. Giving the second answer before a collection too would worsen every revert of a merge that came by way of another branch. Keeping the merge needs a link that may dangle, in the marks of `gc`, `check` and backups, which all take a missing pack for a loss. Neither was built.
+
 **Cost.** A deleted branch's history is kept up to a merge that a living branch has reverted.
 
-**Test.** `test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected` in `tests/simulation/test_history_after_a_collection.py`.
+**Test.** `test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected` in `tests/simulation/test_history_after_a_collection.py`. Its case of an earlier release is an expected failure.

@@ -47,7 +47,34 @@ def test_a_row_that_a_revert_brought_from_another_branch(on):
     simulate(0, story)
 
 
-def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected():
+def test_a_corrected_row_that_a_revert_brought_from_another_branch():
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.branch("side", "main")
+        await history.add("side", {"a": 1})
+        written = await history.do(messages.ImportRows, "side", True, data=pa.table({"id": ["a"], "x": [2]}))
+        removal = await history.do(messages.Remove, "side", data=pa.table({"id": ["a"]}))
+        await history.do(messages.Revert, removal.id, "main")
+        await history.delete("side")
+        origins, _ = before = await ask(world, "main")
+        assert written in [origin.commit for origin in origins]
+        await collect(process)
+        assert await ask(world, "main") == before
+
+    simulate(0, story)
+
+
+_KEEPS_NOTHING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a revert keeps no merge")
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, pytest.param(True, marks=_KEEPS_NOTHING)])
+def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected(
+    monkeypatch, is_of_an_earlier_release
+):
+    if is_of_an_earlier_release:
+        monkeypatch.setattr(Proposal, "kept_packs", lambda _: [])
+
     async def story(world):
         history = History(world, [process := await world.start()])
         await history.branch("main")

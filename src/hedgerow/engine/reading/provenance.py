@@ -81,13 +81,17 @@ class _Sample:
         segments = self.engine.segments
         addresses, rows = await _candidates_with_rows(self.engine, head, version, self.claims)
         row_of, payloads = dict(zip(addresses.tolist(), rows.tolist(), strict=True)), {}
-        for stored, (commit, kept) in (await known_writers(self.engine, head, addresses)).items():
+        known = await known_writers(self.engine, head, addresses)
+        for stored, (commit, kept) in known.items():
             await pace.give_way()
             number, at, row = stored >> POSITION_BITS, np.array([stored]), row_of[stored]
             segment, then = (await segments.entries([number]))[number], await self._version(kept)
             if segment.claims_ids:
                 found = await self.find(then)
-                is_brought = kept != commit.id and stored == found.rows[0]
+                # A revert can bring a row from elsewhere, without the revision that would stand for its write.
+                is_brought = stored == found.rows[0] and (
+                    kept != commit.id or int(found.revisions[0]) not in known
+                )
                 if is_brought or stored == (found.revisions[0] or found.rows[0]):
                     content, _ = await row_revisions.names_at(segments, found.rows)
                     yield _Cell(), _Write(stored, 0, commit, kept, content if found.rows[0] else None)
