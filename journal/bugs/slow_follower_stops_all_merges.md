@@ -20,13 +20,12 @@ A reservation still grows with the work.
 
 If [the leader's front fails it](large_write_never_lands_if_the_leaders_front_fails.md), up to two other nodes try it, under the cap. So a slow node holds a branch for long only if none of them can land the work within 2 s.
 
-**Open, in a folder.** A reservation still grows with its holder's slowness. An expected failure shows that. No rule for reservations can give both a bound and no livelock:
+**Open.** If no other node can land it, the reservation still grows with its holder's slowness. An expected failure shows that. No rule for reservations alone can give both a bound and no livelock:
 
 - A commit names its parent, so its writer must read the head, build on it and swap it. Say that this takes the slow process a time T, which a starved process can make as long as it likes.
 - Any other commit within that time fails the swap. Beside a steady writer, that writer either waits for T once, or the slow one never lands.
 - A smaller plan or a retry that examines less only shortens T. Waiting between tries only chooses when the others wait.
 
-So another process must do the work. A folder's processes share only the folder. They would need a queue of whole requests there, with their data, which every writer polls and serves, and which earlier releases ignore.
-That is a new protocol, and makes one user's program run another's merges, so it was not built. Ending the slow process ends its reservation within 10 s.
+So another process must do the work, as [those of a folder now do](slow_process_starves_or_holds_a_folders_branch.md). Ending the slow process ends its reservation within 10 s.
 
 **Test.** `tests/simulation/test_slow_planners.py` and `tests/cluster/front/test_deputy.py`.

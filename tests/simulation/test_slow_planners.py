@@ -70,7 +70,9 @@ def test_it_has_the_recorded_outcome_if_the_deputy_landed_it_and_then_failed(kin
     simulate(0, lambda world: race(world, kind, 1, lambda quick: Failing(Unavailable, after=quick)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a folder's process has nobody to hand over to")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a front whose deputies all fail must do the work"
+)
 def test_a_slow_process_with_no_deputy_holds_no_write_for_over_three_seconds():
     _, longest_wait = simulate(0, lambda world: race(world, "remove", 1, lambda _: None))
     assert longest_wait <= 3

@@ -30,6 +30,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.index import workshop
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
+from hedgerow.service.errands import serve_with_help
 from hedgerow.service.registry import serve
 from hedgerow.storage.objects import Absent, Damaged, epoch_of, matches
 from hedgerow.storage.refs import Entry, satisfies, up_to_bytes
@@ -176,12 +177,16 @@ class Process:
         """A coroutine function that is given the method and its arguments."""
         self.deputy = None
         """The process that takes over what is too slow here."""
+        self.is_embedded = False
+        """Whether it serves as a folder's process does."""
 
     async def request(self, request, data=None):
         answer, table = await self._serve(request, data)
         return answer if table is None else table
 
     async def _serve(self, request, data):
+        if self.is_embedded:
+            return await serve_with_help(self.engine, None, request, data)
         here = partial(serve, self.engine, None, OWNER, request, data)
         return await here_or_by_deputy(
             here, lambda: bool(self.deputy), lambda: self.deputy._serve(request, data)

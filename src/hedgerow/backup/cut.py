@@ -32,7 +32,7 @@ RESTORED = "restored"
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
-    *(records.UPLOAD, records.BARRED, RESERVED, keys.HOLD),
+    *(records.UPLOAD, records.BARRED, records.LOG_WAITING, RESERVED, keys.HOLD),
     *(
         CHECKED,
         LACKING,

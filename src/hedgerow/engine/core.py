@@ -16,8 +16,9 @@ from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.data.bundles import Bundles
 from hedgerow.engine.data.lookups import Lookups
 from hedgerow.engine.data.recall import Recall
-from hedgerow.engine.data.segment_log import Fence, Log, Sequencer, Upstream
+from hedgerow.engine.data.segment_log import Fence, Log, Upstream
 from hedgerow.engine.data.segments import Segments
+from hedgerow.engine.data.sequencer import Sequencer
 from hedgerow.engine.data.times import Times
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.graph.packs import Packs
@@ -25,6 +26,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.identity import Identity, open_store
 from hedgerow.engine.incarnation import BoundRefs, Incarnation
 from hedgerow.engine.landing.batch import Proposal
+from hedgerow.engine.landing.errands import Errands
 from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.sorted_tables import SortedTables
 from hedgerow.errors import Unavailable
@@ -53,10 +55,12 @@ class Committer(Protocol):
 class LocalCommitter:
     """Commits in this process."""
 
-    def __init__(self, refs: BoundRefs, commits: Commits, recall: Recall | None = None) -> None:
+    def __init__(
+        self, refs: BoundRefs, commits: Commits, recall: Recall | None = None, errands: Errands | None = None
+    ) -> None:
         self.incarnation = refs.name
         self.sequencer = Sequencer(refs)
-        self.queues = Queues(refs, commits, recall or Recall())
+        self.queues = Queues(refs, commits, recall or Recall(), errands or Errands())
 
     async def append(self, segment: Segment, fence: Fence) -> int | None:
         return await self.sequencer.append(segment, fence)
@@ -92,6 +96,7 @@ class Engine:
     """The time for commits and refs. In a cluster, no minority of the nodes decides it."""
     turns: Turns = field(default_factory=Turns)
     recall: Recall = field(default_factory=Recall)
+    errands: Errands = field(default_factory=Errands)
     lookups: Lookups = field(default_factory=Lookups)
     reverts: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
@@ -128,7 +133,7 @@ class Engine:
             index(identity, log),
             commits,
             segments,
-            committer(LocalCommitter(refs, commits, recall := Recall())),
+            committer(LocalCommitter(refs, commits, recall := Recall(), errands := Errands())),
             Bundles(refs, objects, segments, cache_bytes * 3 // 32),
             Cache(cache_bytes // 32),
             SortedTables(objects, cache_bytes // 16),
@@ -137,6 +142,7 @@ class Engine:
             role=identity.role,
             lives=lives,
             recall=recall,
+            errands=errands,
         )
 
     @cached_property

@@ -13,14 +13,13 @@ import msgspec
 import pyarrow as pa
 
 import hedgerow.service.handlers  # noqa: F401
-from hedgerow.api.access import OWNER
 from hedgerow.api.request import Request
 from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.local.folder import OpenFolder
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
+from hedgerow.service.errands import serve_with_help
 from hedgerow.service.messages import AcceptRefs, BarTries, Collect, DeleteBranches, FindCommit, Operation
-from hedgerow.service.registry import serve
 from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage.mounts import is_local, may_write
 from hedgerow.storage.sqlite_files import Locked
@@ -95,7 +94,7 @@ class Embedded:
         if isinstance(request, _Write):
             folder.start_collector()
         try:
-            return await serve(folder.engine, folder.coordinator, OWNER, request, data)
+            return await serve_with_help(folder.engine, folder.coordinator, request, data)
         except Replaced:
             folder.outdate()
             raise

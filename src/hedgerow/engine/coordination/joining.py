@@ -49,8 +49,9 @@ class Turns:
 
 
 class OpLease:
-    def __init__(self, refs: Refs, op_id: str, is_failover: bool) -> None:
-        self.key = f"{records.LEASE}{records.OP}{op_id}"
+    def __init__(self, refs: Refs, op_id: str, is_failover: bool, is_errand: bool) -> None:
+        """An errand is meant to run beside its holder, so it has a key of its own."""
+        self.key = f"{records.LEASE}{'errand/' if is_errand else ''}{records.OP}{op_id}"
         self._record_key = records.OP + op_id
         self._refs = refs
         self._may_wait = not is_failover

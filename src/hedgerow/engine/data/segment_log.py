@@ -2,7 +2,6 @@
 
 from bisect import bisect
 from collections.abc import Awaitable, Callable, Iterable
-from itertools import accumulate
 from typing import TypeAlias
 
 import msgspec
@@ -12,12 +11,12 @@ from hedgerow.engine.data.log_pages import ENTRY_BYTES, PAGE_ENTRIES, LogPages
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.claims import Claims
-from hedgerow.format.records import LogPart, Store, decode, encode, log_key
+from hedgerow.format.records import LogPart, Store, decode, log_key
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
 from hedgerow.storage.objects import Bytes, Objects
 from hedgerow.storage.refs import REIGN, Refs
-from hedgerow.util.tasks import Batcher, Cache, Waiting, map_limited
+from hedgerow.util.tasks import Cache, map_limited
 
 BLOCK = 512
 """Entries are read and cached in aligned blocks of this many."""
@@ -189,47 +188,3 @@ class Log:
         while len(block := self._blocks.get(index) or start) <= number % BLOCK:
             await self._extensions.load(index, extend)
         return block
-
-
-_Append: TypeAlias = Waiting[tuple[Segment, Fence], int | None]
-
-
-class Sequencer:
-    """Appends to the log in batches. Several may run at once; they only lose swaps to each other."""
-
-    def __init__(self, refs: Refs) -> None:
-        self._refs = refs
-        self._appends: Batcher[tuple[Segment, Fence], int | None] = Batcher(self._append_all)
-        self._end: tuple[int, int] | None = None
-
-    async def append(self, segment: Segment, fence: Fence) -> int | None:
-        """The segment's number, or None if its epoch has closed."""
-        return await self._appends.submit((segment, fence))
-
-    async def _append_all(self, waiting: list[_Append]) -> None:
-        while waiting:
-            sizes = accumulate(ENTRY_BYTES + sum(map(len, each.item[0].keys)) for each in waiting[:BLOCK])
-            count = max(1, bisect(list(sizes), PART_BYTES))
-            waiting = await self._swap(waiting[:count]) + waiting[count:]
-
-    async def _swap(self, batch: list[_Append]) -> list[_Append]:
-        """Try once, and return those that should try again."""
-        fence = min(waiting.item[1] for waiting in batch)
-        if self._end:
-            (last, revision), self._end = self._end, None
-            part = LogPart(last + 1, [waiting.item[0] for waiting in batch])
-            last += len(batch)
-            changes = {records.LOG_END: encode(last), log_key(last): encode(part)}
-            if landed := await self._refs.commit({records.LOG_END: revision, **fence.guard()}, changes):
-                self._end = last, landed
-                for number, waiting in enumerate(batch, part.first):
-                    waiting.answer.set_result(number)
-                return []
-        end, is_open = await self._refs.get(records.LOG_END, *fence.guard())
-        self._end = (decode(end.value, type=int), end.revision) if end else (0, 0)
-        if is_open:
-            return batch
-        for waiting in batch:
-            if waiting.item[1] == fence:
-                waiting.answer.set_result(None)
-        return [waiting for waiting in batch if waiting.item[1] != fence]

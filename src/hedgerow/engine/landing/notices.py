@@ -1,7 +1,7 @@
 """A reservation that other processes see too: a key that fails their swaps of the branch, and has them wait.
 
-A queue posts one only when a plan that had its reservation was overtaken from outside. That happens in a folder, and
-on a cluster's branch that has had no merge. Nothing here affects what lands, only when.
+A queue posts one only when a plan that had its reservation, or swap after swap, was overtaken from outside. That
+happens in a folder, and on a cluster's branch that has had no merge. Nothing here affects what lands, only when.
 """
 
 import asyncio
@@ -19,12 +19,16 @@ from hedgerow.storage.refs import Refs
 
 RESERVED = "reserved/"
 WATCH_SECONDS = 0.25
+LONGEST_SECONDS = 2.0
+"""An operation that needs a longer reservation is better done by another process."""
 
 
 class Notice(msgspec.Struct, frozen=True, array_like=True):
     op_id: str
     lease: str
     seconds: float
+    errand: bytes = b""
+    """See `errands`."""
 
 
 async def post(refs: Refs, name: str, notice: Notice) -> None:

@@ -14,6 +14,7 @@ from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing import notices
 from hedgerow.engine.landing.batch import Proposal
+from hedgerow.engine.landing.errands import Errands
 from hedgerow.engine.landing.reservation import Reservations
 from hedgerow.engine.landing.swaps import Flight, Swaps
 from hedgerow.errors import Unavailable
@@ -65,10 +66,12 @@ class _Queue:
         self.waiting.extendleft(reversed(held))
         return batch
 
-    async def refuse(self, refs: Refs, stale: _Waiting, notice: notices.Notice | None) -> None:
+    async def refuse(
+        self, refs: Refs, errands: Errands, stale: _Waiting, notice: notices.Notice | None
+    ) -> None:
         """Answer once it is worth planning again."""
         if notice and time.monotonic() - self.rival_at < notice.seconds:
-            await notices.post(refs, stale.proposal.name, notice)
+            await errands.post(refs, stale.proposal.name, notice)
         await self.reservations.turn(stale.proposal)
         if stale.proposal.reserve_seconds and self.flights:  # They left before its reservation.
             await self.flights[-1].ended.wait()
@@ -76,11 +79,12 @@ class _Queue:
 
 
 class Queues:
-    def __init__(self, refs: Refs, commits: Commits, recall: Recall) -> None:
+    def __init__(self, refs: Refs, commits: Commits, recall: Recall, errands: Errands) -> None:
         self.most_flights = 1
         """How many of a branch's batches may be on their way at once. More pay only if swaps arrive in order."""
         self._refs = refs
-        self._swaps = Swaps(refs, commits, recall)
+        self._errands = errands
+        self._swaps = Swaps(refs, commits, recall, errands)
         self._queues: dict[str, _Queue] = {}
 
     def lengths(self) -> dict[str, int]:
@@ -136,7 +140,8 @@ class Queues:
             if commit := batch and batch.commits.get(id(waiting.proposal)):
                 waiting.answer(commit)
             else:
-                spawn(queue.refuse(self._refs, waiting, queue.reservations.request(waiting.proposal)))
+                notice = queue.reservations.request(waiting.proposal)
+                spawn(queue.refuse(self._refs, self._errands, waiting, notice))
 
 
 def _settle(answer: asyncio.Future[Commit | None], result: Commit | Exception | None) -> None:

@@ -12,13 +12,16 @@ from dataclasses import dataclass, field
 from hedgerow.engine.data.recall import Recall
 from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, Batch, Proposal, build, stage
-from hedgerow.engine.landing.notices import RESERVED, Notice, outlast, post
+from hedgerow.engine.landing.errands import Errands
+from hedgerow.engine.landing.notices import LONGEST_SECONDS, RESERVED, WATCH_SECONDS, Notice, post
 from hedgerow.format import records
 from hedgerow.format.records import Ref, decode, encode, ref_in
 from hedgerow.storage.refs import REIGN, Entry, Guard, Refs, satisfies
 from hedgerow.util.tasks import Cache
 
 _NO_REVISION = -1
+_PATIENCE_SECONDS = 2.0
+_MOST_MARGIN = 16
 
 
 @dataclass(eq=False)
@@ -38,11 +41,33 @@ class Flight:
     ended: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+class _Losses:
+    """The swaps that a batch has lost in a row, since other processes moved the branch while it was built."""
+
+    def __init__(self) -> None:
+        self._count, self._seconds, self._last_seconds, self._margin = 0, 0.0, 0.0, 1
+        self._revision: int | None = None
+
+    def tried(self, revision: int, seconds: float) -> None:
+        self._revision, self._last_seconds = revision, seconds
+
+    def turn_needed(self, revision: int) -> float:
+        """Given the branch's revision now: for how long the others must wait, once racing has proved of no use."""
+        if self._revision in (None, revision):
+            return 0
+        self._count, self._seconds, self._revision = self._count + 1, self._seconds + self._last_seconds, None
+        if self._count < 2 or self._seconds < _PATIENCE_SECONDS:
+            return 0
+        self._margin = min(2 * self._margin, _MOST_MARGIN)
+        return WATCH_SECONDS + self._margin * self._last_seconds
+
+
 class Swaps:
-    def __init__(self, refs: Refs, commits: Commits, recall: Recall) -> None:
+    def __init__(self, refs: Refs, commits: Commits, recall: Recall, errands: Errands) -> None:
         self._refs = refs
         self._commits = commits
         self._recall = recall
+        self._errands = errands
         self._heads: Cache[tuple[Ref, int]] = Cache(4096)
         self._took: Cache[float] = Cache(4096)
         """For each branch, the seconds from the stamping of its last batch until that was ready to swap."""
@@ -84,8 +109,9 @@ class Swaps:
 
     async def _land_again(self, proposals: list[Proposal], flight: Flight) -> Batch | None:
         """Something that a guard names has changed. Only the proposals that it concerns leave the batch."""
-        name, outlasted, sealed = proposals[0].name, None, None
+        name, outlasted, sealed, losses = proposals[0].name, None, None, _Losses()
         while proposals:
+            began = time.monotonic()
             fence = min(proposal.fence for proposal in proposals)
             ops = [records.OP + proposal.op_id for proposal in proposals]
             guessed = [key for p in proposals for key in p.guesses]
@@ -109,6 +135,12 @@ class Swaps:
             ]
             if not proposals:
                 break
+            if seconds := losses.turn_needed(current.revision):
+                first = proposals[0]
+                if seconds > LONGEST_SECONDS and first.op_id not in self._errands:
+                    break  # Its planner may have a deputy.
+                await self._errands.post(self._refs, name, Notice(first.op_id, first.lease, seconds))
+                continue
             if sealed and ref.sealed and ref.sealed != sealed and not posted:
                 await post(self._refs, name, self._notice_to_readers(proposals[0]))
                 sealed = None
@@ -119,6 +151,7 @@ class Swaps:
                 batch, current.revision, posted=posted, is_over=posted == outlasted
             ):
                 return batch
+            losses.tried(current.revision, time.monotonic() - began)
         return None
 
     def _notice_to_readers(self, proposal: Proposal) -> Notice:
@@ -136,7 +169,7 @@ class Swaps:
 
         if not is_foreign():
             return False
-        await outlast(self._refs, notice, is_foreign)
+        await self._errands.outlast(self._refs, notice, is_foreign)
         return True
 
     def _was_held_up(self, name: str, batch: Batch) -> bool:

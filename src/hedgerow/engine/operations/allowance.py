@@ -10,11 +10,11 @@ from contextvars import ContextVar
 from functools import cached_property
 from typing import TypeVar
 
+from hedgerow.engine.landing.notices import LONGEST_SECONDS
 from hedgerow.errors import HedgerowError, Unavailable
 
 T = TypeVar("T")
 
-LONGEST_SECONDS = 2.0
 _LEAST_SECONDS = 0.1
 _MAX_MARGIN = 16
 _SHORT_TRIES = 8

@@ -160,7 +160,7 @@ async def perform(
         limits.check_name("the name", name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
-    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover)
+    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover, engine.errands.is_helping)
     attempts = partial(_attempts, engine, intent, names, work, op_lease)
     outcome = await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
     if not (engine.role or isinstance(outcome, Failure)) and any(map(_may_be_commit_id, names)):

@@ -104,7 +104,7 @@ async def _swap(
 async def _ask_for_turn(attempt: Attempt, name: str) -> None:
     if seconds := attempt.reserve_seconds:
         notice = notices.Notice(attempt.intent.op_id, attempt.lease, seconds)
-        await notices.post(attempt.engine.refs, name, notice)
+        await attempt.engine.errands.post(attempt.engine.refs, name, notice)
 
 
 async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInfo]:

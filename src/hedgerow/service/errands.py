@@ -1,0 +1,58 @@
+"""Serving a request in a folder, whose processes have no deputy, and so run each other's errands."""
+
+from dataclasses import replace
+from functools import partial
+from typing import Any, cast
+
+import msgspec
+import pyarrow as pa
+
+from hedgerow.api.access import OWNER
+from hedgerow.api.request import Request
+from hedgerow.engine.coordination.joining import Turns
+from hedgerow.engine.core import Engine, LocalCommitter
+from hedgerow.engine.incarnation import BoundRefs
+from hedgerow.engine.landing.errands import Errands, Offer
+from hedgerow.engine.operations.allowance import briefly
+from hedgerow.enrich.protocol import Coordinator
+from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
+from hedgerow.service import wire
+from hedgerow.service.messages import Operation
+from hedgerow.service.registry import REQUESTS, serve
+
+MOST_BYTES = 4 << 20
+"""Of an errand's data, which goes through the refs."""
+_EXTENSION = b"ARROW:extension:name"
+"""Another program may know other extension types, and read the data otherwise."""
+
+
+async def serve_with_help(
+    engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
+) -> tuple[Any, pa.Table | None]:
+    if not isinstance(request, Operation):
+        return await serve(engine, coordinator, OWNER, request, data)
+    offer = Offer(partial(_errand, request, data), partial(_run, engine, coordinator))
+    try:
+        with engine.errands.offering(request.op_id, offer):
+            return await serve(engine, coordinator, OWNER, request, data)
+    except HedgerowError as refusal:
+        if offer.is_posted and not isinstance(refusal, Unavailable | Barred | OpIdReused):
+            raise Unavailable(f"another process may yet land it, though here: {refusal}") from None
+        raise
+
+
+def _errand(request: Operation, data: pa.Table | None) -> bytes:
+    if data is not None and (data.nbytes > MOST_BYTES or _EXTENSION in data.schema.serialize().to_pybytes()):
+        return b""
+    urgent = msgspec.structs.replace(request, is_failover=True)
+    return msgspec.msgpack.encode((type(request).__name__, wire.encode_request(urgent, data)))
+
+
+async def _run(engine: Engine, coordinator: Coordinator, errand: bytes) -> None:
+    """It lands through a queue of its own, since this process's is waiting for it."""
+    kind, body = msgspec.msgpack.decode(errand, type=tuple[str, bytes])
+    request, data = wire.decode_request(body, REQUESTS[kind])
+    errands = Errands(is_helping=True)
+    committer = LocalCommitter(cast(BoundRefs, engine.refs), engine.commits, engine.recall, errands)
+    helper = replace(engine, committer=committer, errands=errands, turns=Turns())
+    await briefly(partial(serve, helper, coordinator, OWNER, request, data))
