@@ -2,6 +2,9 @@
 
 - **Merges that wait 48 s after a restart of all nodes.** Three nodes were killed under load three times, with up to 3,600 cycles behind them, on an overloaded machine. Merges landed again after 7.4 to 8.8 s, of which 6.5 to 8.1 went on starting the processes and electing.
   The 48 s were measured with three or four clusters on twelve cores, while other faults went on, and a cold start waits for every member. A large index, which reads up to 8,192 segments again, was not tried.
+- **A slowed leader that holds calls for 8 s.** On three nodes at 30 cycles a second, the leader's node ran for 10 ms in every 100, for 25 s. The longest gap between merges was 0.8 s, and the slowest cycle took 1.4 s (one run).
+  The 8 s were [measured](no-stall.md#on-separate-machines) at 950 cycles a second, which overloaded the machines that were left. That rate was not tried again.
+- **A revert costs 14 ms a key.** It does: 3.9 s of CPU for 256 keys of ten rows, and 18 s for 1,024. That is slow, but it ends, and no step held the loop for over 0.15 s, so others go on.
 - **A `get` of 53 s.** [A hung disk](bugs/a_hung_disk_stops_reads_gc_and_check.md) does that, but the run's logs are gone.
 - **Two queues that hold each other's merges back.** The search that found [another hang](bugs/retry_waits_for_its_own_lease.md) had two, with lost calls and pauses. No run stood still in a queue.
 - **The collector stops when the index lags.** In the simulator, every question of the collector's to the index failed for 400 cycles of branch, write, merge and delete. The ref store levelled off, at 276 to 350 keys.
