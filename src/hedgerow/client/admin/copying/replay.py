@@ -4,8 +4,6 @@ A source's commit then has an *image* there, whose cells have the same pasts. A 
 none, so the twin stands in for it. The cells in which those two differ are left to the merge that joins them.
 """
 
-from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from hashlib import sha256
@@ -22,27 +20,26 @@ from hedgerow.client.admin.copying.cells import (
     IS_ROW,
     PLACE,
     Among,
-    Place,
     Stage,
     ids_of,
     joined,
     labels,
     places,
 )
-from hedgerow.client.admin.copying.ids import held, without
+from hedgerow.client.admin.copying.ids import held, known, removed, without
+from hedgerow.client.admin.copying.later_work import standing_values
 from hedgerow.client.admin.copying.route import Route, reverted_by
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.undoing import Undone
 from hedgerow.client.admin.copying.writing import Line, Writer
-from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
-from hedgerow.errors import Conflict, NotFound
+from hedgerow.errors import Conflict
 
 _HIDDEN_ASKED = 16
 
 
 def entangled(route: Route, target: Store) -> pa.Array:
-    """The ids of which the net difference does not tell all. Of those that neither pin has, only the target's own."""
+    """The ids of which the net difference does not tell all. None is `withheld`."""
     taken = joined(route.taken.values())
     own = {each.id for each in route.commits}
     reverts = (each for each in route.writes if reverted_by(each) and reverted_by(each) not in own)
@@ -58,19 +55,30 @@ def entangled(route: Route, target: Store) -> pa.Array:
     withdrawn = taken.filter(IS_ROW)["id"].unique()
     hidden = route.given_way.filter(~IS_ROW & pc.field("id").isin(withdrawn))
     ids = joined([taken.filter(pc.invert(is_told)), hidden, merged_in, unseen, *undone])["id"].unique()
-    withdrawn = withdrawn.filter(pc.is_in(withdrawn, ids))
-    for snapshot in _holders(route, target) if len(withdrawn) else ():
-        if not len(withdrawn := without(withdrawn, held(snapshot, withdrawn))):
-            break
-    return without(ids, withdrawn).sort()
+    return without(ids, withheld(route, target, ids)).sort()
 
 
-def _holders(route: Route, target: Store) -> Iterator[Snapshot]:
-    """The pin, the twin and the target's own refs."""
-    yield from map(route.source.snapshot, (route.pin, route.start))
-    yield from map(
-        target.snapshot, {each.head for each in target.refs() if not each.name.startswith("copy/")}
+def withheld(route: Route, target: Store, ids: pa.Array) -> pa.Array:
+    """Those whose pasts must not travel: the target never had them, and the pin lacks a row that they have had."""
+    pin, twin = route.source.snapshot(route.pin), target.snapshot(route.twin)
+    rewritten = ids.filter(pc.is_in(ids, joined(route.taken.values()).filter(IS_ROW)["id"].unique()))
+    others = without(ids, rewritten)
+    others = without(others, held(pin, others))
+    ids = pa.concat_arrays(
+        [without(rewritten, held(pin, removed(twin, rewritten))), without(others, removed(twin, others))]
     )
+    own = {each.head for each in target.refs() if not each.name.startswith("copy/")}
+    for commit in [route.twin, *own] if len(ids) else ():
+        if not len(ids := without(ids, held(target.snapshot(commit), ids))):
+            break
+    return ids
+
+
+def withholds_removals(route: Route, target: Store) -> bool:
+    ids = joined(route.taken.values()).filter(IS_ROW)["id"].unique()
+    if not len(ids := without(ids, held(route.source.snapshot(route.pin), ids))):
+        return False
+    return bool(len(withheld(route, target, without(ids, known(target.snapshot(route.twin), ids)))))
 
 
 @dataclass(frozen=True)
@@ -198,7 +206,7 @@ class Replay:
         if any(self.route.stage(merge).cells(PLACE.isin(labels(cells)))):
             return "source"
         for place in places(cells.filter(~IS_ROW)[:_HIDDEN_ASKED]):
-            if _standing(source, merge.id, place) != _standing(source, merge.parents[0], place):
+            if standing_values(source, merge.id, place) != standing_values(source, merge.parents[0], place):
                 return "source"
         return "into"
 
@@ -234,11 +242,3 @@ class Replay:
         if not parent.bases:
             self._made[commit.id] = made
         return replace(parent, commit=head, work=parent.work | self._bit(commit.id))
-
-
-def _standing(store: Store, commit: str, place: Place) -> set[str]:
-    """The values of a key that stand, shown or hidden."""
-    with suppress(NotFound):
-        origins = (each for each in store.history(commit, place[0]) if (each.producer, each.key) == place[1:])
-        return {repr(each.value) for each in origins if each.state != "superseded" and not each.is_removal}
-    return set()

@@ -36,6 +36,8 @@ from hedgerow.service.questions import MAX_COMMITS_ASKED, MadeRemoval, OnlyAdd
 
 COPIED = "Copied from the pin"
 """How the messages of a copy's writes begin."""
+WITHHOLDS = "Lacks the removals of samples that the store never had"
+"""A line of a copy's message."""
 _KEPT_MESSAGE_CHARACTERS = 800
 _LAST_STORES_NOTED = 3
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
@@ -240,6 +242,13 @@ class Route:
     def detaches_hidden(self) -> bool:
         return any(len(cells.filter(IS_DETACHED)) for cells in self.taken.values())
 
+    def rows_at_risk(self) -> pa.Array:
+        """The ids of the rows that the commits may have lost. A merge can leave out any that a write added."""
+        rows = [cells.filter(IS_ROW) for cells in self.taken.values()]
+        if any(len(each.parents) > 1 for each in self.commits):
+            rows += chain.from_iterable(self.stage(each).cells(IS_ROW) for each in self.writes)
+        return joined(rows)["id"].unique()
+
     def takes_away(self) -> bool:
         return bool(self.taken) or any(self.overall.cells(~IS_ADDED))
 
@@ -264,18 +273,16 @@ def find_route(
     source: Store, snapshot: Snapshot, ours: Collection[RefInfo], theirs: Collection[RefInfo]
 ) -> Route | None:
     """Raises if the pin's work came here through a store that had no twin, and so has lost what the target needs."""
-    heads = {pin.head for pin in ours}
     own = {pin.head: pin.head for pin in theirs}
     direct = {original: head for head, original in _noted(theirs, _COPY_OF)}
-    copies = {original: head for head, original in _noted(theirs, _COMES_FROM)} | direct
-    there, near = copies | own, direct | own
+    there, near = _copies(theirs) | own, direct | own
     lacking = {head: there[original] for head, original in _noted(ours, _LACKS) if original in there}
     if lost := _route(source, snapshot, lacking):
         raise HedgerowError(
             f"the pin came here without its corrections and removals since the other store's commit {lost.twin}, "
             "so a merge would ignore them. Copy it directly, or by way of a store that got that commit's pin first"
         )
-    sent = {original: head for original, head in copies.items() if original in heads}
+    sent = already_sent(ours, theirs)
     origins = (each for each in _noted(ours, _COMES_FROM) if each[0] not in sent)
     received = {head: there[original] for head, original in origins if original in there}
     received |= {head: near[original] for head, original in _noted(ours, _COPY_OF) if original in near}
@@ -285,10 +292,31 @@ def find_route(
     return _route(source, snapshot, received | sent, returning) or _from_a_subset(source, snapshot, sent)
 
 
-def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None) -> str:
+def already_sent(ours: Collection[RefInfo], theirs: Collection[RefInfo]) -> dict[str, str]:
+    """The commit of each of our pins that they have a copy of, and that copy's."""
+    heads = {pin.head for pin in ours}
+    return {original: head for original, head in _copies(theirs).items() if original in heads}
+
+
+def got_a_subset(ours: Collection[RefInfo], theirs: Collection[RefInfo], target: Store) -> bool:
+    """Whether one of our pins is the copy of a subset of theirs."""
+    return bool(subsets_among(target, already_sent(theirs, ours)))
+
+
+def _copies(pins: Collection[RefInfo]) -> dict[str, str]:
+    return {original: head for line in (_COMES_FROM, _COPY_OF) for head, original in _noted(pins, line)}
+
+
+def commits_since(source: Store, head: str, ancestor: str) -> list[Commit]:
+    """Oldest first. None, if it is no ancestor."""
+    route = _route(source, source.snapshot(head), {ancestor: ""})
+    return route.commits if route else []
+
+
+def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None, withholds: bool) -> str:
     """The copy's message, from which later copies learn its origin."""
     snapshot = source.snapshot(pin.head)
-    lines = []
+    lines = [WITHHOLDS] if withholds else []
     for line in () if route else (_COMES_FROM, _LACKS):
         noted = _noted(ours, line)
         if (lost := _route(source, snapshot, dict(noted))) and (line is _LACKS or lost.takes_away()):
