@@ -53,6 +53,7 @@ def _table_options(command: Callback) -> Callback:
             help="Column names for a file that has no header.",
         ),
         click.option("--quoting/--no-quoting", default=None, help='Whether " quotes a cell or is text.'),
+        click.option("--trim/--no-trim", default=None, help="Whether to drop spaces that start a cell."),
         click.option("--encoding", default="utf-8", help="Of text files. Default: utf-8."),
         message_option,
     ]

@@ -83,7 +83,7 @@ def _from_json(values: Iterable[Any]) -> list[str]:
 
 def _from_table(path: Path, reading: Reading) -> list[str]:
     dialect = text.sniff(path, reading.options)
-    quoted = dialect.quoted or text.has_csv_quoting(path, dialect.separator, reading.options)
+    quoted = dialect.quoted or bool(text.has_csv_quoting(path, dialect.separator, reading.options))
     rows = [row for _, row in _whole(text.cells(path, replace(dialect, quoted=quoted), reading))]
     names = [name.strip().replace(" ", "_") for row in rows[:1] for name in row]
     if column := _id_column(names):

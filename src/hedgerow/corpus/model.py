@@ -38,6 +38,7 @@ class Options:
     types: Mapping[str, str] = field(default_factory=dict)
     header: Sequence[str] | None = None
     quoting: bool | None = None
+    trim: bool | None = None
     encoding: str = "utf-8"
 
     def prefix_for(self, path: Path) -> str:

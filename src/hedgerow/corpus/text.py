@@ -12,7 +12,7 @@ import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,7 @@ _BOM = "\ufeff"
 _ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
+_NUMBER = re.compile(r"[+-]?(\d*+\.)?\d++([eE][+-]?\d+)?")
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
 _FIRST_CHARS = 1 << 20
 _OBJECTS = re.compile(r"\[\s*\{")
@@ -257,6 +258,7 @@ class Dialect:
     first: list[str]  # the first row's cells, less the empty ones that a separator at its end leaves
     width: int  # with those
     spaced: bool = False  # a space follows each separator, and is no part of the next cell
+    may_be_text: bool = False  # or else those spaces start the cells, as they do Whisper's transcripts
 
 
 def sniff(path: Path, options: Options) -> Dialect:
@@ -274,20 +276,38 @@ def _dialect(sample: list[str], separator: str, options: Options) -> Dialect:
     first, quoted = sample[0], options.quoting
     if quoted is None:
         quoted = separator in ",;" or re.match(f'"[^"]*"{re.escape(separator)}', first) is not None
-    # One cell of a row that starts with a space may be a transcript that does.
-    spaced = separator in ",;" and (
-        _is_spaced(first, separator, 1) or (len(sample) > 1 and _is_spaced(sample[1], separator, 2))
-    )
+    verdict = _has_spaced_separators(sample, separator, options) if options.trim is None else options.trim
+    spaced = verdict is not False
     cells = _split(first.replace("\r", ""), separator, quoted, spaced)
     width = len(cells)
     while len(cells) > 2 and not cells[-1]:
         cells.pop()
-    return Dialect(separator, quoted, cells, width, spaced)
+    return Dialect(separator, quoted, cells, width, spaced, may_be_text=verdict is None)
 
 
-def _is_spaced(line: str, separator: str, least: int) -> bool:
-    cells = [cell for cell in _QUOTED_CELL.sub("x", line).split(separator)[1:] if cell]
-    return len(cells) >= least and all(cell[0] == " " for cell in cells)
+def _has_spaced_separators(sample: list[str], separator: str, options: Options) -> bool | None:
+    """None if the spaces may as well start the cells."""
+    rows = [_QUOTED_CELL.sub('"', line).split(separator)[1:] for line in sample]
+    # One cell of a row that starts with a space may be a transcript that does.
+    if separator not in ",;" or not (_is_spaced(rows[0], 1) or (len(rows) > 1 and _is_spaced(rows[1], 2))):
+        return False
+    has_header = not (options.header or is_audio_file(sample[0].partition(separator)[0]))
+    if has_header and _is_spaced(rows.pop(0), 1):
+        return True
+    for column in zip_longest(*rows, fillvalue=""):
+        if ' "' in column or 2 * sum(map(_is_spaced_value, column)) > len(column):
+            return True
+    return None if all(_is_spaced(row, 0) for row in rows) else False
+
+
+def _is_spaced(cells: list[str], least: int) -> bool:
+    starts = [cell[0] for cell in cells if cell]
+    return len(starts) >= least and set(starts) <= {" "}
+
+
+def _is_spaced_value(cell: str) -> bool:
+    """A number or a file's name has no space of its own at its start."""
+    return cell.startswith(" ") and (is_audio_file(cell) or _NUMBER.fullmatch(cell.strip()) is not None)
 
 
 def _split(line: str, separator: str, quoted: bool, spaced: bool) -> list[str]:
@@ -312,18 +332,25 @@ def _is_even(sample: list[str], dialect: Dialect) -> bool:
     return dialect.separator == "\t" or 2 * widths.count(dialect.width) > len(widths)
 
 
-def has_csv_quoting(path: Path, separator: str, options: Options) -> bool:
-    """Whether a CSV writer saved this file: every quote is where one would put it, and some were needed."""
+def has_csv_quoting(path: Path, separator: str, options: Options) -> bool | None:
+    """Whether a CSV writer saved this file: every quote is where one would put it, and some were needed.
+
+    None if only cells that some writers quote have them: DuckDB those with a `#`, and Excel those with a comma.
+    """
     with _open(path, options) as file:  # most files have none, which whole blocks show more quickly
         if not any('"' in block for block in iter(lambda: file.read(1 << 20), "")):
             return False
-    doubled = False
+    needed, usual, marks = False, set[bool](), "#," if separator == "\t" else "#"
     for line in _raw_lines(path, options):
         for cell in line.rstrip("\r\n").split(separator) if '"' in line and "\0" not in line else ():
-            if '"' in cell and not _QUOTED_CELL.fullmatch(cell):
+            if '"' not in cell:
+                continue
+            if not _QUOTED_CELL.fullmatch(cell):
                 return cell[0] == '"' and _is_even_only_quoted(path, separator, options)
-            doubled = doubled or '""' in cell[1:-1]
-    return doubled
+            inside = cell[1:-1]
+            needed = needed or not inside or '""' in inside
+            usual.add(inside != inside.strip() or any(mark in inside for mark in marks))
+    return needed or (None if usual == {True} else False)
 
 
 def _is_even_only_quoted(path: Path, separator: str, options: Options) -> bool:

@@ -70,17 +70,23 @@ def first_values(dialect: text.Dialect, names: list[str], path: Path, reading: R
 def _with_quoting(dialect: text.Dialect, path: Path, reading: Reading, literal: bool = False) -> text.Dialect:
     """Honours CSV quoting where a file of tabs or bars plainly has it, unless the format is `literal`."""
     options = reading.options
-    if (
-        dialect.quoted
-        or options.quoting is not None
-        or not text.has_csv_quoting(path, dialect.separator, options)
-    ):
+    if dialect.quoted or options.quoting is not None:
+        return dialect
+    if (verdict := text.has_csv_quoting(path, dialect.separator, options)) is False:
         return dialect
     if literal:
         reading.note(f"{path}: quotes were kept as text; if they are CSV quoting, use --quoting")
         return dialect
+    if verdict is None:
+        _stop(path, reading, "its quotes may enclose cells or be text; use --quoting or --no-quoting")
     reading.note(f"{path}: its quotes were read as CSV quoting; if they are text, use --no-quoting")
     return replace(dialect, quoted=True)
+
+
+def _stop(path: Path, reading: Reading, cause: str) -> None:
+    """Unless the file is only being looked at, to report that it holds rows."""
+    if path in reading.manifests:
+        raise InvalidInput(f"{path}: {cause}")
 
 
 def _rows(
@@ -88,6 +94,10 @@ def _rows(
 ) -> Iterator[Item]:
     if repeated := next((name for name, count in Counter(names).items() if name and count > 1), None):
         raise InvalidInput(f"{path}: the header names {repeated!r} twice")
+    if dialect.may_be_text and header:
+        _stop(path, reading, "the spaces that start its cells may be text; use --trim or --no-trim")
+    elif dialect.may_be_text:
+        reading.note(f"{path}: the space after each separator was dropped; if it is text, use --no-trim")
     names = [*names, *[""] * (dialect.width - len(names))] if len(names) >= len(dialect.first) else names
     unnamed = [place for place, name in enumerate(names) if not name]
     rows = text.cells(path, dialect, reading)

@@ -1,0 +1,75 @@
+"""Quotes and spaces that may be a table's layout, or its text."""
+
+import duckdb
+import polars as pl
+import pytest
+
+from hedgerow import InvalidInput, NotFound
+
+
+def texts(rows):
+    return [rows[sample]["text"] for sample in sorted(rows)]
+
+
+def stops(lab, files, option, path=""):
+    with pytest.raises(InvalidInput, match=option):
+        lab.load(files, path)
+    with pytest.raises(NotFound):
+        lab.store.snapshot("main")
+
+
+@pytest.mark.parametrize("separator", "\t|")
+def test_two_quotes_are_an_empty_cell(lab, separator):
+    saved = pl.DataFrame({"id": ["a", "b"], "text": ["hello", ""]}).write_csv(separator=separator)
+    assert texts(lab.load({"t.tsv": saved})) == ["hello", ""]
+    assert any("--no-quoting" in note for note in lab.report.notes)
+
+
+def test_quotes_that_only_some_writers_add_need_an_option(lab):
+    lab.folder.mkdir()
+    duckdb.sql(f"copy (select 'a' id, 'we are #1' as text) to '{lab.folder}/duck.tsv' (delimiter '\t')")
+    stops(lab, {"excel.tsv": 'id\ttext\nb\t"yes, no"\n'}, "--quoting or --no-quoting", "excel.tsv")
+    stops(lab, {}, "--quoting or --no-quoting", "duck.tsv")
+    assert texts(lab.load({}, quoting=True)) == ["we are #1", "yes, no"]
+    assert texts(lab.load({}, into="kept", quoting=False)) == ['"we are #1"', '"yes, no"']
+
+
+@pytest.mark.parametrize("other", ['"Hello."', 'He said "no"'])
+def test_quotes_that_no_writer_adds_stay_text(lab, other):
+    assert texts(lab.load({"t.tsv": f'id\ttext\na\t"yes, no"\nb\t{other}\n'})) == ['"yes, no"', other]
+
+
+def test_a_table_in_doubt_that_is_not_read_is_still_reported(lab):
+    lab.load({"t.tsv": "id\ttext\na\tx\n", "more/u.tsv": 'id\ttext\nb\t"yes, no"\n'})
+    assert lab.left_out() == [("u.tsv", 0)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("header", [None, ["id", "text", "translation"]])
+def test_spaces_that_only_some_cells_have_are_text_in_any_order(lab, order, header):
+    lines = ["a, Hello., 1995\n", "b, Yes.,Ja.\n", "c,No.,  Nein.\n"][::order]
+    rows = lab.load({"t.csv": "id,text,translation\n" * (not header) + "".join(lines)}, header=header)
+    assert [list(rows[each].values()) for each in "abc"] == [
+        [" Hello.", " 1995"],
+        [" Yes.", "Ja."],
+        ["No.", "  Nein."],
+    ]
+
+
+def test_spaces_before_all_words_but_the_header_need_an_option(lab):
+    stops(lab, {"t.csv": "id,text,translation\na, Hello., Hallo.\nb, Yes., Ja.\n"}, "--trim or --no-trim")
+    assert texts(lab.load({}, trim=True)) == ["Hello.", "Yes."]
+    assert texts(lab.load({}, into="kept", trim=False)) == [" Hello.", " Yes."]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "id, text, n\na, hi, x\n",
+        "id,text,n\na, hi, 1.5\n",
+        "id,text,n\na, hi, a.wav\n",
+        'id,text,n\na, hi, "x, y"\n',
+    ],
+)
+def test_spaces_that_can_be_no_text_need_no_option(lab, table):
+    assert texts(lab.load({"t.csv": table}, audio=False)) == ["hi"]
