@@ -72,6 +72,7 @@ def test_a_table_reads_the_same_however_it_was_saved(lab, text):
         ("", "empty"),
         ("Report\n" + TABLE, "header must be the first line"),
         (TABLE.replace("\n", "\r"), "bare CR"),
+        ("id\ttext\ra\tx\rb\ty\n\n", "bare CR"),
         (TABLE.encode("utf-16"), "--encoding"),
         ("id,x,x\na,1,2\n", "'x' twice"),
         ("id;snr\na;1,5\n", r"t.csv:2: '1,5' in column 'snr'"),

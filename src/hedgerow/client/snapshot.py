@@ -132,9 +132,9 @@ class Snapshot:
         self, rows: int = 10, columns: Sequence[str] | None = None, *, where: Where | None = None
     ) -> pa.Table:
         """The first rows, or the first that pass a filter. It looks no further than it must."""
-        rows = whole_number("rows", rows, 0)
+        rows = min(whole_number("rows", rows, 0), self.count())
         if where is None:
-            return self.take(np.arange(min(rows, self.count())), columns)
+            return self.take(np.arange(rows), columns)
         groups = map(filters.positions_in, self._passed(where).groups(None))
         return self.take(list(islice(chain.from_iterable(groups), rows)), columns)
 

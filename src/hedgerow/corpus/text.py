@@ -89,10 +89,14 @@ def lines(path: Path, options: Options, blank: bool = False) -> Iterator[tuple[i
             continue
         if "\0" in line or not is_text(line):
             yield Problem(str(path), number, _not_text(line, options))
-        elif "\r" in line and "\r" in line.rstrip("\r\n") and number == 1 and line[-1] != "\n":
+        elif "\r" in line and "\r" in line.rstrip("\r\n") and number == 1 and _has_one_line(path, options):
             raise InvalidInput(f"{path}: its lines end in a bare CR; save it with LF or CRLF line endings")
         else:
             yield number, line.rstrip("\r\n")
+
+
+def _has_one_line(path: Path, options: Options) -> bool:
+    return all(map(str.isspace, islice(_raw_lines(path, options), 1, None)))
 
 
 def head(path: Path, options: Options, count: int) -> list[str]:

@@ -61,6 +61,11 @@ def _gains_floats(before: pa.DataType, after: pa.DataType) -> bool:
     return any(path in floats and pa.types.is_integer(kind) for path, kind in _leaves(before))
 
 
+def _changes_unit(before: pa.DataType, after: pa.DataType) -> bool:
+    kinds = dict(_leaves(after))
+    return any(pa.types.is_timestamp(kind) and kinds.get(path) != kind for path, kind in _leaves(before))
+
+
 def _is_text(kind: pa.DataType) -> bool:
     return kind in (pa.string(), pa.large_string(), pa.string_view())
 
@@ -130,7 +135,7 @@ class _Seen:
     misfits: dict[pa.DataType, str] = field(default_factory=dict)  # a type -> why a value rules it out
     place: str = ""  # of a value that gave it its `kind`
     filled: str = ""  # the place of its first value
-    nested: set[pa.DataType] = field(default_factory=set)  # the lists and objects that were widened to `kind`
+    nested: set[pa.DataType] = field(default_factory=set)  # the lists, objects and times widened to `kind`
 
 
 class Types:
@@ -151,7 +156,7 @@ class Types:
                 and (row := pc.index(_conformed(chunk, name, column.type).is_valid(), True).as_py()) >= 0
             ):
                 seen.filled = f"{chunk.file}:{chunk.lines[row]}"
-            if column.type.num_fields:
+            if column.type.num_fields or pa.types.is_timestamp(column.type):
                 seen.nested.add(column.type)
             cells = chunk.is_untyped(name) and column.type == pa.string() and name not in self._forced
             if cells and not is_text_column(name):
@@ -193,7 +198,7 @@ class Types:
     def settle(self, chunks: Iterable[Chunk | Problem]) -> None:
         """A column that the branch already has takes the branch's type, if its values fit in that.
 
-        It reads the chunks only if integers inside a column become floats, which may not hold them.
+        It reads the chunks only if integers inside a column become floats, or times finer, which may not hold them.
         """
         for name, seen in self._seen.items():
             theirs = self._existing.get(name, pa.null())
@@ -219,7 +224,7 @@ class Types:
             if misfit := seen.misfits.get(kind):
                 raise InvalidInput(misfit)
         if any(
-            _gains_floats(each, self.settled[name])
+            _gains_floats(each, self.settled[name]) or _changes_unit(each, self.settled[name])
             for name, seen in self._seen.items()
             for each in seen.nested
         ):

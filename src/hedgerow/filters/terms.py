@@ -37,6 +37,8 @@ class Call(NamedTuple):
 Term: TypeAlias = steps.Column | Call | pa.Array
 """An array holds one constant. A call comes after its operands."""
 
+_MAX_DEPTH = 4096
+"""Arrow recurses through an expression, and some three times this overflows the usual stack."""
 _ID = steps.Column(["id"])
 
 
@@ -52,6 +54,8 @@ def of(expression: pc.Expression) -> list[Term]:
         arities[-1] += key not in ("options", "end")
         if key == "call":
             arities.append(0)
+            if len(arities) > _MAX_DEPTH:
+                raise InvalidInput(f"where may be {_MAX_DEPTH:,} calls deep: list values with isin")
         elif key == "options":
             options = batch.column(int(value))[0]
         elif key == "end":

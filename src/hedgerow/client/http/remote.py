@@ -132,6 +132,7 @@ def _parse(host: str) -> Address:
     try:
         parts = urlsplit(f"//{host.strip()}")
         if parts.hostname and not parts.path:
+            parts.hostname.encode("idna")  # as the socket will
             return parts.hostname, parts.port or DEFAULT_PORT
     except ValueError:
         pass

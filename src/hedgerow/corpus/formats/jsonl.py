@@ -17,6 +17,8 @@ from hedgerow.corpus.names import (
     AUDIO_COLUMNS,
     CLIP_ID_COLUMNS,
     ID_COLUMNS,
+    SECONDS_COLUMNS,
+    SPEAKER_COLUMNS,
     TEXT_COLUMNS,
     find_column,
     free_name,
@@ -24,6 +26,8 @@ from hedgerow.corpus.names import (
 )
 from hedgerow.corpus.times import TimeColumns, start_column
 from hedgerow.errors import InvalidInput
+
+_USUAL = (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS, *SPEAKER_COLUMNS, *SECONDS_COLUMNS)
 
 
 def rows_of(
@@ -111,11 +115,16 @@ def _lists_clips(value: Any) -> bool:
 
 def _refuse_columns(keys: dict[str, Any], path: Path, reading: Reading) -> None:
     """By default pandas writes an object for each column, which looks like one for each sample."""
-    if len(keys) > 1 and all(map(str.isdigit, keys.keys() - {"id"})) and text.is_keyed(path, reading.options):
+    inner = keys.keys() - {"id"}
+    is_doubted = reading.options.id_column != "id" and not find_column(inner, _USUAL)
+    if inner and (is_doubted or all(map(str.isdigit, inner))) and text.is_keyed(path, reading.options):
         items = islice(text.json_objects(path, reading.options), MAX_COLUMNS)
         names = (item.value["id"] for item in items if not isinstance(item, Problem))
-        if find_column(names, (*ID_COLUMNS, *AUDIO_COLUMNS, *TEXT_COLUMNS)):
-            raise InvalidInput(f"{path}: its objects are columns, not rows; write it with orient='records'")
+        if find_column(names, _USUAL):
+            raise InvalidInput(
+                f"{path}: its objects seem to be columns, not rows; write it with orient='records'"
+                + ", or if they are rows, use --id-column id" * (not all(map(str.isdigit, inner)))
+            )
 
 
 def read(path: Path, reading: Reading) -> Iterator[Item]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -14,6 +15,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.corpus.chunks import CHUNK_BYTES, CHUNK_ROWS
+from hedgerow.corpus.formats import int96
 from hedgerow.corpus.formats.clips import Finder
 from hedgerow.corpus.formats.roles import Columns, Roles, columns_of, require_columns
 from hedgerow.corpus.json_values import from_json, to_json
@@ -29,8 +31,16 @@ _MEASURED_CHUNKS = 16
 def read(path: Path, reading: Reading) -> Iterator[Item]:
     import pyarrow.parquet as pq  # slow to load, and most imports do not need it
 
-    with pq.ParquetFile(path, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True) as file:
+    with pq.ParquetFile(
+        path,
+        buffer_size=1 << 20,
+        pre_buffer=False,
+        page_checksum_verification=True,
+        coerce_int96_timestamp_unit=int96.unit_of(path, reading.options),
+    ) as file:
         schema = file.schema_arrow
+        for name in (name for name, count in Counter(schema.names).items() if count > 1):
+            raise InvalidInput(f"{path}: two columns are named {name!r}; drop or rename one")
         stamp = Stamp.decode((schema.metadata or {}).get(b"hedgerow"))
         if stamp and _is_as_exported(schema, stamp, reading):
             yield from _exported(file, stamp, path, reading)

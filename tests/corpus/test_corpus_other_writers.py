@@ -1,0 +1,67 @@
+"""Files as Spark, pandas and Arrow write them by default."""
+
+import io
+import json
+from datetime import datetime
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from hedgerow import InvalidInput
+
+NEVER, SOON, UNKNOWN = datetime(9999, 12, 31), datetime(2030, 1, 1, 0, 0, 0, 5), datetime(1, 1, 1)
+
+
+def saved(table):
+    pq.write_table(table, file := io.BytesIO(), use_deprecated_int96_timestamps=True, store_schema=False)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("time", [NEVER, UNKNOWN, SOON])
+@pytest.mark.parametrize("nest", [lambda x: x, lambda x: [x, None], lambda x: {"n": 1, "at": x}])
+def test_old_timestamps_keep_their_dates(lab, time, nest):
+    table = pa.table({"id": ["a", "b", "c"], "until": [nest(time), nest(SOON), None]})
+    rows = lab.load({"t.parquet": saved(table)})
+    assert [rows[each]["until"] for each in "abc"] == table["until"].to_pylist()
+    assert ("[ns]" in lab.report.columns["until"]) == (time is SOON)
+
+
+def test_old_timestamps_that_no_unit_holds_are_refused(lab):
+    table = pa.table({"id": ["a"], "until": [NEVER], "made": pa.array([1], pa.timestamp("ns"))})
+    with pytest.raises(InvalidInput, match="--type until=skip"):
+        lab.load({"t.parquet": saved(table)})
+    assert lab.load({}, types={"until": "skip"})["a"]["made"].value == 1
+
+
+def test_shards_whose_old_timestamps_need_two_units_write_nothing(lab):
+    files = {
+        f"{n}.parquet": saved(pa.table({"id": [str(n)], "until": [time]}))
+        for n, time in enumerate([SOON, NEVER])
+    }
+    with pytest.raises(InvalidInput, match="until"):
+        lab.load(files)
+    assert not lab.store.branches()
+
+
+def test_a_repeated_column_of_parquet_is_refused(lab):
+    with pytest.raises(InvalidInput, match="two columns are named 'text'"):
+        lab.load({"t.parquet": saved(pa.table([["a"], ["x"], ["y"]], ["id", "text", "text"]))})
+
+
+@pytest.mark.parametrize("column", ["text", "speaker", "path", "duration"])
+def test_an_object_for_each_column_is_refused_whatever_the_index(lab, column):
+    frame = pd.DataFrame({column: ["1", "2"], "other": ["x", "y"]}, ["utt1", "utt2"])
+    with pytest.raises(InvalidInput, match="orient"):
+        lab.load({"t.json": frame.to_json()}, "t.json")
+    assert sorted(lab.load({"t.json": frame.to_json(orient="index")}, "t.json", audio=False)) == [
+        "utt1",
+        "utt2",
+    ]
+
+
+def test_a_sample_may_be_named_like_a_column(lab):
+    assert lab.load({"t.json": json.dumps({"path": {"text": "x"}})}, "t.json") == {"path": {"text": "x"}}
+    files = {"t.json": json.dumps({"path": {"votes": 1}})}
+    assert lab.load(files, "t.json", into="named", id_column="id") == {"path": {"votes": 1}}
