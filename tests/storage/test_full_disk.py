@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
@@ -36,10 +37,14 @@ def test_a_pin_is_read_when_no_file_can_grow(tmp_path, most_bytes):
     assert run(READ, tmp_path, most_bytes) == "1 []\n"
 
 
-def test_a_store_is_restored_from_a_disk_that_takes_no_new_folder(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_tmpdir_full", [False, True], ids=["TMPDIR has room", "TMPDIR is full too"])
+def test_a_store_is_restored_from_a_disk_that_takes_no_new_folder(tmp_path, monkeypatch, is_tmpdir_full):
     run(FILL, full := tmp_path / "full")
     shutil.rmtree(full / "index")
     mkdir = os.mkdir
+    if is_tmpdir_full:
+        (temporary := full / "tmp").mkdir()
+        monkeypatch.setattr(tempfile, "tempdir", str(temporary))
 
     def unless_full(path, *arguments):
         if str(path).startswith(f"{full}/") and not os.path.exists(path):

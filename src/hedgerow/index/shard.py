@@ -102,7 +102,9 @@ class Shard(Index):
         self._collected: Cache[I64] = Cache(4)
         """For the last few merges, since a large one comes back for each slot."""
         self._jobs: dict[str, asyncio.Task[None]] = {}
-        folder.mkdir(parents=True, exist_ok=True)
+        self._has_made_folder = False
+        with suppress(OSError):  # On a full disk it answers from memory, and its jobs try again.
+            self._make_folder()
         for outdated in own_files.files(folder, run.OLD_NAME):
             self._unlink(outdated)
         if self._is_tied:
@@ -231,6 +233,12 @@ class Shard(Index):
                 await self.rebuild()
         finally:
             self._retry_lost_at = monotonic() + _LOST_RETRY_SECONDS
+
+    def _make_folder(self) -> None:
+        """Only once: that it has been deleted tells other processes of a new history."""
+        if not self._has_made_folder:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            self._has_made_folder = True
 
     def _start(self, job: Callable[[], Awaitable[None]]) -> asyncio.Task[None]:
         """Run each kind of job once at a time."""
@@ -483,6 +491,7 @@ class Shard(Index):
     @contextmanager
     def _scratch(self, job: str) -> Iterator[Path | None]:
         """The job's scratch file, or None while another process does that job."""
+        self._make_folder()
         with (self._folder / f"{job}.lock").open("w") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -62,12 +62,15 @@ class OpenFolder:
                 with suppress(OSError):  # It is only a sign, and a umask or a full disk may forbid it.
                     rights.mkdir(path / "index", like=path / "objects")
                     rights.mkdir(_index_folder(path, found))
+            folder = _index_folder(working_folder(path), found)
             try:
-                return Shard(_index_folder(working_folder(path), found), Feed(log))
+                folder.mkdir(parents=True, exist_ok=True)
             except OSError as error:
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
-                return Shard(_index_folder(private_folder(path), found), Feed(log))
+                with suppress(OSError):  # It may be full too.
+                    folder = _index_folder(private_folder(path), found)
+            return Shard(folder, Feed(log))
 
         try:
             refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
