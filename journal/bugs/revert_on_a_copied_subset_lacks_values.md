@@ -6,6 +6,8 @@
 
 **Cause.** The refusal finds those values in the subset's source, and the copy has none.
 
-**Why it is open.** No fix was tried. It happens between copies, and that source is what a copy of a subset leaves behind.
+**Why it is open.** It happens between copies, so `copy` cannot refuse it, and that source is what a copy of a subset leaves behind.
+
+**Tried.** The engine also looked for the values in the reverted commit's parent. That passed the test, but refused reverts on a branch that never had the row, which one store allows. It was not kept.
 
 **Test.** The last expected failure in `tests/client/admin/test_copy_of_reverts.py`.
