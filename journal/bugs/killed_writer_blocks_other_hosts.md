@@ -16,8 +16,10 @@ Another host that can remove that folder [displaces the writer](../../docs/inter
 | not built | why |
 | --- | --- |
 | Taking a free lock for a death | `nolock`, `localflock` and most FUSE mounts keep locks to themselves, and NFS frees those of a client that is merely cut off. |
-| Displacing any holder that is silent for 10 s | It may wake. A third host could then read its last commit just before the new files drop that. And a FUSE client that works by paths gives the old and the new file one cache, so it could spoil what its own host writes next. |
+| Displacing any holder that is silent for 10 s | It may wake. A third host could then read its last commit just before the new files drop that. And a FUSE client that works by paths gives the old and the new file one cache, so it might spoil what its own host writes next. |
 | [Refs that need no turns](../a-folder-on-two-hosts.md#options) | They would end it, but are a new format. |
+
+That last danger is also there for a [paused clone](paused_clone_loses_acknowledged_writes.md). On `bindfs`, a second process of its host did meet its lock on the new file. With pauses in a commit and in a checkpoint, eight runs lost nothing.
 
 **Wrong guess.** That no file system shows a death to another host. Only locks had been considered.
 

@@ -157,3 +157,5 @@ class Checked(msgspec.Struct, array_like=True, tag="checked"):
     """The first 1,000 of the missing and the damaged."""
     kept: str = ""
     """Why the store deletes no object, if that waits for an operator."""
+    unrecorded: int = 0
+    """How many of the missing are records of op ids, and no objects."""

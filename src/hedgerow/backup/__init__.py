@@ -5,5 +5,6 @@ that goes on changing. Only then do `saving` and `restoring` write the refs, whi
 `operations` tells whether a run would replace the only copy of a write.
 `garbage` gives up lost objects that no ref holds.
 `checked` finds what has been lost from a backup since its last run.
+`promoting` makes a store of a backup, in place.
 `filling` is the receiving store's side of a restore, and `sealed` keeps a backup from being written to.
 """

@@ -27,20 +27,16 @@ LACKING = "lacking"
 """In a backup, if some of its refs have rows whose audio the store had lost."""
 LACKING_OBJECTS = LACKING + "-objects"
 """In a backup, how many lost objects its commits name."""
+FOUND_BROKEN = "found-broken"
+"""In a backup, if a restore in place has refused it since its last run."""
 RESTORED = "restored"
 """In a restored store, the fingerprint of the cut that filled it."""
 
 _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
     *(records.UPLOAD, records.BARRED, records.LOG_WAITING, RESERVED, keys.HOLD),
-    *(
-        CHECKED,
-        LACKING,
-        LACKING_OBJECTS,
-        SPARED,
-        GIVEN_UP,
-        keys.WITHHELD,
-    ),  # They speak of the files beside them.
+    *(CHECKED, LACKING, LACKING_OBJECTS, FOUND_BROKEN),  # They speak of the files beside them.
+    *(SPARED, GIVEN_UP, keys.WITHHELD),  # So do these.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     keys.UNCHANGED,  # It means something only by its revision.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.

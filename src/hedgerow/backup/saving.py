@@ -20,7 +20,6 @@ from hedgerow.backup.cut import (
 )
 from hedgerow.backup.passes import Copier, Progress, fetch_some, singly
 from hedgerow.backup.protocol import Exchange
-from hedgerow.collect import sparing
 from hedgerow.collect.ledger import Names
 from hedgerow.engine import identity
 from hedgerow.errors import HedgerowError, InvalidInput, WrongStore
@@ -84,20 +83,6 @@ async def save(
     if cut is cut.original and (not earlier or copier.passes == 1):
         await refs.commit({}, {UNTIDY: None})
     return copier.copied()
-
-
-async def promote(refs: Refs, objects: Objects) -> tuple[str, int]:
-    """Make a backup a store of its own, in a new history. Returns what its refs lack, and its count of lost objects."""
-    if (found := await identity.read(refs)) and found.role == records.RESTORING:
-        raise WrongStore("the store's restore is not finished: run `hedgerow restore` again, from its backup")
-    if found and found.role == records.BACKUP:
-        given_up = await sparing.giving_up(refs, objects)
-        await identity.stamp(refs, objects, found.store, accept=True, salvaged=True, beside=given_up)
-        lacking, lost = await refs.get(LACKING, LACKING_OBJECTS)
-        await refs.commit({}, dict.fromkeys([records.ROLE, UNTIDY, CHECKED, LACKING, LACKING_OBJECTS]))
-        harm = (lacking.value.decode() or "audio of some branches or pins") if lacking else ""
-        return harm, int(lost.value) if lost else 0
-    return "", 0
 
 
 async def _begin(refs: Refs, objects: Objects, held: Values, cut: Cut) -> Values:

@@ -231,6 +231,7 @@ class _Check:
             fate = "it was run again" if record else "a resubmission would run it again"
             what = f"the op id {self._unrecorded[commit_id]!r}"
             self._lose(what, f"the record that it made commit {commit_id} is gone, so {fate}")
+            self._report.unrecorded += 1
 
     async def _follow_log(self) -> None:
         await parts.unnamed(self._engine, self._mark)

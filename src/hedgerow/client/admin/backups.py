@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from hedgerow.api.outcomes import Copied, Failure
 from hedgerow.api.request import Request
-from hedgerow.backup import passes, restoring, saving
+from hedgerow.backup import passes, promoting, restoring, saving
 from hedgerow.backup.checked import CheckedObjects
 from hedgerow.backup.passes import Progress
 from hedgerow.backup.protocol import Exchange, FindLacking
@@ -64,8 +64,8 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
         if not (folder / "refs.sqlite").exists():
             raise NotFound(f"there is no backup in {folder}")
     if not target.is_remote and Path(target.target).resolve() == folder.resolve():
-        with _alone_in(folder) as (refs, objects):
-            harm, lost = _run(saving.promote(refs, objects))
+        with _alone_in(folder) as (refs, objects), _exchanging(target) as itself:
+            harm, lost = _run(promoting.promote(itself, refs, objects))
         histories.remove_all(folder / "index")
         if harm:
             raise HedgerowError(f"the store is made, but lacks {harm}: run `hedgerow check` on it")
@@ -84,7 +84,7 @@ def restore(folder: Path, target: Session, progress: Progress) -> Copied:
             pass
         if isinstance(found, Failure):
             raise found.exception()
-        return bool(found.missing or found.damaged)
+        return bool(found.missing - found.unrecorded or found.damaged)
 
     held = FolderObjects(folder / "objects")
     with _exchanging(Session(str(folder), None, None, target.timeout)) as source, _exchanging(target) as send:
