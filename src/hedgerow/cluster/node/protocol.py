@@ -156,4 +156,7 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
             raise Unavailable(f"the supervisor of {node.name} does not answer: {error!r}") from None
         if response.status != 200:
             raise Unavailable(f"the supervisor of {node.name} refused: {content.decode(errors='replace')}")
-        return msgspec.json.decode(content, type=reply)
+        try:
+            return msgspec.json.decode(content, type=reply)
+        except msgspec.ValidationError as error:
+            raise Unavailable(f"the supervisor of {node.name} runs another release: {error}") from None
