@@ -8,4 +8,4 @@
 
 **Fix.** The import also stops if an outer key is a usual column's name and no inner key is. `--id-column id` says that they are rows. Where no key at either level has a usual name, nothing tells the two apart, and they are rows as before.
 
-**Test.** The last two of `tests/corpus/test_corpus_other_writers.py`.
+**Test.** `test_an_object_for_each_column_is_refused_whatever_the_index` and the next, in `tests/corpus/test_corpus_other_writers.py`.

@@ -65,3 +65,24 @@ def test_a_sample_may_be_named_like_a_column(lab):
     assert lab.load({"t.json": json.dumps({"path": {"text": "x"}})}, "t.json") == {"path": {"text": "x"}}
     files = {"t.json": json.dumps({"path": {"votes": 1}})}
     assert lab.load(files, "t.json", into="named", id_column="id") == {"path": {"votes": 1}}
+
+
+@pytest.mark.parametrize(
+    "log", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"]
+)
+@pytest.mark.parametrize("named", ["", "t", "t/data"])
+def test_a_table_whose_log_says_which_files_count_is_refused(lab, log, named):
+    files = {f"t/{log}": "{}", "t/data/n=1/0.parquet": saved(pa.table({"id": ["a"], "text": ["x"]}))}
+    with pytest.raises(InvalidInput, match=f"deleted rows.* --skip {(skip := log.partition('/')[0])}"):
+        lab.load(files, named)
+    assert list(lab.load({}, named, skip=[skip])) == ["a"]
+    assert list(lab.load({}, "t/data/n=1/0.parquet", "named")) == ["a"]
+
+
+@pytest.mark.parametrize("is_apart", [False, True])
+def test_many_objects_with_varying_keys_are_refused_before_they_are_widened(lab, is_apart):
+    many = json.dumps({"id": "a", "units": [{"k0": 1.5}] * 40_000}) + "\n"
+    wide = json.dumps({"id": "b", "units": [{f"k{n}": 1.5} for n in range(1000)]}) + "\n"
+    with pytest.raises(InvalidInput, match="--type units=json"):
+        lab.load({"0.jsonl": many, "1.jsonl": wide} if is_apart else {"0.jsonl": many + wide})
+    assert sorted(lab.load({}, types={"units": "json"})) == ["a", "b"]

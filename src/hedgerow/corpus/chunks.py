@@ -36,6 +36,7 @@ from hedgerow.errors import InvalidInput
 CHUNK_ROWS = 4096
 CHUNK_BYTES = 8 << 20
 MAX_NESTED_KEYS = 1024  # every row has a slot for each, whether it has the key or not
+MAX_SLOTS = 1 << 25  # in one chunk, of about 8 bytes each
 
 
 def chunks(
@@ -142,14 +143,15 @@ def _count_columns(names: Iterable[str], file: str, reading: Reading) -> None:
 
 def _check_values(name: str, values: list[Any], file: str, reading: Reading) -> None:
     """Looks, at every depth, for what Arrow would accept: true as 1.0, and a field for each of endless keys."""
-    todo: list[tuple[tuple[str, ...], list[list[Any]]]] = [((name,), [values])]
+    todo: list[tuple[tuple[str, ...], list[list[Any]], int]] = [((name,), [values], len(values))]
     while todo:
-        path, lists = todo.pop()
+        path, lists, slots = todo.pop()
         kinds = {kind for kind, _ in groupby(chain.from_iterable(lists), type)} - {type(None)}
         if len(kinds) > 1 and kinds & {bool, list, dict}:
             raise pa.ArrowTypeError
         if list in kinds:
-            todo.append((path, list(filter(None, chain.from_iterable(lists)))))
+            inner = list(filter(None, chain.from_iterable(lists)))
+            todo.append((path, inner, sum(map(len, inner))))
         elif dict in kinds:
             objects = list(filter(None, chain.from_iterable(lists)))
             keys = set().union(*objects)
@@ -160,7 +162,22 @@ def _check_values(name: str, values: list[Any], file: str, reading: Reading) -> 
                     f"{file}: its objects have over {MAX_NESTED_KEYS:,} different keys, "
                     f"most of all in column {widest!r}; use --type {widest}=json or skip"
                 )
-            todo += [((*path, key), [[each.get(key) for each in objects]]) for key in keys]
+            reading.most_objects[path] = max(slots, reading.most_objects.get(path, 0))
+            _require_few_slots(file, reading)
+            todo += [((*path, key), [[each.get(key) for each in objects]], slots) for key in keys]
+
+
+def _require_few_slots(file: str, reading: Reading) -> None:
+    """A chunk is cut by the size of its text, but each of its objects gets the keys that any chunk has there."""
+    slots = Counter[str]()
+    for key in reading.nested_keys:
+        slots[key[0]] += reading.most_objects[key[:-1]]
+    if slots.total() > MAX_SLOTS:
+        [(widest, _)] = slots.most_common(1)
+        raise InvalidInput(
+            f"{file}: the many objects in column {widest!r} differ in their keys, and each would take room for "
+            f"all of them; use --type {widest}=json or skip"
+        )
 
 
 def _to_array(

@@ -102,6 +102,7 @@ def _in_folder(root: Path, reading: Reading) -> list[tuple[str, Path]]:
         for each, path in found:
             ranks[each] = 2 if ranks[each] == 2 else max(ranks[each], _rank(each, path, reading))
         found = [source for source in found if ranks[source[0]] == max(ranks.values())]
+    tree.require_no_table_log((path for kind, path in found if kind == "parquet"), reading.options)
     kinds = sorted({kind for kind, _ in found})
     if len(kinds) > 1:
         examples = " and ".join(f"{kind} ({dict(found)[kind]})" for kind in kinds)

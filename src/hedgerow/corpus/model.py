@@ -268,6 +268,7 @@ class Reading:
     corrected: Collection[str] = ()  # the branch's columns, under --replace
     columns: set[str] = field(default_factory=set)  # every name seen so far, as the files write it
     nested_keys: set[tuple[str, ...]] = field(default_factory=set)  # the path to each key inside a column
+    most_objects: dict[tuple[str, ...], int] = field(default_factory=dict)  # at such a path, in one chunk
     passed_over: set[Path] = field(default_factory=set)
     used: list[str | Path] = field(default_factory=list)  # files read besides rows' audio, for the inventory
     refused: dict[Path, str] = field(default_factory=dict)  # why a file was not taken for a manifest

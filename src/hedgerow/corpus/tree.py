@@ -13,6 +13,12 @@ from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
 
+_TABLE_LOGS = {
+    "_delta_log": ("Delta Lake", "*.json"),
+    ".hoodie": ("Hudi", "hoodie.properties"),
+    "metadata": ("Iceberg", "*.metadata.json"),
+}
+
 
 def entries(folder: str | Path, options: Options) -> tuple[list[str], list[str]]:
     """The names of a folder's files and of its folders, less those that the user skips."""
@@ -58,6 +64,18 @@ def listing(folder: str | Path, options: Options) -> tuple[list[str], list[str]]
 def require_finished(folder: Path) -> None:
     if os.path.lexists(folder / UNFINISHED):
         raise InvalidInput(f"{folder} holds an export that has not finished; delete it and export again")
+
+
+def require_no_table_log(files: Iterable[Path], options: Options) -> None:
+    """Such a table keeps the files of its deleted and outdated rows, and only its log says which they are."""
+    folders = {Path(os.path.abspath(file)).parent for file in files}
+    for folder in sorted(folders.union(*(each.parents for each in folders))):
+        for name, (kind, pattern) in _TABLE_LOGS.items():
+            if glob.glob(pattern, root_dir=folder / name) and not _is_skipped(folder, name, options):
+                raise InvalidInput(
+                    f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
+                    f"plain Parquet, or to read every file, use --skip {name}"
+                )
 
 
 def subfolders(folder: Path, names: list[str]) -> Iterator[Path]:
