@@ -109,8 +109,12 @@ class Batches(Resumable):
         caller = self._caller()
         rank, ranks = self._place(caller)
         self._require_a_step(Epoch(self._plan, 0), ranks)
-        own, workers = range(rank, self._stop(self._plan.regular, 0, ranks), ranks), caller.loader.workers
-        return self._length([len(own[worker::workers]) for worker in range(workers)])
+
+        def items(start: int) -> list[int]:
+            own = range(start + rank, self._stop(self._plan.regular, start, ranks), ranks)
+            return [len(own[worker :: caller.loader.workers]) for worker in range(caller.loader.workers)]
+
+        return self._length(items)
 
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         rank, ranks = self._place(caller)
