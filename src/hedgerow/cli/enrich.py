@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import signal
 import sys
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -33,6 +34,7 @@ from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.cluster.node.children import dying_with_parent
+from hedgerow.util.giving_up import PROGRAM
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
 """How many workers may die, with no sample committed in between, before the command gives up."""
@@ -127,7 +129,9 @@ def enrich(
 
 class _Crew:
     def __init__(self, run: Callable[..., EnrichmentReport], fn: str, size: int) -> None:
-        self._work = partial(_work, run, fn, os.getpid())
+        wanted, self._wanting = multiprocessing.Pipe(duplex=False)
+        """Closing it tells the workers to stop retrying."""
+        self._work = partial(_work, run, fn, os.getpid(), wanted)
         self._size = size
         self._workers: dict[Connection, BaseProcess] = {}
 
@@ -158,6 +162,9 @@ class _Crew:
                     else:
                         bar.write(f"A worker died with status {status}; starting another.", sys.stderr)
                         self._start()
+        except (KeyboardInterrupt, Unavailable):
+            self._wanting.close()
+            raise
         finally:
             for process in self._workers.values():
                 process.terminate()
@@ -198,10 +205,13 @@ def _kill_with_children(process: BaseProcess) -> None:
     process.kill()
 
 
-def _work(run: Callable[..., EnrichmentReport], fn: str, parent: int, pipe: Connection) -> None:
+def _work(
+    run: Callable[..., EnrichmentReport], fn: str, parent: int, wanted: Connection, pipe: Connection
+) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent turns Ctrl-C into a clean stop.
     if sys.platform == "linux":
         dying_with_parent(parent)()
+    threading.Thread(target=_give_up_with, args=(wanted,), daemon=True).start()
     try:
         pipe.send(run(_load(fn)))
     except HedgerowError as error:
@@ -211,6 +221,11 @@ def _work(run: Callable[..., EnrichmentReport], fn: str, parent: int, pipe: Conn
     except BaseException:
         pipe.send(None)  # What `fn` has left may keep this process from exiting.
         raise
+
+
+def _give_up_with(wanted: Connection) -> None:
+    wanted.poll(None)
+    PROGRAM.give_up()
 
 
 def _load(name: str) -> Any:

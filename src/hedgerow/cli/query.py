@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import click
@@ -11,6 +12,7 @@ import pyarrow as pa
 from hedgerow import InvalidInput, Store
 from hedgerow.cli.options import columns_option, json_option, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table
+from hedgerow.util.threads import Pool
 from hedgerow.values import as_objects, as_rows
 
 if TYPE_CHECKING:
@@ -34,17 +36,28 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
     """
     import duckdb
 
-    with duckdb.connect(config={"python_enable_replacements": False}) as connection:
+    with duckdb.connect(config={"python_enable_replacements": False}) as connection, Pool(1) as pool:
         snapshot = store.snapshot(ref)
         samples = snapshot.to_dataset()
-        try:
+
+        def answer() -> Iterator[pa.RecordBatch]:
             connection.register("samples", samples)
-            result = connection.sql(query)
-            for batch in () if result is None else _exact(result).to_arrow_reader(_ROWS_A_TABLE):
+            if (result := connection.sql(query)) is not None:
+                yield from _exact(result).to_arrow_reader(_ROWS_A_TABLE)
+
+        batches = answer()
+        try:
+            # A thread that waits inside DuckDB does not hear Ctrl-C.
+            while (batch := pool.submit(next, batches, None).result()) is not None:
                 _echo_rows(pa.table(batch), as_json, None)
+        except KeyboardInterrupt:
+            connection.interrupt()
+            raise
         except BrokenPipeError:
             raise
         except (duckdb.Error, pa.ArrowException, OSError) as error:
+            if samples.failures:
+                raise samples.failures[0] from None
             names = zip(samples.schema.names, snapshot.schema.names, strict=True)
             renamed = [f'"{shown}"' for shown, stored in names if shown != stored]
             hint = f"\nSQL ignores case, so names that differ only in case are numbered: {', '.join(renamed):.500}"

@@ -17,6 +17,7 @@ from hedgerow.client.transport import Cut, Transport
 from hedgerow.errors import Barred, HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.messages import BarTries, ImportRows, Operation
+from hedgerow.util.giving_up import is_given_up
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
@@ -30,6 +31,8 @@ _FIRST_PAUSE_SECONDS = 0.02
 _LONGEST_PAUSE_SECONDS = 1.0
 _MOST_RENEWALS = 8
 """A transfer that is cut every time must not start its timeout again for ever."""
+_GIVEN_UP_SECONDS = 2.0
+"""How long a call that was given up is still retried. It may be one that tidies up."""
 
 
 @dataclass(frozen=True)
@@ -110,7 +113,7 @@ class Session:
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
-        deadline, bars = time.monotonic() + self.timeout, 0
+        deadline, bars = (began := time.monotonic()) + self.timeout, 0
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:
             try:
@@ -130,6 +133,8 @@ class Session:
                     _in_doubt.add(self._call_key(request))
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
                     deadline = max(deadline, error.moved_at + self.timeout)
+                if is_given_up() and time.monotonic() - began >= _GIVEN_UP_SECONDS:
+                    raise Unavailable(f"given up: {error}", getattr(request, "op_id", None)) from None
                 if (left := deadline - time.monotonic()) <= pause:
                     message = f"no answer within {self.timeout:g} s: {error}"
                     raise Unavailable(message, getattr(request, "op_id", None)) from None

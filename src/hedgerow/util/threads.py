@@ -4,7 +4,11 @@ import threading
 from collections.abc import Callable
 from concurrent import futures
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, ParamSpec, TypeVar
+from functools import partial
+from types import TracebackType
+from typing import Any, Literal, ParamSpec, TypeVar
+
+from hedgerow.util.giving_up import Interest
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -14,16 +18,33 @@ class Pool(ThreadPoolExecutor):
     """Python closes every pool when the main thread ends, though other threads may go on using the store.
 
     From then on, this one starts a thread for each piece of work, since a piece may wait for its submitter.
+    Its work is given up if its block fails, or if it is shut down with no wait.
     """
 
     def __init__(self, max_workers: int | None = None, thread_name_prefix: str = "") -> None:
         super().__init__(max_workers, thread_name_prefix)
         self._room = threading.Semaphore(self._max_workers)
         self._late: set[Future[Any]] = set()
+        self._interest = Interest()
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
+    ) -> Literal[False]:
+        try:
+            self.shutdown(wait=error is None)
+        finally:
+            self._interest.give_up()  # Ctrl-C may have come during that wait.
+        self.shutdown()
+        return False
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        call = self._interest.bound(partial(fn, *args, **kwargs))
         try:
-            return super().submit(fn, *args, **kwargs)
+            return super().submit(call)
+        except KeyboardInterrupt:
+            # It may have come while a thread started. Python would wait for that one at exit, and never wake it.
+            threading._register_atexit(super().shutdown, False)  # type: ignore[attr-defined]
+            raise
         except RuntimeError as error:
             if "cannot schedule new futures" not in str(error):
                 raise
@@ -31,7 +52,7 @@ class Pool(ThreadPoolExecutor):
 
         def work() -> None:
             try:
-                done.set_result(fn(*args, **kwargs))
+                done.set_result(call())
             except BaseException as error:
                 done.set_exception(error)
             finally:
@@ -51,3 +72,5 @@ class Pool(ThreadPoolExecutor):
         super().shutdown(wait, cancel_futures=cancel_futures)
         if wait:
             futures.wait(self._late.copy())
+        else:
+            self._interest.give_up()

@@ -1,6 +1,8 @@
 """A snapshot as an Arrow dataset, to which DuckDB hands the columns and the filter of each query."""
 
+from collections import deque
 from collections.abc import Iterator
+from contextlib import contextmanager
 from copy import deepcopy
 from operator import methodcaller
 from typing import TYPE_CHECKING, Any
@@ -13,6 +15,7 @@ from pyarrow.fs import LocalFileSystem
 from hedgerow import values
 from hedgerow.client.reading import failing
 from hedgerow.client.reading.dialects import DUCKDB
+from hedgerow.errors import HedgerowError
 from hedgerow.filters import frozen, parse
 
 if TYPE_CHECKING:
@@ -38,6 +41,8 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         schema = pa.schema(zip(stored_names(snapshot), map(DUCKDB.type, snapshot.schema.types), strict=True))
         super().__init__([format.make_fragment(_NO_FILE, LocalFileSystem())], schema, format)
         self._snapshot, self._where = snapshot, frozen(where)
+        self.failures: deque[HedgerowError] = deque(maxlen=1)
+        """The latest error of its scanners. Arrow's C stream passes on only its text."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self._where is None:
@@ -45,7 +50,9 @@ class Dataset(ds.FileSystemDataset):  # type: ignore[misc]
         return methodcaller("filter", self._where), (Dataset(self._snapshot),)
 
     def scanner(self, columns: Any = None, filter: pc.Expression | None = None, **options: Any) -> "Scanner":
-        return Scanner(self._snapshot, self.schema, columns, self._and(filter), options.get("batch_size"))
+        return Scanner(
+            self._snapshot, self.schema, columns, self._and(filter), options.get("batch_size"), self.failures
+        )
 
     def filter(self, expression: pc.Expression) -> "Dataset":
         return Dataset(self._snapshot, self._and(expression))
@@ -69,7 +76,9 @@ class Scanner:
         columns: Any,
         where: pc.Expression | None,
         batch_size: int | None,
+        failures: deque[HedgerowError],
     ) -> None:
+        self._failures = failures
         self._snapshot, self._batch_size, self.dataset_schema = snapshot, batch_size, schema
         self._stored = stored_names(snapshot)
         self._where = None if where is None else parse(where).with_columns(self._as_stored)
@@ -79,7 +88,8 @@ class Scanner:
             used = [name for expression in used.values() for name in parse(expression).columns]
         self._used = list(dict.fromkeys(used)) or schema.names[:1]
         self._read = [self._stored.get(name, name) for name in self._used]
-        self.projected_schema = self._project(snapshot.take([], self._read)).schema
+        with self._noting_failure():
+            self.projected_schema = self._project(snapshot.take([], self._read)).schema
 
     def to_reader(self) -> pa.RecordBatchReader:
         return failing.reader(self.projected_schema, self._batches())
@@ -90,10 +100,19 @@ class Scanner:
     def _batches(self) -> Iterator[pa.RecordBatch]:
         """A few rows come first, so that a query with a small limit starts no scan."""
         start = 0
-        if self._where is None:
-            yield from self.head(start := _FIRST_ROWS).to_batches(self._batch_size)
-        for batch in self._snapshot.scan(self._read, where=self._where, start=start):
-            yield from self._project(pa.table(batch)).to_batches(self._batch_size)
+        with self._noting_failure():
+            if self._where is None:
+                yield from self.head(start := _FIRST_ROWS).to_batches(self._batch_size)
+            for batch in self._snapshot.scan(self._read, where=self._where, start=start):
+                yield from self._project(pa.table(batch)).to_batches(self._batch_size)
+
+    @contextmanager
+    def _noting_failure(self) -> Iterator[None]:
+        try:
+            yield
+        except HedgerowError as error:
+            self._failures.append(error)
+            raise
 
     def to_table(self) -> pa.Table:
         return self.to_reader().read_all()

@@ -23,6 +23,7 @@ from hedgerow.errors import InvalidInput, NotFound
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
 from hedgerow.service.messages import Piece
+from hedgerow.util.giving_up import Interest
 from hedgerow.util.threads import Pool
 
 T = TypeVar("T")
@@ -210,11 +211,12 @@ def prefetch(
 ) -> Iterator[U]:
     """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
     ahead: deque[Future[U]] = deque()
-    answered = False
+    answered, interest = False, Interest()
     try:
         for item in items:
             level = _level.get()
-            ahead.append(_threads(os.getpid(), level).submit(_at_level, level + 1, fetch, item))
+            work = interest.bound(partial(_at_level, level + 1, fetch, item))
+            ahead.append(_threads(os.getpid(), level).submit(work))
             if len(ahead) == at_once < most and answered and not ahead[0].done():
                 at_once += 1
             while len(ahead) >= min(at_once, allowed()):
@@ -223,6 +225,7 @@ def prefetch(
         while ahead:
             yield ahead.popleft().result()
     finally:
+        interest.give_up()
         for unwanted in ahead:
             unwanted.cancel()
 
