@@ -209,3 +209,10 @@ def test_a_process_ends_cleanly_in_the_middle_of_a_scan(pin, address):
         [sys.executable, "-c", script, pin.id, *filter(None, address)], capture_output=True
     )
     assert (ended.returncode, ended.stdout, ended.stderr) == (0, b"100 100\n", b"")
+
+
+@pytest.mark.filterwarnings("ignore::polars.exceptions.PolarsInefficientMapWarning")
+def test_a_polars_filter_may_call_python(pin):
+    pytest.importorskip("cloudpickle")
+    passes = pl.col("n").map_elements(lambda n: n % 1000 == 7, pl.Boolean)
+    assert pin.to_polars().filter(passes).select("id").collect()["id"].to_list() == ["s7", "s1007"]
