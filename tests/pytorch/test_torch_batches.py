@@ -376,3 +376,11 @@ def test_the_store_names_a_clip_that_is_too_long(corpus, small_windows):
             break
     with pytest.raises(InvalidInput, match=f"99.0 for '{at}'"):
         batches.count()
+
+
+def test_an_epoch_too_long_to_count_is_refused_and_can_still_be_read(corpus, monkeypatch):
+    batches = Batches([(corpus(clips(50)), 1), (corpus(clips(50), 50), 1e-12)], ["n"], max_duration=100)
+    monkeypatch.setattr(plan.questions, "totals", lambda *_: pytest.fail("it would fill the memory"))
+    with pytest.raises(InvalidInput, match="weights"):
+        batches.count()
+    assert len(next(iter(batches))["n"])

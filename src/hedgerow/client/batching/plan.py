@@ -27,6 +27,7 @@ _WINDOW_ROWS = 1 << 14
 _LEAST_QUOTA = 16
 _SAMPLED_WINDOWS = 4
 _FEW_WINDOWS = 4
+_MOST_COUNTED_ROWS = 10**11
 SHARED_CLIPS = (
     "two sources have the same clips, and the default order may put one twice in a batch. Pass order=3 to keep them"
     " apart, or order=2 to resume or repeat a run of hedgerow 0.5.0"
@@ -169,6 +170,10 @@ class Epoch:
     @cached_property
     def _spilled_before(self) -> I64:
         """By parts of several windows."""
+        if len(self._plan.may_spill) * _WINDOW_ROWS > _MOST_COUNTED_ROWS:
+            raise InvalidInput(
+                f"an epoch of over {_MOST_COUNTED_ROWS:,} rows is too long to count: make the weights less unequal"
+            )
         parts = len(self._plan.may_spill[::WINDOWS_A_PART])
         if self._question:
             return questions.totals(*self._question, parts)
