@@ -1,5 +1,7 @@
 """Slips in naming a cluster are refused or forgiven, and never send data elsewhere."""
 
+import errno
+import os
 import socketserver
 import threading
 import time
@@ -81,3 +83,13 @@ def test_a_node_that_is_not_trusted_never_gets_the_token(tmp_path, flaw):
         finally:
             server.shutdown()
     assert not any(received)
+
+
+@pytest.mark.parametrize("number", [errno.EROFS, errno.ENAMETOOLONG, errno.ELOOP, errno.ENOENT])
+def test_a_folder_that_cannot_be_made_is_refused_without_a_retry(tmp_path, monkeypatch, number):
+    def mkdir(path, *_, **__):
+        raise OSError(number, os.strerror(number), path)
+
+    monkeypatch.setattr(os, "mkdir", mkdir)
+    with pytest.raises(hedgerow.InvalidInput, match=f"cannot hold a store: {os.strerror(number)}"):
+        hedgerow.connect(tmp_path / "store", timeout=1)

@@ -32,6 +32,16 @@ BACKUP_LOCK = "backup.lock"
 CACHE_BYTES = 2 << 30
 STAMP_SECONDS = 1.0
 """A process stamps before its first write, and before any other that comes this long after a stamp."""
+_LASTING = (
+    errno.EEXIST,
+    errno.ENOTDIR,
+    errno.EACCES,
+    errno.EPERM,
+    errno.EROFS,
+    errno.ENAMETOOLONG,
+    errno.ELOOP,
+)
+"""No retry gets past these."""
 
 
 class OpenFolder:
@@ -89,9 +99,9 @@ class OpenFolder:
         except WrongStore as error:
             refs.disconnect()  # The operator is about to move these files.
             raise WrongStore(f"{path}: {error}") from None
-        except (FileExistsError, NotADirectoryError, PermissionError) as error:
-            raise InvalidInput(f"{path} cannot hold a store: {error.strerror}") from None
         except OSError as error:
+            if error.errno in _LASTING or (error.errno == errno.ENOENT and not os.path.exists(path)):
+                raise InvalidInput(f"{path} cannot hold a store: {error.strerror}") from None
             raise Unavailable(f"{path} cannot be opened: {error}") from None
         if may_write(path) and not engine.role:
             engine.bundles.on_miss = Bundler(engine, "embedded").nudge
