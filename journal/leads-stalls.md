@@ -15,3 +15,7 @@
 - **One large refused upload** makes its node fail its probe of the bucket only while there is no room for 8 MiB. With 12 MB of quota left, 20 MiB were refused, and the next probe passed. A disk with less than 8 MiB counts as full too, since it would refuse audio.
 - **Repair over a slow link** ends, though a source's patience starts anew after each quick answer. In the simulator, 12 MiB in clips of 1 MiB took 1.7 times as long as their bytes need at 200 kB/s, and 3 times at 50 kB/s, since answers that came too late were sent again. Letting the patience shrink by only a tenth each time did not bring that lower.
 - **`status` may pass its 8 s limit** as it rechecks a loss against thousands of moving heads. By reading: it then answers, and allows no failure. The next call goes on from the heads that were read.
+
+## Killing a loader's worker
+
+Not a bug. A worker of `Batches` or `IterableDataset` on a folder got SIGKILL or SIGTERM in mid-epoch. The loader raised at once, and a resume gave every other row once.

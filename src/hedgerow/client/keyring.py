@@ -1,8 +1,8 @@
-"""The tokens that this program has connected with. A session, like its pickle, holds only a random handle."""
+"""The tokens and CA files that this program has connected with. A session or pickle has only a token's handle."""
 
 import multiprocessing
 import os
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from hedgerow.errors import Unauthorized
 
@@ -36,7 +36,23 @@ def own_token(target: str, handle: str) -> str:
     )
 
 
+def remember_ca(target: str, ca_file: str) -> None:
+    _inherited().setdefault("hedgerow_ca_files", {})[target] = ca_file
+
+
+def own_ca(target: str, handle: str, ca_file: str | None) -> str | None:
+    """A pickle of another program names its maker's file. If there is none such here, ours serves."""
+    if not ca_file or not handle or recall(target, handle) or os.path.exists(ca_file):
+        return ca_file
+    return _inherited().get("hedgerow_ca_files", {}).get(target) or os.environ.get("HEDGEROW_CA") or ca_file
+
+
 def _ring() -> _Ring:
-    """Kept beside the process's `authkey`, which children inherit under every start method, and no pickle holds."""
-    ring: _Ring = vars(multiprocessing.current_process())["_config"].setdefault("hedgerow_tokens", {})
+    ring: _Ring = _inherited().setdefault("hedgerow_tokens", {})
     return ring
+
+
+def _inherited() -> dict[str, Any]:
+    """Kept beside the process's `authkey`, which children inherit under every start method, and no pickle holds."""
+    config: dict[str, Any] = vars(multiprocessing.current_process())["_config"]
+    return config

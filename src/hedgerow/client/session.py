@@ -151,18 +151,21 @@ class Session:
 
     def _transport(self) -> Transport:
         token = keyring.own_token(self.target, self.handle) if self.handle else None
-        key = os.getpid(), self.target, token, self.ca_file
-        transport = _transports.get(key) or _transports.setdefault(key, self._open(token))
+        key = os.getpid(), self.target, token, (ca_file := self._own_ca())
+        transport = _transports.get(key) or _transports.setdefault(key, self._open(token, ca_file))
         if not self.is_remote:
             cast("Embedded", transport).keep_open_for(self)
         return transport
 
-    def _open(self, token: str | None) -> Transport:
+    def _own_ca(self) -> str | None:
+        return keyring.own_ca(self.target, self.handle, self.ca_file)
+
+    def _open(self, token: str | None, ca_file: str | None) -> Transport:
         # Imported here, so that a worker does not load the engine.
         if self.is_remote:
             from hedgerow.client.http.remote import Remote
 
-            return Remote(self.target.removeprefix(SCHEME), token, self.ca_file)
+            return Remote(self.target.removeprefix(SCHEME), token, ca_file)
         from hedgerow.client.local.embedded import Embedded
 
         return Embedded(self.target)
@@ -191,7 +194,13 @@ def _unpickled(target: str, ca_file: str | None, timeout: float, handle: str) ->
 
 def _for_a_child(session: Session) -> tuple[Any, ...]:
     """`multiprocessing` has a pickler of its own for its pipes. A pool may be older than the connection."""
-    return Session, (session.target, session.known_token(), session.ca_file, session.timeout, session.handle)
+    return Session, (
+        session.target,
+        session.known_token(),
+        session._own_ca(),
+        session.timeout,
+        session.handle,
+    )
 
 
 ForkingPickler.register(Session, _for_a_child)

@@ -16,6 +16,7 @@ from hedgerow.api.differences import Origin
 from hedgerow.api.outcomes import Checked, Collected, Commit, Copied, Failure, RefInfo, RefKind, RefOutcome
 from hedgerow.api.report import EnrichmentReport
 from hedgerow.api.request import Request
+from hedgerow.client import keyring
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading import changes
 from hedgerow.client.reading import history as logs
@@ -98,8 +99,9 @@ def _session(
         if token is not None and not token.strip():
             raise InvalidInput("the token is empty")
         token, ca_file = token or os.environ.get("HEDGEROW_TOKEN"), ca_file or os.environ.get("HEDGEROW_CA")
-        ca_file = _path("ca_file", ca_file) if ca_file else None
-        return Session(target, token, ca_file, timeout)
+        if ca_file:
+            keyring.remember_ca(target, ca_file := str(Path(_path("ca_file", ca_file)).absolute()))
+        return Session(target, token, ca_file or None, timeout)
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")
     if _LIKE_AN_ADDRESS.fullmatch(target) and not os.path.isdir(target):
