@@ -27,8 +27,7 @@ twin, branches from the twin, and applies the diff with `replace`. The ordinary 
 - Where merges only mixed the new rows, the net difference takes the whole copy's place in that merge.
 - If the twin cannot take a write, as when it keeps a column in an old type, its branch only takes away, and the whole copy brings what is new.
   Samples with more to tell then have their whole histories repeated on an empty branch.
-- Work that goes back cannot be told from a release to the store that made the first pin. So if it has a sample that the target never had and that lost a row, it goes as a net difference too.
-- Where a past cannot be carried, the pin is refused: see `lost_pasts.py`. Each attempt to carry more brought a regression.
+- A past that cannot be carried is named by `left_behind.py`. [Refusing those pins](bugs/refusals_of_copies_stopped_ordinary_work.md) stopped ordinary work.
 - If the result still differs from the pin, and there was anything to correct or remove, the copy is refused, and its branches are deleted.
 - Two copies of one commit are twins too, and so is a copy of a copy. A whole copy of corrected work says so in its pin's message, and is refused by a store that has the original.
 

@@ -12,6 +12,6 @@ A refusal was weighed. The revert stays in the history, so it would stop every l
 
 **Cost.** The values that such a revert took are written once more, on the spare branch. Where they are hidden, their payloads are sent again, [if the target has had them](copied_revert_sends_audio_that_was_replaced_before_the_first_pin.md).
 
-A revert of [a value that came hidden](copied_revert_misses_a_value_that_came_hidden.md) is refused.
+**Still open.** [A value that came hidden](copied_revert_misses_a_value_that_came_hidden.md).
 
 **Test.** `tests/client/admin/test_copy_of_reverts.py`.

@@ -10,8 +10,7 @@
 
 A search against one store then found that a detach before a removal was lost, and that a second twin's removals were made anew. So were the histories of subsets. All are mended.
 
-**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. Sending such rows would mend it, but would put withdrawn audio in a store that never had it. A refusal would stop every pin after a reverted import. The command and the copy's message say that a removal stayed behind, and [a later pin that would bring the sample is refused](older_subset_sent_second_never_gets_its_detach.md).
-The expected failures are `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`, and `test_a_revert_conflicts_with_the_same_work_after_the_copy` for a new row. Its hidden values stay behind too, as seed 1082 of the search shows.
+**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. Sending such rows would mend it, but would put withdrawn audio in a store that never had it. A refusal would stop every pin after a reverted import. The command says that a removal stayed behind, and ends with status 1. Its hidden values stay behind too, as seed 1082 of the search shows. The expected failure is `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`.
 
 **Two attempts to send the removal alone.** A revision has no text of its id, only the address of a row that has it, so both imported a row with just the id, and removed that.
 

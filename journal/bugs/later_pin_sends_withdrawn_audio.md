@@ -12,12 +12,8 @@
 
 **Open.** With two subsets at first, seed 131 of the search has gained a refusal by this rule, which writes nothing. It is the expected failure of `test_work_still_returns_after_its_first_pin_went_back_unchanged` in `test_copy_keeps_pasts.py`.
 
-**It showed again** if the lab had merged a pin that the partner made. That cannot be told from work that goes back.
-The model that fixed this found three more ways: audio that was replaced before its sample was first sent, a row that a merge had suppressed, and audio from before the first pin once a column changed its type.
+**Also open.** If the lab has merged a pin that the partner made, and that is their oldest twin, the lab's work does go back to its origin, withdrawn samples included. That is the expected failure `test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample`.
 
-**Second fix.** `replay.withheld` names the samples that the receiver never had and that lost a row. Their pasts go in neither direction, and returning work that has one goes as a net difference.
-A history from the root that would send an earlier payload is refused. Sending all work as a net difference was tried: it gave seed 126 a needless conflict.
+Keeping back the whole past of such samples was [undone](refusals_of_copies_stopped_ordinary_work.md).
 
-**Its cost.** [The removal of such a sample stays behind](copy_carries_only_the_net_effect.md) on the way back too.
-
-**Tests.** `test_no_earlier_exchange_makes_withdrawn_samples_travel`, `test_no_audio_travels_of_a_sample_that_the_receiver_never_had` and the next, in `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The laptop's revision was the same as the repeated one, which the repeated change back superseded.
 
-**Fix.** That fix is undone, and such an older pin is now refused.
+**Fix.** That fix is undone.
 
-**Test.** `test_an_older_pin_is_refused_if_the_newer_ones_copy_lacks_the_corrections_between` in `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** `test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone` in `tests/client/admin/test_copy_finds_twins.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The repeated commits gave the newer pin's values second revisions, which the laptop's work had not superseded.
 
-**Fix.** That fix is undone, and such an older pin is now refused.
+**Fix.** That fix is undone.
 
-**Test.** `test_an_older_pin_is_refused_if_the_newer_ones_copy_lacks_the_corrections_between` in `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** `test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone` in `tests/client/admin/test_copy_finds_twins.py`.

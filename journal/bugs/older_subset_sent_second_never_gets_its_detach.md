@@ -1,17 +1,14 @@
-# An older pin that was sent second never got its removals
+# An older pin that was sent second never gets its removals (open)
 
-**Found by** a model that tested the changes to `copy`, with two subsets. Whole pins had it too, and so had two forks of which the first went whole.
+**Found by** a model that tested the changes to `copy`, with two subsets. Whole pins have it too.
 
-**It showed** on a branch from the older pin. No later pin brought the removals and detaches that lie between the two.
+**It shows** on a branch from the older pin. No later pin brings the removals and detaches that lie between the two.
 
-**Cause.** Later pins build on the newer one, which went whole and without a past. No pin can be given a past afterwards.
+**Cause.** Later pins build on the newer one, which went whole and without a past.
 
 **Tried, and undone.** The commits since the older pin were repeated on its copy, and merged into the next pin. But the newer pin's copy stands for that work already, so it was there twice.
 Work on the newer pin [conflicted](older_pin_sent_late_makes_the_next_conflict.md) or [was lost](older_pin_sent_late_drops_the_laptops_correction.md), even if nobody used the older one.
 
-**Fix.** `lost_pasts.py` refuses a pin before any write, if it has what a pin that was sent had removed or replaced, and that one's copy does not record it.
-A pin that would go whole is also refused if it has removed or replaced what such a pin has. This covers a withdrawn sample that an older fork would bring.
+A refusal was [undone](refusals_of_copies_stopped_ordinary_work.md) too. The command now ends with status 1 for such a pin, and for a fork that goes whole.
 
-**Cost.** Such a pin must go to a new store, even to be read. A copy that builds on nothing reads the logs of the pin and of those that were sent. Others read a few commits for each of those.
-
-**Tests.** `test_an_older_pin_is_refused_if_the_newer_ones_copy_lacks_the_corrections_between` and the two after it, in `tests/client/admin/test_copy_finds_twins.py`.
+**Test.** The expected failure `test_a_later_pin_corrects_an_older_one_that_was_sent_second` in `tests/client/admin/test_copy_finds_twins.py`.

@@ -12,11 +12,6 @@ from hedgerow.cli import novelty
 from hedgerow.cli.options import FILE, json_option, read_token, store_option
 from hedgerow.cli.output import echo_result, safe
 
-_WITHHELD = (
-    "Samples that were added and removed since the last copy were not sent, nor were their removals. "
-    "If the other store imports one, remove it there too."
-)
-
 
 @click.command()
 @click.argument("pin")
@@ -38,7 +33,7 @@ def copy(
     as_json: bool,
 ) -> None:
     """Copy PIN to another store, with the same digest. If it is stopped, run it again."""
-    from hedgerow.client.admin.copying.route import WITHHOLDS
+    from hedgerow.client.admin.copying.route import LEFT_BEHIND
 
     token = read_token(to_token_file or click.get_current_context().params["token_file"])
     receiver = novelty.connect(target, token, store.session.timeout, str(to_ca_file) if to_ca_file else None)
@@ -46,6 +41,10 @@ def copy(
     with tqdm(total=rows, unit=" rows", unit_scale=True, disable=None, leave=False) as bar:
         copied = store.copy(pin, receiver, name, progress=lambda done: bar.update(done - bar.n))
     said = f"Copied {rows:,} rows, and pinned {copied.id} as {safe(name)}. The digests match."
-    if any(ref.name == name and WITHHOLDS in ref.message for ref in receiver.refs()):
-        click.echo(_WITHHELD, err=True)
+    left = [each for ref in receiver.refs() if ref.name == name for each in LEFT_BEHIND.findall(ref.message)]
     echo_result(as_json, {"pin": name, "commit": copied.id, "rows": rows}, said)
+    if left:
+        raise hedgerow.HedgerowError(
+            f"the copy is pinned and can be read, but it left behind {', and '.join(left)}. A merge in the other "
+            "store will not make them, so make them there too"
+        )

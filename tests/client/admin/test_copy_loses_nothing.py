@@ -90,14 +90,7 @@ def test_a_revert_that_would_take_later_work_is_refused_until_it_is_settled(lab,
     assert lab.snapshot("main").scan().read_all().sort_by("id") == before.sort_by("id")
 
 
-STAYS_BEHIND = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a removal cannot be sent without its row"
-)
-
-
-@pytest.mark.parametrize(
-    "write", [WRITES["value"], WRITES["row"], pytest.param(WRITES["new row"], marks=STAYS_BEHIND)], ids=WRITES
-)
+@pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
 def test_a_revert_conflicts_with_the_same_work_after_the_copy(lab, laptop, write):
     laptop.revert(write(laptop.create_branch("work", "run")).id, "work")
     send(laptop, lab)

@@ -87,37 +87,18 @@ def test_the_copy_of_such_a_revert_may_stop_anywhere(tmp_path, since):
     revert_and_compare(tmp_path, "a replacement", since, True, copy_with_stops)
 
 
-def hidden_replacement(main):
-    put(main.store.create_branch("job", "main"), 2)
-    cut(main, b"2")
-    return main.store.merge("job", "main")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no diff lists a hidden value that changed")
+def test_a_revert_of_a_merge_changes_back_a_value_that_came_hidden(tmp_path, monkeypatch):
+    def work(main):
+        put(main.store.create_branch("job", "main"), 2)
+        cut(main, b"2")
+        return main.store.merge("job", "main")
+
+    monkeypatch.setitem(WORK, "a hidden replacement", work)
+    revert_and_compare(tmp_path, "a hidden replacement", "nothing", False, hedgerow.Store.copy)
 
 
-def hidden_return(main):
-    replaced = put(main, 2)
-    cut(main, b"2")
-    return main.store.revert(replaced.id, "main")
-
-
-@pytest.mark.parametrize("is_return", [False, True])
-@pytest.mark.parametrize("work", [hidden_replacement, hidden_return])
-def test_a_revert_of_what_came_hidden_is_refused_until_the_key_is_detached(
-    tmp_path, monkeypatch, work, is_return
-):
-    def copy(sender, name, receiver):
-        before = receiver.refs()
-        with pytest.raises(hedgerow.HedgerowError, match=r"changed hidden values.* p/k of 'a'"):
-            sender.copy(name, receiver)
-        assert receiver.refs() == before
-        sender.branch("main").detach("p", ids=["a"])
-        sender.pin("main", "detached")
-        sender.copy("detached", receiver, name)
-
-    monkeypatch.setitem(WORK, "hidden", work)
-    revert_and_compare(tmp_path, "hidden", "nothing", is_return, copy)
-
-
-def test_a_revert_that_changes_a_type_back_is_copied_once_a_removed_rows_value_is_detached(tmp_path):
+def test_a_revert_that_changes_a_type_back_is_copied_though_a_row_was_removed(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
     main, ids = lab.create_branch("main"), ["a", "b"]
     main.import_rows({"id": ids})
@@ -133,9 +114,6 @@ def test_a_revert_that_changes_a_type_back_is_copied_once_a_removed_rows_value_i
     laptop.create_branch("main", "before")
     main.remove(["a"])
     lab.revert(merge.id, "main")
-    with pytest.raises(hedgerow.HedgerowError, match=r"changed hidden values.* p/k of 'a'"):
-        lab.copy(lab.pin("main", "reverted") and "reverted", laptop)
-    main.detach("p", ids=["a"])
     lab.pin("main", "after")
     lab.copy("after", laptop)
     laptop.merge("after", "main")
@@ -172,6 +150,7 @@ def test_a_revert_sends_no_payload_that_was_replaced_before_the_first_pin(tmp_pa
     assert {each.relative_to(tmp_path).parts[0] for each in files} == {"lab"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole pin is sent for its order")
 def test_preferring_a_pin_that_restored_a_row_brings_back_no_other(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
     (main := lab.create_branch("main")).import_rows({"id": list("abcd"), "payload": [b"1"] * 4})
@@ -184,14 +163,8 @@ def test_preferring_a_pin_that_restored_a_row_brings_back_no_other(tmp_path):
     laptop.copy("removed", lab)
     laptop.revert(removal.id, "work")
     laptop.pin("work", "restored")
-    before = lab.refs()
-    with pytest.raises(hedgerow.Conflict, match="write anew what the other store's 'main' has removed"):
-        laptop.copy("restored", lab)
-    assert lab.refs() == before
-    lab.copy(lab.pin("main", "newer") and "newer", laptop)
-    laptop.merge("newer", "work")
-    laptop.copy(laptop.pin("work", "settled") and "settled", lab)
-    lab.merge("settled", "main", "source")
+    laptop.copy("restored", lab)
+    lab.merge("restored", "main", "source")
     assert sorted(lab.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == ["a", "c", "d"]
 
 

@@ -6,15 +6,7 @@ import hedgerow
 
 IDS = "abc"
 FILTERS = ["lang == 'en'", "id == 'a'", "id != 'a'"]
-REASONS = [
-    "wrote later",
-    "brings back what",
-    "cannot be made on the earlier copy",
-    "would not know that",
-    "would write anew",
-    "changed hidden values",
-    "subsets went both ways",
-]
+REASONS = ["wrote later", "brings back what", "cannot be made on the earlier copy"]
 """Those of the manual for which two stores may refuse a copy."""
 
 

@@ -15,19 +15,14 @@ import pyarrow.compute as pc
 
 from hedgerow.api import limits
 from hedgerow.api.outcomes import RefInfo
+from hedgerow.client.admin.copying import left_behind
 from hedgerow.client.admin.copying.cells import ALL, IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined, own_cells
 from hedgerow.client.admin.copying.ids import known
-from hedgerow.client.admin.copying.later_work import (
-    has_had_payload,
-    require_no_later_work,
-    require_none_removed,
-)
-from hedgerow.client.admin.copying.lost_pasts import require_a_stand_in, require_no_lost_past
-from hedgerow.client.admin.copying.replay import Replay, entangled, withheld, withholds_removals
-from hedgerow.client.admin.copying.route import Route, find_route, got_a_subset, note
+from hedgerow.client.admin.copying.later_work import require_no_later_work
+from hedgerow.client.admin.copying.replay import Replay, entangled
+from hedgerow.client.admin.copying.route import Route, find_route, note
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.subsets import Side, sides_of
-from hedgerow.client.admin.copying.undoing import require_no_missed_value
 from hedgerow.client.admin.copying.writing import Line, Writer
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Branch, Store
@@ -50,24 +45,20 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
     route = find_route(source, snapshot, ours.values(), theirs.values())
-    require_no_lost_past(source, snapshot.id, route, ours.values(), theirs.values(), target)
     sides = list(sides_of(route, target)) if route else []
     if route:
         require_no_later_work(route, None, target)
-        require_a_stand_in(route, target)
     for side in sides:
         require_no_later_work(side.route, side.corrected, target)
-        if got_a_subset(ours.values(), theirs.values(), target):
-            require_none_removed(side.route, side.ids, target)
     scratch = Scratch(target, name, snapshot.id)
     job = _Job(Writer(source, pin, snapshot, progress, route), scratch)
     copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
-    if route:
-        with scratch.discarded_on(Conflict):
-            require_no_missed_value(route, target, copied.id)
     progress(snapshot.count())
-    message = note(source, ours[pin], ours.values(), route, bool(route and withholds_removals(route, target)))
-    copied = target.pin(copied.id, name, message=message)
+    if route:
+        left = list(left_behind.along(route, target, copied.id))
+    else:
+        left = list(left_behind.beside_others(source, snapshot.id, ours.values(), theirs.values()))
+    copied = target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route, left))
     scratch.tidy()
     return copied
 
@@ -88,8 +79,7 @@ class _Job:
         cause = _DIFFERS
         prefer: Literal["source"] | None = "source"
         try:
-            is_repeated = route.is_return and not len(withheld(route, self._target, route.rows_at_risk()))
-            carried = self._back(route) if is_repeated else self._onward(route)
+            carried = self._back(route) if route.is_return else self._onward(route)
         except (Conflict, InvalidInput, NotFound) as error:
             self._scratch.discard()
             if isinstance(error, Conflict) and error.cells["id"].null_count < len(error.cells):
@@ -104,7 +94,7 @@ class _Job:
         if carried and (copied := self._matching(carried)):
             return copied
         # A merge keeps its target's order of rows, and brings what its source has superseded or removed.
-        ordered = self._at_once(route) or self._whole_again(route)
+        ordered = self._at_once(route) or self.whole()
         with suppress(Conflict):
             for candidate in self._reordered(route, carried, ordered.id, prefer) if carried else ():
                 if copied := self._matching(candidate):
@@ -114,21 +104,14 @@ class _Job:
         self._scratch.discard(sparing=ordered.id)
         return ordered
 
-    def _whole_again(self, route: Route) -> Snapshot:
-        """Merges mix rows in most trunks, so only a pin that restores one is refused for what this writes anew."""
-        if len(self._restored(route)):
-            with self._scratch.discarded_on(Conflict):
-                require_none_removed(route, None, self._target)
-        return self.whole()
-
-    def _restored(self, route: Route) -> pa.Array:
-        added = joined(route.overall.cells(IS_ROW & IS_ADDED))["id"].combine_chunks()
-        return known(self._target.snapshot(route.twin), added)
-
     def _from_the_root(self, route: Route, ids: pa.Array, emptied: str) -> str:
         """Repeats these samples' whole histories on an empty branch, where nothing of the twin is in their way."""
-        with self._scratch.discarded_on(Conflict):
-            history = self._history(route, ids)
+        history = route.from_the_root()
+        try:
+            require_no_later_work(history, ids, self._target)
+        except Conflict:
+            self._scratch.discard()
+            raise
         try:
             writer = replace(self._writer, route=history, is_sparse=True)
             past = Replay(writer, self._scratch, history, ids).run()
@@ -166,27 +149,8 @@ class _Job:
         try:
             return Replay(writer, self._scratch, side, corrected).run()
         except InvalidInput:  # A corrected row has a value of the new type.
-            history = self._history(side, corrected)
+            require_no_later_work(history := side.from_the_root(), corrected, self._target)
             return Replay(replace(writer, route=history), self._scratch, history, corrected).run()
-
-    def _history(self, route: Route, ids: pa.Array) -> Route:
-        """The route from the root, unless that would send a payload of these samples from before the twin."""
-        require_no_later_work(history := route.from_the_root(), ids, self._target)
-        since = {each.id for each in route.commits}
-        for commit, cells in history.taken.items():
-            rows = (
-                []
-                if commit.id in since
-                else cells.filter(IS_ROW & pc.field("id").isin(ids))["id"].to_pylist()
-            )
-            for id in rows:
-                if not has_had_payload(
-                    self._target, route.twin, route.source.snapshot(commit.parents[0]), id
-                ):
-                    self._refuse(
-                        route, f"that would send a payload of {id!r} which the other store never had"
-                    )
-        return history
 
     def _refuse(self, route: Route, cause: str) -> NoReturn:
         self._scratch.discard()
@@ -207,7 +171,7 @@ class _Job:
         return copied
 
     def _back(self, route: Route) -> str:
-        """Work that goes back to where the data came from is repeated commit by commit, if all of it may travel."""
+        """Work that goes back to where the data came from is repeated commit by commit."""
         return Replay(self._writer, self._scratch, route, None).run()
 
     def _onward(self, route: Route) -> str:
@@ -220,8 +184,10 @@ class _Job:
                 raise
         # A branch of a subset restores no row whose keys were left out, and the copy makes subsets of its own.
         self._scratch.discard()
+        added = joined(route.overall.cells(IS_ROW & IS_ADDED))["id"].combine_chunks()
+        restored = known(self._target.snapshot(route.twin), added)
         twins = {each: self._merged(route.twins[each]) for each in sorted(route.built_on)}
-        ids = pa.concat_arrays([ids, self._restored(route)]).unique().sort()
+        ids = pa.concat_arrays([ids, restored]).unique().sort()
         return self._net_and_past(replace(route, twins=route.twins | twins), ids, restores=True)
 
     def _is_meant(self, conflict: Conflict) -> bool:

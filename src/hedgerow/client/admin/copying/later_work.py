@@ -1,4 +1,4 @@
-"""A repeated removal or write is dated at the copy, so a merge cannot see what came later. The copy looks instead."""
+"""A repeated removal is dated at the copy, so a merge cannot see that it takes later work. The copy looks instead."""
 
 from collections.abc import Iterable, Iterator
 from datetime import datetime
@@ -10,19 +10,7 @@ import pyarrow.compute as pc
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.differences import DIFF_SCHEMA, Origin
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.admin.copying.cells import (
-    IS_REMOVED,
-    IS_ROW,
-    PLACE,
-    Among,
-    Place,
-    Stage,
-    joined,
-    labels,
-    places,
-    within,
-)
-from hedgerow.client.admin.copying.ids import held, removed
+from hedgerow.client.admin.copying.cells import Among, Place, joined, places, within
 from hedgerow.client.admin.copying.route import Route
 from hedgerow.client.admin.copying.writing import STEP, first_made_by
 from hedgerow.client.snapshot import Snapshot
@@ -69,28 +57,6 @@ def require_no_later_work(route: Route, among: pa.Array | None, target: Store) -
                         1,
                         pa.Table.from_pylist([cell], DIFF_SCHEMA).drop_columns("change"),
                     )
-
-
-def require_none_removed(route: Route, among: pa.Array | None, target: Store) -> None:
-    """Raises if a branch of the target has removed some of the twin's rows or values, which are to be written again."""
-    only = () if among is None else (Among(among),)
-    for branch in target.refs():
-        if branch.kind == "pin" or branch.name.startswith("copy/"):
-            continue
-        since = Stage(target, route.twin, branch.head, only)
-        rows = joined(since.cells(IS_ROW & IS_REMOVED))
-        gone = removed(target.snapshot(branch.head), rows["id"].combine_chunks())
-        if not len(cells := joined([rows.filter(pc.field("id").isin(gone)), since.detached()])):
-            continue
-        kept = held(route.source.snapshot(route.pin), cells["id"].unique())
-        changed = labels(joined(route.overall.cells(PLACE.isin(labels(cells)))))
-        if len(cells := cells.filter(pc.field("id").isin(kept) & ~PLACE.isin(changed))):
-            raise Conflict(
-                f"the copy would write anew what the other store's {branch.name!r} has removed, such as for "
-                f"{cells['id'][0].as_py()!r}. Copy a pin of that branch here, merge it into the work, and pin again",
-                len(cells),
-                cells.drop_columns("change"),
-            )
 
 
 def _was_copied(commit: Commit, until: datetime) -> bool:

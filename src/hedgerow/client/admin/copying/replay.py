@@ -4,6 +4,7 @@ A source's commit then has an *image* there, whose cells have the same pasts. A 
 none, so the twin stands in for it. The cells in which those two differ are left to the merge that joins them.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from hashlib import sha256
@@ -26,12 +27,13 @@ from hedgerow.client.admin.copying.cells import (
     labels,
     places,
 )
-from hedgerow.client.admin.copying.ids import held, known, removed, without
+from hedgerow.client.admin.copying.ids import held, without
 from hedgerow.client.admin.copying.later_work import standing_values
 from hedgerow.client.admin.copying.route import Route, reverted_by
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.undoing import Undone
 from hedgerow.client.admin.copying.writing import Line, Writer
+from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import Conflict
 
@@ -39,7 +41,7 @@ _HIDDEN_ASKED = 16
 
 
 def entangled(route: Route, target: Store) -> pa.Array:
-    """The ids of which the net difference does not tell all. None is `withheld`."""
+    """The ids of which the net difference does not tell all. Of those that neither pin has, only the target's own."""
     taken = joined(route.taken.values())
     own = {each.id for each in route.commits}
     reverts = (each for each in route.writes if reverted_by(each) and reverted_by(each) not in own)
@@ -55,30 +57,19 @@ def entangled(route: Route, target: Store) -> pa.Array:
     withdrawn = taken.filter(IS_ROW)["id"].unique()
     hidden = route.given_way.filter(~IS_ROW & pc.field("id").isin(withdrawn))
     ids = joined([taken.filter(pc.invert(is_told)), hidden, merged_in, unseen, *undone])["id"].unique()
-    return without(ids, withheld(route, target, ids)).sort()
-
-
-def withheld(route: Route, target: Store, ids: pa.Array) -> pa.Array:
-    """Those whose pasts must not travel: the target never had them, and the pin lacks a row that they have had."""
-    pin, twin = route.source.snapshot(route.pin), target.snapshot(route.twin)
-    rewritten = ids.filter(pc.is_in(ids, joined(route.taken.values()).filter(IS_ROW)["id"].unique()))
-    others = without(ids, rewritten)
-    others = without(others, held(pin, others))
-    ids = pa.concat_arrays(
-        [without(rewritten, held(pin, removed(twin, rewritten))), without(others, removed(twin, others))]
-    )
-    own = {each.head for each in target.refs() if not each.name.startswith("copy/")}
-    for commit in [route.twin, *own] if len(ids) else ():
-        if not len(ids := without(ids, held(target.snapshot(commit), ids))):
+    withdrawn = withdrawn.filter(pc.is_in(withdrawn, ids))
+    for snapshot in _holders(route, target) if len(withdrawn) else ():
+        if not len(withdrawn := without(withdrawn, held(snapshot, withdrawn))):
             break
-    return ids
+    return without(ids, withdrawn).sort()
 
 
-def withholds_removals(route: Route, target: Store) -> bool:
-    ids = joined(route.taken.values()).filter(IS_ROW)["id"].unique()
-    if not len(ids := without(ids, held(route.source.snapshot(route.pin), ids))):
-        return False
-    return bool(len(withheld(route, target, without(ids, known(target.snapshot(route.twin), ids)))))
+def _holders(route: Route, target: Store) -> Iterator[Snapshot]:
+    """The pin, the twin and the target's own refs."""
+    yield from map(route.source.snapshot, (route.pin, route.start))
+    yield from map(
+        target.snapshot, {each.head for each in target.refs() if not each.name.startswith("copy/")}
+    )
 
 
 @dataclass(frozen=True)

@@ -36,8 +36,7 @@ from hedgerow.service.questions import MAX_COMMITS_ASKED, MadeRemoval, OnlyAdd
 
 COPIED = "Copied from the pin"
 """How the messages of a copy's writes begin."""
-WITHHOLDS = "Lacks the removals of samples that the store never had"
-"""A line of a copy's message."""
+LEFT_BEHIND = re.compile(r"^Left behind by the copy: (.+)$", re.M)
 _KEPT_MESSAGE_CHARACTERS = 800
 _LAST_STORES_NOTED = 3
 _COPY_OF = re.compile(rf"Copy of commit ({limits.COMMIT_ID.pattern})\Z")
@@ -242,13 +241,6 @@ class Route:
     def detaches_hidden(self) -> bool:
         return any(len(cells.filter(IS_DETACHED)) for cells in self.taken.values())
 
-    def rows_at_risk(self) -> pa.Array:
-        """The ids of the rows that the commits may have lost. A merge can leave out any that a write added."""
-        rows = [cells.filter(IS_ROW) for cells in self.taken.values()]
-        if any(len(each.parents) > 1 for each in self.commits):
-            rows += chain.from_iterable(self.stage(each).cells(IS_ROW) for each in self.writes)
-        return joined(rows)["id"].unique()
-
     def takes_away(self) -> bool:
         return bool(self.taken) or any(self.overall.cells(~IS_ADDED))
 
@@ -298,25 +290,15 @@ def already_sent(ours: Collection[RefInfo], theirs: Collection[RefInfo]) -> dict
     return {original: head for original, head in _copies(theirs).items() if original in heads}
 
 
-def got_a_subset(ours: Collection[RefInfo], theirs: Collection[RefInfo], target: Store) -> bool:
-    """Whether one of our pins is the copy of a subset of theirs."""
-    return bool(subsets_among(target, already_sent(theirs, ours)))
-
-
 def _copies(pins: Collection[RefInfo]) -> dict[str, str]:
     return {original: head for line in (_COMES_FROM, _COPY_OF) for head, original in _noted(pins, line)}
 
 
-def commits_since(source: Store, head: str, ancestor: str) -> list[Commit]:
-    """Oldest first. None, if it is no ancestor."""
-    route = _route(source, source.snapshot(head), {ancestor: ""})
-    return route.commits if route else []
-
-
-def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None, withholds: bool) -> str:
-    """The copy's message, from which later copies learn its origin."""
+def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | None, left: list[str]) -> str:
+    """The copy's message, from which later copies learn its origin. What was `left` behind stays so in a relay."""
     snapshot = source.snapshot(pin.head)
-    lines = [WITHHOLDS] if withholds else []
+    left = left or (LEFT_BEHIND.findall(pin.message) if route and route.commits else [])
+    lines = [f"Left behind by the copy: {each}" for each in left]
     for line in () if route else (_COMES_FROM, _LACKS):
         noted = _noted(ours, line)
         if (lost := _route(source, snapshot, dict(noted))) and (line is _LACKS or lost.takes_away()):
@@ -324,8 +306,9 @@ def note(source: Store, pin: RefInfo, ours: Collection[RefInfo], route: Route | 
             lines += [f"Lacks the corrections since commit {each}" for each in _ends(since)]
             break
     lines += [f"Copy of commit {each}" for each in _ends([*_COMES_FROM.findall(pin.message), pin.head])]
-    text = _COMES_FROM.sub("", _LACKS.sub("", pin.message)).strip()
-    return "\n".join([text[:_KEPT_MESSAGE_CHARACTERS], *lines]).lstrip()
+    text = _COMES_FROM.sub("", _LACKS.sub("", LEFT_BEHIND.sub("", pin.message))).strip()
+    whole = "\n".join([text[:_KEPT_MESSAGE_CHARACTERS], *lines]).lstrip()
+    return whole.encode()[-limits.MAX_MESSAGE_BYTES :].decode(errors="ignore")
 
 
 def _ends(commits: list[str]) -> list[str]:

@@ -1,7 +1,6 @@
 """The refs that a copy makes in the target. Each is named after its purpose, so that a rerun finds it."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from hashlib import sha256
 
 import numpy as np
@@ -59,14 +58,6 @@ class Scratch:
         for name in sorted(self._made):
             if self.head(name) != sparing:
                 self.drop(name)
-
-    @contextmanager
-    def discarded_on(self, refusal: type[Exception]) -> Iterator[None]:
-        try:
-            yield
-        except refusal:
-            self.discard()
-            raise
 
     def drop(self, name: str) -> None:
         self._made.remove(name)

@@ -30,18 +30,13 @@ from hedgerow.client.admin.copying.cells import (
     places,
 )
 from hedgerow.client.admin.copying.ids import known
-from hedgerow.client.admin.copying.later_work import (
-    has_had_payload,
-    origins,
-    standing_values,
-    standing_writes,
-)
-from hedgerow.client.admin.copying.route import Route, reverted_by
+from hedgerow.client.admin.copying.later_work import has_had_payload, origins, standing_writes
+from hedgerow.client.admin.copying.route import reverted_by
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import Writer
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.store import Store
-from hedgerow.errors import Conflict, NotFound
+from hedgerow.errors import NotFound
 from hedgerow.values import unify
 
 
@@ -114,54 +109,6 @@ class Undone:
                 scratch.drop(showing.name)
         if len(self.shown):
             yield from opposite(start, self.shown, writer.snapshot.id, "shown")
-
-
-def require_no_missed_value(route: Route, target: Store, copied: str) -> None:
-    """Raises if a revert of earlier work has changed hidden values, and the finished copy has them otherwise."""
-    if missed := sorted(set(_missed(route, target, copied))):
-        id, producer, key = missed[0]
-        cells = [dict(zip(DIFF_SCHEMA.names, place, strict=False)) for place in missed]
-        raise Conflict(
-            f"a revert changed hidden values that no copy can carry, such as {producer}/{key} of {id!r}. Nothing was "
-            "copied. Detach those keys from those samples here, and pin again",
-            len(missed),
-            pa.Table.from_pylist(cells, DIFF_SCHEMA).drop_columns("change"),
-        )
-
-
-def _missed(route: Route, target: Store, copied: str) -> Iterator[Place]:
-    source, own = route.source, {each.id for each in route.commits}
-    for revert in route.writes:
-        if not (reverted := reverted_by(revert)) or reverted in own:
-            continue
-        cells = _hidden_throughout(route.stage(revert), reverted)
-        cells = cells.filter(pc.field("id").isin(known(target.snapshot(copied), cells["id"].unique())))
-        for place in places(cells):
-            if not (made := [e for e in origins(source, route.pin, place) if e.commit.id == revert.id]):
-                continue
-            ours, theirs = standing_values(source, route.pin, place), standing_values(target, copied, place)
-            owed = standing_values(target, route.twin, place) | {repr(each.value) for each in made}
-            if theirs - ours or (ours & owed) - theirs:
-                yield place
-
-
-def _hidden_throughout(revert: Stage, reverted: str) -> pa.Table:
-    """The values of the work that a revert undoes or does again, where its rows show neither before nor after."""
-    try:
-        while reverted_by(work := next(revert.source.log(reverted, limit=1))):
-            reverted = reverted_by(work)
-    except NotFound:  # The reverted commit need not be kept.
-        return joined([])
-    shown = work.parents[1] if len(work.parents) > 1 else work.id
-    before, after = (
-        joined(replace(revert, old=shown, new=each).cells(IS_ROW & ~IS_ADDED))["id"].combine_chunks()
-        for each in (revert.old, revert.new)
-    )
-    if not len(ids := before.filter(pc.is_in(before, after))):
-        return joined([])
-    values = ~IS_ROW & pc.field("id").isin(ids)
-    brought = joined(replace(revert, old=work.parents[0], new=shown).cells(values))
-    return joined([brought, *replace(revert, old=shown, new=revert.new).cells(values)])
 
 
 def _fitting(hidden: _Hidden, revert: Stage) -> _Hidden:
