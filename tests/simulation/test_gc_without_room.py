@@ -60,3 +60,40 @@ def test_gc_needs_no_room_and_the_log_moves_out_again_once_there_is(seed, are_la
         await history.verify()
 
     simulate(seed, story)
+
+
+@pytest.mark.parametrize("then", ["erase", "move out"])
+@pytest.mark.parametrize("pieces", [1, 2])
+def test_what_the_pieces_of_a_stopped_return_erased_stays_erased(pieces, then, monkeypatch):
+    monkeypatch.setattr(logparts, "_EDIT_BYTES", 250)
+    return_all = logparts._return
+
+    async def return_some(engine, leading, *rest):
+        await return_all(engine, leading[:pieces], *rest)
+        raise InterruptedError
+
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        engine, block = process.engine, logparts.BLOCK
+
+        async def erased():
+            return [number async for number, entry in logparts.entries(engine, 1) if entry is None]
+
+        await history.branch("main")
+        for number in range(block + 1):
+            await history.add("main", {f"row{number}": 0})
+        await logparts.move_out(engine, block)
+        world.objects.put = refuse
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(logparts, "_return", return_some)
+            await logparts.erase(engine, [1, block - 1])
+        assert await erased() == [1]
+
+        if then == "erase":
+            await logparts.erase(engine, [block - 1])
+        del world.objects.put
+        await logparts.move_out(engine, block)
+        assert await erased() == ([1, block - 1] if then == "erase" else [1])
+        assert len(await engine.refs.scan(records.log_key(1), records.log_key(block), block)) == 1
+
+    simulate(0, story)

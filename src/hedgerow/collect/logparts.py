@@ -1,6 +1,7 @@
 """The collector's edits of the log: erasing dead entries, and moving whole blocks from the refs into objects.
 
-Parts may overlap, since a block's object is published before the small parts that it replaces are deleted.
+Parts may overlap, since a block's object is published before the small parts that it replaces are deleted, and
+goes only after the pieces in which it returns are there. Readers take the small parts, which may have erased more.
 """
 
 from bisect import bisect_left
@@ -72,6 +73,8 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
         for key, stored in page:
             part = decode(stored.value, type=LogPart)
             numbers = dead[bisect_left(dead, part.first) : bisect_left(dead, _last(key) + 1)]
+            if numbers and isinstance(part.entries, str):
+                numbers = [*numbers, *await _erased_in_small_parts(engine, part.first, key)]
             if numbers and (listed := await _without(engine, part, numbers)):
                 changes[key] = inline = encode(LogPart(part.first, listed))
                 if isinstance(part.entries, str):
@@ -116,6 +119,13 @@ async def _without(engine: Engine, part: LogPart, numbers: Sequence[int]) -> lis
     return listed
 
 
+async def _erased_in_small_parts(engine: Engine, first: int, key: str) -> list[int]:
+    """The entries that are None in the parts which overlap the block's object under this key."""
+    parts = (decode(it.value, type=LogPart) for _, it in await engine.refs.scan(log_key(first), key, BLOCK))
+    numbered = (each for part in parts for each in enumerate(part.entries, part.first))
+    return [number for number, entry in numbered if entry is None and number >= first]
+
+
 def _pieces(first: int, listed: list[Segment | None]) -> Iterator[tuple[str, bytes]]:
     """These entries as parts of the log, in order, of which each suits one transaction."""
     if len(part := encode(LogPart(first, listed))) <= _EDIT_BYTES or len(listed) == 1:
@@ -153,10 +163,15 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
         parts = dict(await engine.refs.scan(log_key(first), log_key(last + 1), BLOCK))
         final = parts.pop(log_key(last), None)
         small.extend(parts)
-        if final is None or not isinstance(decode(final.value, type=LogPart).entries, str):
-            listed: list[Segment | None] = []
+        listed: list[Segment | None] = []
+        if final is None or not isinstance(held := (block := decode(final.value, type=LogPart)).entries, str):
             while first + len(listed) <= last:
                 listed += await engine.log.read(first + len(listed), len(parts) + 1)
+        elif parts:
+            erased = await _erased_in_small_parts(engine, first, log_key(last))
+            if listed := await _without(engine, block, erased):
+                changes[records.RETIRED + held] = b""
+        if listed:
             fence, published = await _store_block(engine, first, listed[: last + 1 - first])
             guards.update(fence)
             changes.update(published)
