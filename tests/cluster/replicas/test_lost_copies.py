@@ -9,6 +9,7 @@ from replica_rig import eventually, with_rig
 from hedgerow.backup.passes import read_some
 from hedgerow.cluster.replicas import keep, keeper
 from hedgerow.cluster.replicas.disk import Disk
+from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs import records
 from hedgerow.storage.objects import Absent, Damaged, Lost, Span
@@ -188,3 +189,23 @@ async def test_a_copy_that_vanishes_on_a_node_that_missed_its_deletion_is_no_los
     await rig.settled()
     await eventually(lambda: asyncio.sleep(0, not disk.wanted()))
     assert not disk.losses.names()
+
+
+@with_rig
+async def test_a_spare_stops_counting_a_loss_once_the_owners_have_the_object(rig):
+    rig.describe("a1 a2 b c")
+    await rig.start()
+    (name, data), (gone, _) = ({**await rig.fill(1), **await rig.fill(1, epoch=2)}).items()
+    await rig.settled([name, gone])
+    await rig.stop("a1 a2 b c")
+    for folder in list(rig.folder.glob("*/objects/0000000[12]")):
+        shutil.rmtree(folder)
+    [spare] = set(rig.cluster.nodes).difference(Placement(rig.cluster).owners(name))
+    for each in name, gone:
+        Disk(spare).want(each)
+    await rig.start()
+    await eventually(lambda: asyncio.sleep(0, len(Disk(spare).losses.names()) == 2))
+
+    await rig.objects.put(name, data)
+
+    await eventually(lambda: asyncio.sleep(0, Disk(spare).losses.names() == [gone]))

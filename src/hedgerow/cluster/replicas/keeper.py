@@ -167,7 +167,7 @@ class Keeper:
         return any(it.conditions == ["deleted"] for it in glances.values())
 
     async def _review_losses(self) -> None:
-        """Forget those that are back or deleted, or were never published. `check` judges the rest."""
+        """Forget those that are back on any node, deleted, or never published. `check` judges the rest."""
         if not (names := self._disk.losses.names()):
             return
         for name, condition in zip(names, await asyncio.to_thread(self._disk.glance, names), strict=True):
@@ -176,6 +176,13 @@ class Keeper:
                     await self._disk.verify(name)
                 if condition != "missing" or await self._is_unpublished(name):
                     self._disk.losses.forget(name)
+        if names := self._disk.losses.names():  # Only their owners would fetch them.
+            glances = (await GLANCE.each(self._peers, self._placement.nodes, names)).values()
+            for position, name in enumerate(names):
+                if any(it.conditions[position] == "good" for it in glances):
+                    with suppress(Unavailable):
+                        await self._reader.get(name, None)
+                        self._disk.losses.forget(name)
 
     async def _scrub(self) -> None:
         """Verify every copy. It begins at a random epoch, so that frequent restarts starve no epoch."""
