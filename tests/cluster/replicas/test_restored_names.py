@@ -1,11 +1,14 @@
 """A restore puts names that the nodes have noted as deleted."""
 
 import asyncio
+import os
 import shutil
+from pathlib import Path
 
 from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.replicas import keeper
+from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.errors import Unavailable
 from hedgerow.format.marks import Mark
 
@@ -113,3 +116,25 @@ async def test_they_are_repaired_after_older_objects_are_put_back_beside_newer_n
     await rig.settled()
 
     assert rig.held("c") == set(stored)
+
+
+@with_rig
+async def test_the_notes_of_histories_and_of_adopted_logs_outlast_a_power_cut(rig, monkeypatch):
+    rig.describe("a")
+    disk, fsync, contents, listed = Disk(rig.cluster.nodes[0]), os.fsync, {}, {}
+
+    def recording(descriptor):
+        fsync(descriptor)
+        if (path := Path(f"/proc/self/fd/{descriptor}")).is_file():
+            contents[path.stat().st_ino] = path.read_bytes()
+        elif path.samefile(disk.notes):
+            listed.update({each.name: each.stat().st_ino for each in path.iterdir()})
+
+    disk.notes.mkdir(parents=True)
+    await disk.objects.put_mark(BEFORE)
+    monkeypatch.setattr(os, "fsync", recording)
+
+    disk.adopt_earlier_logs()
+    assert "adopted" in listed
+    await disk.forget_deletions_of_other_histories()
+    assert contents[listed["histories"]] == b"0" * 16

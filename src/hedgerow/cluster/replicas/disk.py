@@ -33,6 +33,7 @@ from hedgerow.cluster.replicas.messages import Condition, Progress
 from hedgerow.cluster.replicas.names import RECORD, distinct, unpack, without
 from hedgerow.cluster.replicas.stragglers import PATIENCE_SECONDS
 from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
 from hedgerow.storage import own_files
@@ -130,6 +131,7 @@ class Disk:
             self.objects.adopt_earlier_logs()
             own_files.remove(self.notes / "deleted", EPOCH)
             note.touch()
+            sync_folder(self.notes)  # Or a torn log of this release might be adopted after a power cut.
 
     def want_torn(self, names: list[str]) -> None:
         """For the keeper. They count as missing at once, since the node may be whole before its next report."""
@@ -194,7 +196,7 @@ class Disk:
                 note.unlink()
             sync_folder(self._deleted)
             sync_folder(self.notes)
-        path.write_text("\n".join(sorted(known | histories)))
+        write_private(path, "\n".join(sorted(known | histories)).encode())
         return bool(forgotten)
 
     def forget_old_deletions(self) -> None:

@@ -1,12 +1,14 @@
 """Writes the cluster file and the secrets of a new cluster."""
 
 import json
+import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from hedgerow.cluster.settings import config, secrets
 from hedgerow.cluster.settings.config import Cluster
 from hedgerow.errors import InvalidInput
+from hedgerow.storage.syncing import make_folder, sync_folder
 
 CLUSTER_FILE = "cluster.toml"
 _LARGE_ZONE = 6
@@ -30,9 +32,13 @@ def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: i
         tables.append("[[nodes]]\n" + _table({**node, "zone": zone, **role}))
     text = "\n".join(filter(None, tables))
     cluster = config.parse(text, folder.absolute())
-    folder.mkdir(parents=True, exist_ok=True)
+    make_folder(folder)
     secrets.create(cluster.secrets, [node.host for node in cluster.nodes])
-    path.write_text(text)
+    with path.open("w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    sync_folder(folder)
     return cluster
 
 
