@@ -16,6 +16,6 @@ Refusing every partial listing would have stopped two things for as long as a ma
 
 A first try waited 60 s, which outlasted the patience of `gc`'s client.
 
-**Cost.** After `recover --without`, the first sweep waits 10 s or a round, and the garbage of about five minutes stays for a week.
+**Cost.** After `recover --without`, the first sweep waits 10 s or a round, and what refused writes leave in about five minutes stays for a week.
 
-**Tests.** The last three in `tests/simulation/test_partial_listings.py`. One in `test_hung_reads.py` had demanded that a node which has just restarted make a listing complete, and now demands the opposite.
+**Tests.** The three on nodes that have not caught up, older refs and partial listings in `tests/simulation/test_partial_listings.py`. One in `test_hung_reads.py` had demanded that a node which has just restarted make a listing complete, and now demands the opposite.

@@ -8,7 +8,8 @@ import pytest
 from history import History, collect
 from world import simulate
 
-from hedgerow.collect import check, epochs, keys, routine, sparing
+from hedgerow.api.outcomes import Collected
+from hedgerow.collect import check, epochs, full, keys, routine, sparing
 from hedgerow.collect.sweep import Swept
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
@@ -96,6 +97,20 @@ def test_it_is_collected_when_its_time_is_up(most_named):
         assert lost not in world.objects.stored
 
     simulate(0, story, [(sparing, "SPARED_SECONDS", 1000), (sparing, "_MOST_NAMED", most_named)])
+
+
+def test_a_full_collection_that_had_to_spare_is_repeated_once_when_the_time_is_up():
+    async def story(world):
+        process, _, _ = await lose_the_last_write(world)
+        epoch = (await collect(process)).epoch
+        for seconds, is_due in (500, False), (600, True), (1000, False):
+            await asyncio.sleep(seconds)
+            await full.collect_if_due(process.engine)
+            last, _ = await keys.load(process.engine.refs, keys.FULL_REPORT, Collected())
+            assert (last.epoch > epoch) == is_due
+            epoch = last.epoch
+
+    simulate(0, story, [(sparing, "SPARED_SECONDS", 1000)])
 
 
 def test_an_unpublished_object_that_cannot_be_read_is_spared_and_stops_no_round():

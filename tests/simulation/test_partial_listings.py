@@ -4,17 +4,20 @@ import asyncio
 from contextlib import suppress
 from copy import deepcopy
 
+import pyarrow as pa
 import pytest
+from history import collect
 from replica_world import simulate
 from test_cold_starts import lose_the_last_write
 from world import MemoryRefs
 from world import simulate as simulate_engine
 
-from hedgerow.collect import keys
+from hedgerow.collect import epochs, keys
 from hedgerow.collect.routine import Collector
 from hedgerow.collect.sweep import Swept
 from hedgerow.engine import identity
 from hedgerow.errors import Unavailable
+from hedgerow.service import messages
 from hedgerow.storage.copies import misses
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.objects import Lagging, Partial, complete, epoch_of, object_name
@@ -217,7 +220,7 @@ def test_older_refs_open_and_are_noticed_though_no_node_can_catch_up():
 def test_sweeps_go_on_if_listings_stay_partial_and_spare_what_they_may_lack(hides_epochs):
     async def story(world):
         process, _, lost = await lose_the_last_write(world)
-        names, epochs = world.objects.names, world.objects.epochs
+        names, listed = world.objects.names, world.objects.epochs
         world.objects.names = lambda epoch: Partial(set(names(epoch)) - {lost})
         if hides_epochs:
             world.objects.epochs = Partial
@@ -228,9 +231,38 @@ def test_sweeps_go_on_if_listings_stay_partial_and_spare_what_they_may_lack(hide
         for _ in range(4):
             await collector.round()
         assert (await keys.load(process.engine.refs, keys.SWEPT, Swept()))[0].epoch >= epoch_of(lost)
-        world.objects.names, world.objects.epochs = names, epochs
+        world.objects.names, world.objects.epochs = names, listed
         for _ in range(20):
             await collector.round()
         assert lost in world.objects.stored
+
+    simulate_engine(0, story)
+
+
+def test_work_that_was_published_after_a_partial_look_is_freed_though_its_epoch_is_spared():
+    async def story(world):
+        process, _, lost = await lose_the_last_write(world)
+        names = world.objects.names
+        world.objects.names = lambda epoch: Partial(set(names(epoch)) - {lost})
+        with pytest.raises(Unavailable):
+            await Collector(process.engine).round()
+        await asyncio.sleep(100)
+        await collect(process)
+        world.objects.names = names
+        epoch = (await epochs.current(process.engine.refs)).epoch
+        for ahead in range(2):  # The lost refs had opened these epochs too.
+            world.objects.put(object_name(epoch + ahead, b"lost"), b"lost")
+        spared = {name for name in world.objects.stored if world.objects.stored[name] == b"lost"} | {lost}
+
+        await process.request(messages.CreateRef("branch", "job", None, op_id="create"))
+        before = set(world.objects.stored)
+        rows = pa.table({"id": ["clip"], "payload": [bytes(range(256)) * 100]})
+        await process.request(messages.ImportRows("job", op_id="import"), rows)
+        job = set(world.objects.stored) - before
+        await process.request(messages.DeleteBranch("job", True, op_id="delete"))
+        await collect(process)
+
+        assert len(job) > 1 and job.isdisjoint(world.objects.stored)
+        assert len(spared) == 3 and spared <= set(world.objects.stored)
 
     simulate_engine(0, story)

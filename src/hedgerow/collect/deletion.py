@@ -19,8 +19,7 @@ async def delete(engine: Engine, names: Sequence[str]) -> int:
     found = await identity.survey(engine.refs, engine.objects, engine.store)
     if found.kept or found.identity.role:
         return 0
-    is_spared = await sparing.spared(engine)
-    if names := await holds.not_held(engine.refs, [name for name in names if not is_spared(name)]):
+    if names := await holds.not_held(engine.refs, await sparing.not_spared(engine, names)):
         await engine.objects.delete(names)
     return len(names)
 

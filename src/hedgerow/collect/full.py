@@ -11,7 +11,7 @@ from contextlib import suppress
 from datetime import datetime
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import deletion, epochs, holds, keys, ledger, logparts, mark, parts, survivors
+from hedgerow.collect import deletion, epochs, holds, keys, ledger, logparts, mark, parts, sparing, survivors
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
@@ -45,13 +45,15 @@ _GLANCE_SECONDS = 0.02
 
 async def collect_if_due(engine: Engine) -> None:
     """Collect if one was left unfinished. Once the last is long enough ago, also if enough is unheld, if a node
-    that missed it is back, or if the backups for which garbage was kept have ended."""
+    that missed it is back, or if the backups or the week for which garbage was kept have ended."""
     last, _ = await keys.load(engine.refs, keys.FULL_REPORT, Collected())
-    unfinished, unfreed, withheld = await engine.refs.get(keys.FULL, keys.UNFREED, keys.WITHHELD)
+    wanted = keys.FULL, keys.UNFREED, keys.WITHHELD, sparing.SPARED
+    unfinished, unfreed, withheld, spared = await engine.refs.get(*wanted)
     unheld = await engine.refs.scan(records.UNHELD, prefix_end(records.UNHELD), DUE_BRANCHES)
     old = any(time.time() - decode(e.value, type=datetime).timestamp() > DUE_SECONDS for _, e in unheld)
     rested = abs(time.time() - last.finished) >= _rest_seconds(last)
     is_released = withheld and not await keys.suffixes(engine.refs, keys.HOLD)
+    is_released = is_released or (spared and await sparing.has_ended(engine, spared, last.finished))
     is_due = old or is_released or len(unheld) == DUE_BRANCHES or (unfreed and await _all_answer(engine))
     if unfinished or (rested and is_due):
         await collect(engine, last.epoch)

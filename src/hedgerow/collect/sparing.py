@@ -8,7 +8,7 @@ looked. A cluster notes which of its members' processes were running at the last
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from weakref import WeakKeyDictionary, WeakSet
@@ -17,7 +17,7 @@ import msgspec
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from hedgerow.collect import epochs, keys
+from hedgerow.collect import epochs, keys, ledger
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
@@ -25,8 +25,17 @@ from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import pack, segment
 from hedgerow.format.published import Ledger
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import Absent, Objects, Partial, complete, epoch_prefix, hash_of, prefix_of
-from hedgerow.storage.refs import Refs
+from hedgerow.storage.objects import (
+    Absent,
+    Objects,
+    Partial,
+    complete,
+    epoch_of,
+    epoch_prefix,
+    hash_of,
+    prefix_of,
+)
+from hedgerow.storage.refs import Entry, Refs
 from hedgerow.util.tasks import map_limited
 
 SPARED = "collector/spared"
@@ -59,6 +68,8 @@ class Spared(msgspec.Struct, frozen=True, array_like=True):
     """Those of the members at the last look."""
     garbage: list[str] = []
     """The objects in `until` whose epochs closed without publishing them."""
+    ahead: int = 0
+    """The first epoch to open after the last look that spared whole ones. All that it publishes is new work."""
 
 
 async def spared(engine: Engine) -> Callable[[str], bool]:
@@ -66,6 +77,26 @@ async def spared(engine: Engine) -> Callable[[str], bool]:
     now = (await engine.now()).timestamp() if record.until else 0
     names = {name for name, until in record.until.items() if until > now}
     return lambda name: name in names or prefix_of(name) in names
+
+
+async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
+    """Those that cannot belong to a lost write."""
+    is_spared = await spared(engine)
+    if not (doubtful := set(filter(is_spared, names))):
+        return list(names)
+    record, _ = await keys.load(engine.refs, SPARED, Spared())
+    swept = await _last_swept(engine.refs)
+    later = sorted(epoch for epoch in set(map(epoch_of, doubtful)) if 0 < record.ahead <= epoch <= swept)
+    async for published in ledger.read(engine, later):
+        doubtful -= published.names() - record.until.keys()
+    return [name for name in names if name not in doubtful]
+
+
+async def has_ended(engine: Engine, entry: Entry, since: float) -> bool:
+    """Whether the time is up for anything that was spared at this moment."""
+    until = decode(entry.value, type=Spared).until
+    ends = [end for end in until.values() if end - SPARED_SECONDS <= since < end]
+    return bool(ends) and min(ends) <= (await engine.now()).timestamp()
 
 
 async def was_unpublished(refs: Refs, name: str) -> bool:
@@ -88,8 +119,7 @@ async def note_garbage(refs: Refs, published: Ledger) -> None:
 
 async def giving_up(refs: Refs, objects: Objects) -> dict[str, bytes | None]:
     """The changes after which nothing is spared, and no object that is there now is a sign of a lost write."""
-    (entry,) = await refs.get(keys.SWEPT)
-    swept = decode(entry.value)[0] if entry else 0
+    swept = await _last_swept(refs)
     starts: list[bytes] = []
     for epoch in await objects.epochs():
         if epoch > swept and len(starts) < _MOST_GIVEN_UP:
@@ -130,16 +160,20 @@ class Look:
         engine = self._engine
         now = (await engine.now()).timestamp()
         until = {name: end for name, end in self._last.until.items() if end > now}
+        ahead = self._last.ahead
         if self._stays_partial(unpublished):
-            unswept = range(first_epoch, (await epochs.current(engine.refs)).epoch + _LOST_EPOCHS)
+            current = (await epochs.current(engine.refs)).epoch
+            unswept, ahead = range(first_epoch, current + _LOST_EPOCHS), current + 1
             kept = [*map(epoch_prefix, unswept), *map(prefix_of, unpublished)]
             until |= dict.fromkeys(kept, now + SPARED_SECONDS)
         elif await _has_sign(engine, complete(unpublished)):
             is_many = len(until) + len(unpublished) > _MOST_NAMED
             kept = list(map(prefix_of, unpublished)) if is_many else unpublished
+            if is_many:
+                ahead = (await epochs.current(engine.refs)).epoch + 1
             until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
         garbage = [name for name in self._last.garbage if name in until]
-        record = encode(replace(self._last, until=until, garbage=garbage))
+        record = encode(replace(self._last, until=until, garbage=garbage, ahead=ahead))
         await keys.swap(engine.refs, {SPARED: self._revision}, {SPARED: record})
         if not engine.commits.packs.may_ride:
             _have_looked.add(engine.commits.packs)
@@ -175,6 +209,11 @@ async def _is_sign(engine: Engine, name: str) -> bool:
     with suppress(DecodeError, HedgerowError):  # It is another kind of object.
         return bool(pack.decode(name, data).commits) and not packs.is_own(name)
     return False
+
+
+async def _last_swept(refs: Refs) -> int:
+    (entry,) = await refs.get(keys.SWEPT)
+    return int(decode(entry.value)[0]) if entry else 0
 
 
 def _start(name: str) -> bytes:

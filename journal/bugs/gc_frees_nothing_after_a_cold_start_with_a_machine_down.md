@@ -1,0 +1,14 @@
+# After a cold start without one machine, `gc` freed no new work for a week
+
+**Found by** a model that tested the collector. A job was written once every machine was back and whole, and deleted by force. `gc` freed none of it. No release had it.
+
+**Cause.** A look whose listings stay partial spares the next epochs whole, since lost refs may have opened them. That also kept whatever these refs went on to publish there.
+
+**Fix.** The look notes the first epoch that has yet to open. From that one on, what a ledger lists was published after the look, and is no lost write.
+A full collection that ran while anything was spared is due again when that time is up.
+
+Sparing only what no ledger lists in every epoch would have been simpler. But a part is published before the write that names it, which may be the lost one.
+
+**Cost.** What is written in the epoch of the look, about half a minute, still waits a week, and `gc` does not say so. `check` does not count the rest as orphaned before it is freed.
+
+**Test.** The last in `tests/simulation/test_partial_listings.py`, and `test_a_full_collection_that_had_to_spare_is_repeated_once_when_the_time_is_up` in `test_cold_starts.py`.
