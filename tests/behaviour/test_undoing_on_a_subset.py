@@ -1,10 +1,13 @@
 """An undo on a branch of a subset cannot reach the rows left out, so no merge may bring those as if it had not been."""
 
+from contextlib import suppress
+
 import pytest
 from lab import column, ids
 
 import hedgerow
 from hedgerow import Conflict
+from hedgerow.engine.graph.commits import Commits
 from hedgerow.engine.writing import bulk
 
 ROWS = {"id": ["a", "b", "c"], "payload": [b"A", b"B", b"C"]}
@@ -149,3 +152,99 @@ def test_a_row_does_not_come_without_the_value_that_a_revert_restores(store, n, 
     store.revert(wrong.id, n.main)
     store.merge(n.main, n.team)
     assert column(store, n.team, "p/k") == {"a": 1, "b": 2, "c": None}
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_trunk_that_comes_from_no_subset_takes_a_job_and_its_subsets_work_in_either_order(store, n, order):
+    store.create_branch(n.trunk).import_rows({"id": ["z"]})
+    start(store, n)
+    (team := store.branch(n.team)).detach("p", ["k"])
+    team.attach("p", {"id": ["a"], "k": [10]})
+    for source in [n.team, n.main][::order]:
+        store.merge(source, n.trunk)
+    assert column(store, n.trunk, "p/k") == {"a": 10, "b": 2, "c": None, "z": None}
+
+
+@UNDOS
+@pytest.mark.parametrize("is_merged_back", [False, True])
+def test_the_advice_keeps_the_values_that_were_computed_again_and_the_sources(store, n, how, is_merged_back):
+    undo(store, how, start(store, n), n.team)
+    store.branch(n.team).attach("p", {"id": ["a"], "k": [10]})
+    if is_merged_back:
+        store.merge(n.team, n.main)
+    with pytest.raises(
+        Conflict, match=r"on a fork of the source.* detach only the ids that this branch lacks"
+    ):
+        store.merge(n.main, n.team)
+    store.create_branch(n.fork, n.main).detach("p", ["k"], ["b", "c"])
+    store.merge(n.fork, n.team)
+    assert column(store, n.team, "p/k") == {"a": 10, "b": None, "c": None}
+    assert column(store, n.main, "p/k")["b"] == 2
+
+
+def test_a_detach_that_was_run_twice_ends_with_the_revert_of_the_first(store, n):
+    start(store, n)
+    first, _ = [store.branch(n.team).detach("p", ["k"]) for _ in range(2)]
+    store.revert(first.id, n.team)
+    store.merge(n.main, n.team)
+    assert column(store, n.team, "p/k") == {"a": 1, "b": 2, "c": None}
+
+
+@pytest.mark.parametrize("where", ["trunk", "trunk from a subset", "the subset's branch"])
+def test_a_merge_reads_no_more_for_earlier_detaches(tmp_path, monkeypatch, n, where):
+    store, reads, version = hedgerow.connect(tmp_path), [], Commits.version
+    monkeypatch.setattr(Commits, "version", lambda *args: reads.append(None) or version(*args))
+    start(store, n)
+    target = store.branch(n.main if where == "trunk" else n.team)
+
+    def work(name):
+        (job := store.create_branch(name, target.name)).import_rows({"id": [name, f"{name}, junk"]})
+        job.attach("p", {"id": [name, f"{name}, junk"], "k": [1, 2]})
+        job.attach("scratch", {"id": [name, f"{name}, junk"], "k": [1, 2]})
+        return name
+
+    costs = []
+    for turn in range(5):
+        if where == "the subset's branch":
+            target.detach("p")
+        else:
+            part = store.pin(work(f"raw {turn}"), f"part {turn}", where=f"id != 'raw {turn}, junk'")
+            store.create_branch(f"good {turn}", part.id).detach("scratch")
+            store.merge(f"good {turn}", target.name)
+        job = work(f"job {turn}")
+        reads.clear()
+        store.merge(job, target.name)
+        costs.append(len(reads))
+    assert 0 < costs[-1] <= costs[1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a revert passes over the rows that a branch lacks"
+)
+@pytest.mark.parametrize("way", ["merged back", "merged to a trunk", "made on a trunk"])
+def test_a_branch_that_has_the_revert_shows_nothing_of_its_commit(store, n, way):
+    wrong, target = start(store, n), n.main if way == "merged back" else store.create_branch(n.trunk).name
+    if way != "made on a trunk":
+        store.revert(wrong.id, n.team)
+    with suppress(Conflict):
+        store.merge(n.team, target)
+        if way == "made on a trunk":
+            store.revert(wrong.id, target)
+        store.merge(n.main, target)
+        assert column(store, target, "p/k")["b"] is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="copy sends no note of what an undo missed")
+@UNDOS
+def test_the_refusal_is_copied_with_the_undo(tmp_path, n, how):
+    laptop, lab = hedgerow.connect(tmp_path / "laptop"), hedgerow.connect(tmp_path / "lab")
+    wrong = start(laptop, n)
+    laptop.pin(n.main, n.whole)
+    undo(laptop, how, wrong, n.team)
+    laptop.pin(n.team, n.done)
+    for pin in n.whole, n.done:
+        laptop.copy(pin, lab)
+    lab.create_branch(n.team, n.done)
+    with suppress(Conflict):
+        lab.merge(n.whole, n.team)
+    assert column(lab, n.team, "p/k").get("b") is None

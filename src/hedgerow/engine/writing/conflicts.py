@@ -98,7 +98,8 @@ class Conflicts:
             "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
             "restore it on the branch that the subset was made from, and make the subset again",
             "missed": "was left out by a subset, so a revert or detach on this branch missed it; "
-            'undo it on the source too, or take it as it is with prefer="source"',
+            "on a fork of the source, repeat the revert, or detach only the ids that this branch lacks; "
+            "then merge the fork",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

@@ -37,15 +37,14 @@ async def if_kept(engine: Engine, commit_id: Pointer) -> StoredCommit | None:
     return None
 
 
-async def commit_of(attempt: Attempt, op_id: str, key: str = "") -> Pointer:
-    """For an undo that is listed by one of the attempt's refs: under this key, or else as a value."""
+async def commit_of(attempt: Attempt, op_id: str) -> Pointer:
+    """For a revert that is listed by one of the attempt's refs."""
     commits, (revert,) = attempt.engine.commits, await outcomes(attempt.engine, [op_id])
     if isinstance(revert, Commit):
         return revert.id
 
     async def lists_it(commit_id: Pointer) -> bool:
-        notes = (await commits.version(commit_id)).reverts
-        return key in notes if key else op_id in notes.values()
+        return op_id in (await commits.version(commit_id)).reverts.values()
 
     for name in attempt.entries:
         if await lists_it(head := await attempt.resolve(name)):

@@ -1,64 +1,84 @@
 """Undos that missed what a subset left out, and the merges that would bring it as if nothing was undone.
 
-A branch can store no removal for a row that it lacks. So the undo leaves a note in `Version.reverts`, which travels to
-the branches that lack as much. Its value only rises, and is odd while the undo stands.
+A branch can store no removal for a row that it lacks. So the undo leaves a note, which travels only to branches that
+come from the same source of a subset. Its key says all that a merge needs to pass over it unread.
 """
 
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import lookup, merge_rules, row_revisions, stored_cells, value_revisions
 from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
+from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Difference, Version
 from hedgerow.engine.writing import descent, forgotten, revivals
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.revivals import Question, Rows, Values
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses
-from hedgerow.format.detaches import Detached
+from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment, addresses_of
 from hedgerow.format.states import LIVE, SEEN
 
-_MISSED = "/missed "
+_STANDING = Switches("/missed\t")
+"""Each is named by an `_Undo` and its op id."""
 S = TypeVar("S")
 
 
 class _Undo(NamedTuple):
-    key: str
-    then: Version
+    whole: Pointer
+    """The subset's source."""
+    then: Pointer
     """What it would have undone: the reverted commit, or for a detach the subset's source."""
-    before: Version | None
+    last: int
+    """The highest segment of that."""
+    before: Pointer = ""
     """The reverted commit's first parent."""
-    detached: Detached | None
+    column: str = ""
+    """The detached key."""
 
 
-def note(draft: Draft) -> None:
-    draft.reverts[_MISSED + draft.attempt.intent.op_id] = "1"
+async def note_detach(draft: Draft, producer: str, keys: list[str]) -> None:
+    """For a detach without ids. One that repeats a standing one misses nothing more."""
+    standing = {_undo(name) for name in _STANDING.on(draft.target)}
+    for commit, whole in (await forgotten.wholes(draft)).items():
+        had = set(keys).intersection(whole.keys_by_producer().get(producer, ()))
+        undos = {_Undo(commit, commit, whole.manifest.last, column=key_column(producer, key)) for key in had}
+        if undos - standing and await revivals.has_missed(draft.target, whole):
+            for undo in sorted(undos - standing):
+                _note(draft, undo)
 
 
-def note_revert(draft: Draft, before: Version, after: Version) -> None:
-    """The undos that the reverted commit brought or ended go back to how they were."""
-    for key, turn in _turns(after).items():
-        ours = _turn(draft.target, key)
-        if turn % 2 == ours % 2 != _turn(before, key) % 2 and key in draft.target.reverts:
-            draft.reverts[key] = str(ours + 1)
+async def note_revert(draft: Draft, commit_id: Pointer, commit: StoredCommit, may_miss: bool) -> None:
+    """The undos that the reverted commit brought or ended go back to how they were, and this one stands."""
+    before, after = [await draft.engine.commits.version(each) for each in (commit.parents[0], commit_id)]
+    was = _STANDING.on(before)
+    for name in sorted((was ^ _STANDING.on(after)) & _STANDING.turns(draft.target).keys()):
+        draft.reverts |= _STANDING.turned(draft.target, name, name in was)
+    for whole in await forgotten.wholes(draft) if may_miss else ():
+        if await descent.descends(draft.engine, whole, commit):
+            _note(draft, _Undo(whole, commit_id, after.manifest.last, commit.parents[0]))
 
 
 async def note_merge(draft: Draft, source: Version) -> None:
-    for key, turn in _turns(source).items():
-        if turn > (ours := _turn(draft.target, key)) and (ours or await _undos(draft, key)):
-            draft.reverts[key] = str(turn)
+    if later := _STANDING.later(source, draft.target):
+        wholes = await forgotten.wholes(draft)
+        draft.reverts |= _STANDING.notes({n: turn for n, turn in later.items() if _undo(n).whole in wholes})
 
 
 async def check(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
     """Refuse what a merge offers just as it was when the target's undo missed it, unless it prefers the source."""
-    keys = [key for key, turn in _turns(draft.target).items() if max(turn, _turn(source, key)) % 2]
-    if not (undos := [undo for key in keys for undo in await _undos(draft, key)]):
+    ours, theirs = _STANDING.turns(draft.target), _STANDING.turns(source)
+    standing = sorted(name for name, turn in ours.items() if max(turn, theirs.get(name, 0)) % 2)
+    shared = {_undo(name) for name in standing if name in theirs}
+    if not (undos := {undo: undo in shared for undo in map(_undo, standing)}):
         return
     numbers = difference.take(difference.theirs & SEEN == 0).live().tolist()
     for number, segment in sorted((await draft.engine.segments.entries(numbers)).items()):
@@ -74,36 +94,22 @@ async def check(draft: Draft, source: Version, difference: Difference, policy: P
                 draft.conflicts.add(len(clash.rows), Clash._make((*clash[:2], *listed, "missed")))
 
 
-def _turns(version: Version) -> dict[str, int]:
-    return {key: int(turn) for key, turn in version.reverts.items() if key.startswith(_MISSED)}
+def _note(draft: Draft, undo: _Undo) -> None:
+    name = msgspec.json.encode((undo, draft.attempt.intent.op_id)).decode()
+    draft.reverts |= _STANDING.turned(draft.target, name, True)
 
 
-def _turn(version: Version, key: str) -> int:
-    return int(version.reverts.get(key, 0))
-
-
-async def _undos(draft: Draft, key: str) -> list[_Undo]:
-    """Those of a note from which the target still lacks something."""
-    commits = draft.engine.commits
-    commit = await commits.get(
-        commit_id := await descent.commit_of(draft.attempt, key.removeprefix(_MISSED), key)
-    )
-    if commit.reverted:
-        sides = commit.reverted, (await commits.get(commit.reverted)).parents[0]
-        then, before = [await commits.version(each) for each in sides]
-        found = [_Undo(key, then, before, None)]
-    else:
-        wholes = await forgotten.sources(draft.engine, commit_id)
-        found = [_Undo(key, await commits.version(each), None, commit.detached) for each in wholes]
-    return [each for each in found if await revivals.has_missed(draft.target, each.then)]
+def _undo(name: str) -> _Undo:
+    return _Undo(*msgspec.json.decode(name)[0])
 
 
 async def _rows(
-    draft: Draft, source: Version, undos: list[_Undo], number: int, segment: Segment, is_new: Mask
+    draft: Draft, source: Version, undos: dict[_Undo, bool], number: int, segment: Segment, is_new: Mask
 ) -> AsyncIterator[Clash]:
-    if not (reverts := [(undo, undo.before) for undo in undos if undo.before]):
-        return
     engine, stored = draft.engine, addresses_of(number, segment)[is_new]
+    reverts = {undo: is_shared for undo, is_shared in undos.items() if undo.before}
+    if not (concerned := await _concerned(draft, reverts, stored)):
+        return
     claims = (await engine.segments.claims(segment)).take(is_new)
 
     async def find(version: Version) -> Rows:
@@ -111,19 +117,19 @@ async def _rows(
         return Rows(version, await lookup.find(version, matches, len(stored)))
 
     theirs, ours, is_out = await find(source), await find(draft.target), np.zeros(len(stored), bool)
-    for undo, earlier in reverts:
-        then, before = await find(undo.then), await find(earlier)
-        is_asked = (then.found.rows != 0) & (then.found.rows != before.found.rows)
-        is_asked &= await _is_from_elsewhere(source, undo, stored)
-        is_out |= await _are_missed(
-            partial(revivals.ask_rows, engine, claims), ours, theirs, then, before, is_asked
-        )
+    for undo, is_asked in concerned.items():
+        then, before = [await find(await engine.commits.version(each)) for each in (undo.then, undo.before)]
+        is_asked &= (then.found.rows != 0) & (then.found.rows != before.found.rows)
+        ask_rows = partial(revivals.ask_rows, engine, claims)
+        is_missed = await _are_missed(ask_rows, ours, theirs, then, before, is_asked)
+        if is_missed.any() and await revivals.has_missed(draft.target, then.version):
+            is_out |= is_missed
     if is_out.any():
         yield _clash(None, None, stored[is_out], stored[is_out])
 
 
 async def _values(
-    draft: Draft, source: Version, undos: list[_Undo], number: int, segment: Segment, is_new: Mask
+    draft: Draft, source: Version, undos: dict[_Undo, bool], number: int, segment: Segment, is_new: Mask
 ) -> AsyncIterator[Clash]:
     engine, producer, stored = draft.engine, segment.producer, addresses_of(number, segment)[is_new]
     assert producer
@@ -135,31 +141,41 @@ async def _values(
 
     for key in segment.keys:
         if not (
-            own := [each for each in undos if not each.detached or each.detached.names_any(producer, [key])]
+            own := {u: shared for u, shared in undos.items() if u.column in ("", key_column(producer, key))}
         ):
+            continue
+        origins = await value_revisions.origins(engine.segments, key, stored)
+        if not (concerned := await _concerned(draft, own, origins)):
             continue
         rows = claimed_addresses(producer, await engine.segments.claims(segment))[is_new]
         theirs, ours = await find(source, key, rows), await find(draft.target, key, rows)
-        origins, is_out = (
-            await value_revisions.origins(engine.segments, key, stored),
-            np.zeros(len(rows), bool),
-        )
-        for undo in own:
-            then = await find(undo.then, key, rows)
-            is_asked = (theirs.stored == stored) & (then.stored != 0)
-            is_asked &= await _is_from_elsewhere(source, undo, origins)
-            before = await find(undo.before, key, rows) if undo.before else then._replace(stored=stored * 0)
-            is_out |= await _are_missed(
-                partial(revivals.ask_values, engine, producer, key), ours, theirs, then, before, is_asked
-            )
+        ask_values, is_out = partial(revivals.ask_values, engine, producer, key), np.zeros(len(rows), bool)
+        for undo, is_asked in concerned.items():
+            then = await find(await engine.commits.version(undo.then), key, rows)
+            is_asked &= (theirs.stored == stored) & (then.stored != 0)
+            before = then._replace(stored=stored * 0)
+            if undo.before:
+                before = await find(await engine.commits.version(undo.before), key, rows)
+            is_missed = await _are_missed(ask_values, ours, theirs, then, before, is_asked)
+            if is_missed.any() and await revivals.has_missed(draft.target, then.version):
+                is_out |= is_missed
         if is_out.any():
             yield _clash(producer, key, rows[is_out], origins[is_out])
 
 
-async def _is_from_elsewhere(source: Version, undo: _Undo, stored: I64) -> Mask:
-    """To a branch that has the undo, a row that the filter left out is new, and it may write anything for it."""
-    is_old = await undo.then.states(stored >> POSITION_BITS) & (SEEN | LIVE) != 0
-    found: Mask = is_old | (undo.key not in source.reverts)
+async def _concerned(draft: Draft, undos: dict[_Undo, bool], origins: I64) -> dict[_Undo, Mask]:
+    """For each undo, by whether the source has it too, the writes that it may have missed, if any.
+
+    To a branch that has the undo, a row that the filter left out is new, and it may write anything for it.
+    """
+    numbers, found = origins >> POSITION_BITS, dict[_Undo, Mask]()
+    oldest = numbers.min()
+    for undo, is_shared in undos.items():
+        if not is_shared:
+            found[undo] = np.ones(len(numbers), bool)
+        elif oldest <= undo.last:
+            then = await draft.engine.commits.version(undo.then)
+            found[undo] = await then.states(numbers) & (SEEN | LIVE) != 0
     return found
 
 

@@ -19,7 +19,6 @@ from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.operations.operation import Attempt
 from hedgerow.engine.writing import (
     column_types,
-    descent,
     detach_notes,
     extensions,
     forgotten,
@@ -27,7 +26,6 @@ from hedgerow.engine.writing import (
     missed,
     moves,
     reverted,
-    revivals,
     rows,
 )
 from hedgerow.engine.writing.conflicts import Clash
@@ -99,9 +97,8 @@ async def detach(
     # Where many ids are named, their revisions speak for those that had every key.
     named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
     detach_notes.note_detach(draft, Detached.of(producer, names, named if intake else None))
-    for whole in () if intake else (await forgotten.wholes(draft)).values():
-        if producer in whole.keys_by_producer() and await revivals.has_missed(draft.target, whole):
-            missed.note(draft)
+    if not intake:
+        await missed.note_detach(draft, producer, wanted)
     return await draft.land(f"the detach from {branch!r}")
 
 
@@ -161,9 +158,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     await (plan := _Revert(draft, before, after)).plan()
     draft.reverted = commit_id
     reverted.note_revert(draft, commit_id, undone, before, after)
-    missed.note_revert(draft, before, after)
-    if plan.may_miss and await descent.descends(draft.engine, attempt.branch(branch)[0].head, undone):
-        missed.note(draft)
+    await missed.note_revert(draft, commit_id, undone, plan.may_miss)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 
