@@ -6,9 +6,9 @@
 
 **Cause.** That one row decided whether a space follows each comma.
 
-**Fix.** Spaces are dropped if the header has them too, or they precede a quoted cell, or a column of numbers or audio files. Otherwise they are text if one of the first 50 rows has a cell without.
-If none has, the import stops and names the new `--trim` and `--no-trim`. A list with no header has nothing to contradict its rows, so it is trimmed as before, now with a note.
+**Fix.** Spaces are dropped if the header has them too, or they precede a quoted cell, or a column of numbers or audio files. Otherwise they are text if [most of the first 50 rows](one_bad_row_keeps_the_spaces_of_a_whole_csv.md) have a cell without.
+If fewer have, the import stops and names the new `--trim` and `--no-trim`. A list with no header has nothing to contradict its rows, so it is trimmed as before, now with a note.
 
 **Cost.** That refusal. A rerun of an earlier import reports the rows that were trimmed.
 
-**Test.** The last three of `tests/corpus/test_corpus_dialects.py`.
+**Test.** `test_spaces_that_only_some_cells_have_are_text_in_any_order` and the two after it in `tests/corpus/test_corpus_dialects.py`.

@@ -73,3 +73,33 @@ def test_spaces_before_all_words_but_the_header_need_an_option(lab):
 )
 def test_spaces_that_can_be_no_text_need_no_option(lab, table):
     assert texts(lab.load({"t.csv": table}, audio=False)) == ["hi"]
+
+
+@pytest.mark.parametrize("odd", ["bob, c, it cost 1,000", "bob,c,bye"])
+def test_one_row_does_not_keep_the_spaces_before_all_ids(lab, odd):
+    rows = lab.load({"t.csv": f"take,id,text\nann, a, hello\nann, b, good day\n{odd}\n"})
+    assert texts(rows)[:2] == ["hello", "good day"] and set(rows) <= set("abc")
+
+
+@pytest.mark.parametrize("header", [None, ["id", "text", "note"]])
+def test_nor_does_it_say_that_those_before_words_are_text(lab, header):
+    table = "id,text,note\n" * (not header) + "a, hello, x\nb, good day, y\nc,bye, z\n"
+    with pytest.raises(InvalidInput, match="--trim or --no-trim"):
+        lab.load({"t.csv": table}, header=header)
+
+
+def test_a_row_that_is_left_out_says_nothing_of_a_list(lab):
+    table = "a.wav, hello\nb.wav, it cost 1,000\nc.wav, or 2,000\n"
+    assert texts(lab.load({"t.csv": table}, audio=False)) == ["hello"]
+
+
+@pytest.mark.parametrize("cells", [(" 31", " ", ""), (" true", " False", " true")])
+def test_spaces_before_booleans_or_a_few_numbers_need_no_option(lab, cells):
+    table = "id,text,n\n" + "".join(f"{id}, hi,{cell}\n" for id, cell in zip("abc", cells, strict=True))
+    assert texts(lab.load({"t.csv": table})) == ["hi"] * 3
+
+
+def test_spaces_are_not_kept_unasked_before_an_id_of_any_name(lab):
+    table = "text,path,note\nhi, a, x\nyo,b,y\nno,c,z\n"
+    with pytest.raises(InvalidInput, match="--trim or --no-trim"):
+        lab.load({"t.csv": table}, audio=False)

@@ -12,7 +12,8 @@ import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from itertools import islice, zip_longest
+from enum import Enum, auto
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +21,14 @@ import msgspec
 import pyarrow as pa
 
 from hedgerow.corpus.model import Options, Problem, Reading
-from hedgerow.corpus.names import AUDIO_SUFFIXES, ID_COLUMNS, free_name, is_audio_file
+from hedgerow.corpus.names import (
+    AUDIO_SUFFIXES,
+    ID_COLUMNS,
+    SPEAKER_COLUMNS,
+    find_column,
+    free_name,
+    is_audio_file,
+)
 from hedgerow.corpus.packing import refuse_packed
 from hedgerow.errors import InvalidInput
 
@@ -29,7 +37,7 @@ _BOM = "\ufeff"
 _ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
-_NUMBER = re.compile(r"[+-]?(\d*+\.)?\d++([eE][+-]?\d+)?")
+_NOT_WORDS = re.compile(r"[+-]?(\d*+\.)?\d++([eE][+-]?\d+)?|(?i:true|false)")
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
 _FIRST_CHARS = 1 << 20
 _OBJECTS = re.compile(r"\[\s*\{")
@@ -255,6 +263,14 @@ def _elements(path: Path, options: Options, inside: int | None = None) -> Iterat
             line += text.count("\n", start, at)
 
 
+class Doubt(Enum):
+    """Which rows have a space after each separator, where it may as well start a cell, as in Whisper's transcripts."""
+
+    ALL = auto()
+    MOST = auto()
+    FEW = auto()
+
+
 @dataclass(frozen=True)
 class Dialect:
     separator: str
@@ -262,7 +278,7 @@ class Dialect:
     first: list[str]  # the first row's cells, less the empty ones that a separator at its end leaves
     width: int  # with those
     spaced: bool = False  # a space follows each separator, and is no part of the next cell
-    may_be_text: bool = False  # or else those spaces start the cells, as they do Whisper's transcripts
+    doubt: Doubt | None = None
 
 
 def sniff(path: Path, options: Options) -> Dialect:
@@ -281,27 +297,34 @@ def _dialect(sample: list[str], separator: str, options: Options) -> Dialect:
     if quoted is None:
         quoted = separator in ",;" or re.match(f'"[^"]*"{re.escape(separator)}', first) is not None
     verdict = _has_spaced_separators(sample, separator, options) if options.trim is None else options.trim
-    spaced = verdict is not False
+    spaced = verdict not in (False, Doubt.FEW)
     cells = _split(first.replace("\r", ""), separator, quoted, spaced)
     width = len(cells)
     while len(cells) > 2 and not cells[-1]:
         cells.pop()
-    return Dialect(separator, quoted, cells, width, spaced, may_be_text=verdict is None)
+    return Dialect(separator, quoted, cells, width, spaced, verdict if isinstance(verdict, Doubt) else None)
 
 
-def _has_spaced_separators(sample: list[str], separator: str, options: Options) -> bool | None:
-    """None if the spaces may as well start the cells."""
+def _has_spaced_separators(sample: list[str], separator: str, options: Options) -> bool | Doubt:
     rows = [_QUOTED_CELL.sub('"', line).split(separator)[1:] for line in sample]
     # One cell of a row that starts with a space may be a transcript that does.
     if separator not in ",;" or not (_is_spaced(rows[0], 1) or (len(rows) > 1 and _is_spaced(rows[1], 2))):
         return False
-    has_header = not (options.header or is_audio_file(sample[0].partition(separator)[0]))
-    if has_header and _is_spaced(rows.pop(0), 1):
-        return True
-    for column in zip_longest(*rows, fillvalue=""):
-        if ' "' in column or 2 * sum(map(_is_spaced_value, column)) > len(column):
+    names, width = options.header or (), len(rows[0])
+    if not (names or is_audio_file(sample[0].partition(separator)[0])):
+        if _is_spaced(rows.pop(0), 1):
             return True
-    return None if all(_is_spaced(row, 0) for row in rows) else False
+        names = [name.strip('" ') for name in sample[0].split(separator)]
+    if find_column(names[1:], [options.id_column] if options.id_column else ID_COLUMNS) or find_column(
+        names[1:], SPEAKER_COLUMNS
+    ):
+        return True  # No such name starts with a space.
+    rows = [row for row in rows if len(row) == width] or rows[:1]  # The others are left out.
+    for column in zip(*rows, strict=True):
+        if ' "' in column or _has_spaced_values(column):
+            return True
+    spaced = sum(_is_spaced(row, 0) for row in rows)
+    return Doubt.ALL if spaced == len(rows) else Doubt.MOST if 2 * spaced >= len(rows) else Doubt.FEW
 
 
 def _is_spaced(cells: list[str], least: int) -> bool:
@@ -309,9 +332,11 @@ def _is_spaced(cells: list[str], least: int) -> bool:
     return len(starts) >= least and set(starts) <= {" "}
 
 
-def _is_spaced_value(cell: str) -> bool:
-    """A number or a file's name has no space of its own at its start."""
-    return cell.startswith(" ") and (is_audio_file(cell) or _NUMBER.fullmatch(cell.strip()) is not None)
+def _has_spaced_values(column: tuple[str, ...]) -> bool:
+    """A number, a boolean or a file's name has no space of its own at its start."""
+    filled = [cell for cell in column if cell.strip()]
+    values = [cell for cell in filled if is_audio_file(cell) or _NOT_WORDS.fullmatch(cell.strip())]
+    return 2 * len(values) > len(filled) and any(cell[0] == " " for cell in values)
 
 
 def _split(line: str, separator: str, quoted: bool, spaced: bool) -> list[str]:

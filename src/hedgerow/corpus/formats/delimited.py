@@ -43,6 +43,7 @@ FLEURS_COLUMNS = (
 _THREE_CELLS = ("", "", "")  # which are told apart by what they hold
 _SUMS = re.compile(r"(?i)\s*((grand |sub-?)?totals?|sum|average)\s*:?\s*")
 _CODE = re.compile(r"[\w.@-]*", re.ASCII)
+_SPACES = "the spaces that start its cells may be text; use --trim or --no-trim"
 
 MakeRow = Callable[[dict[str, str], int], Row]
 
@@ -94,10 +95,12 @@ def _rows(
 ) -> Iterator[Item]:
     if repeated := next((name for name, count in Counter(names).items() if name and count > 1), None):
         raise InvalidInput(f"{path}: the header names {repeated!r} twice")
-    if dialect.may_be_text and header:
-        _stop(path, reading, "the spaces that start its cells may be text; use --trim or --no-trim")
-    elif dialect.may_be_text:
+    if dialect.doubt is text.Doubt.FEW:
+        reading.note(f"{path}: the spaces that start some cells were kept; if they are no text, use --trim")
+    elif dialect.doubt is text.Doubt.ALL and not header:
         reading.note(f"{path}: the space after each separator was dropped; if it is text, use --no-trim")
+    elif dialect.doubt:
+        _stop(path, reading, _SPACES)
     names = [*names, *[""] * (dialect.width - len(names))] if len(names) >= len(dialect.first) else names
     unnamed = [place for place, name in enumerate(names) if not name]
     rows = text.cells(path, dialect, reading)
@@ -127,6 +130,8 @@ def _rows(
                         raise BadRow(f"it has more than {len(names) - len(unnamed)} cells")
                     reading.note(f"{path}: a column with no name in the header was not read")
             row = make(record, line)
+            if dialect.doubt is text.Doubt.FEW and row.id.startswith(" "):
+                _stop(path, reading, _SPACES)
             row.size = sum(map(len, cells))
             yield row
         except BadRow as error:
