@@ -128,6 +128,11 @@ def test_so_is_one_whose_members_cannot_be_compared(store, n):
 
 
 FRAME = pd.DataFrame({"id": list("abc"), "k": [3, 1, 2]})
+BY_ID = FRAME.set_index("id")["k"]
+
+
+def grouped(frame, groups):
+    return frame.groupby(np.array(list(groups)))["k"].rolling(1).sum()
 
 
 @pytest.mark.parametrize(
@@ -138,6 +143,10 @@ FRAME = pd.DataFrame({"id": list("abc"), "k": [3, 1, 2]})
         {"id": FRAME["id"][1:], "k": FRAME["k"][::2]},
         {"id": list("cba"), "k": FRAME.groupby("id")["k"].sum()},
         {"id": FRAME["id"][::-1], "k": FRAME.groupby("id")["k"].sum()},
+        {"id": FRAME["id"], "k": grouped(FRAME, "xyx")},
+        {"id": FRAME["id"][::-1], "k": grouped(FRAME[::-1], "xyx")},
+        {"id": FRAME["id"], "k": grouped(FRAME, [2, 1, 0])},
+        {"id": list("abc"), "k": grouped(FRAME.set_index("id"), "xyx")},
     ],
 )
 def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
@@ -154,12 +163,29 @@ def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
         {"id": FRAME["id"][1:], "k": pd.Series([1, 2])},
         {"id": FRAME["id"], "k": FRAME.groupby("id")["k"].sum()},
         {"id": list("bca"), "k": FRAME["k"].sort_values()},
+        {"id": FRAME["id"], "k": grouped(FRAME, "aac")},
+        {"id": FRAME["id"][::-1], "k": grouped(FRAME[::-1], "xxy")},
+        {"id": FRAME["id"][1:], "k": BY_ID.loc[FRAME["id"][1:]]},
+        {"id": FRAME["id"][::-1], "k": grouped(FRAME.set_index("id")[::-1], "xxy")},
+        {"id": FRAME["id"][::-1], "k": FRAME["k"].set_axis(FRAME.index.astype("int64[pyarrow]"))[::-1]},
     ],
 )
 def test_others_are_paired_by_position(store, n, data):
     store.create_branch(n.main).import_rows(data)
     rows = scan(store, n.main).to_pylist()
     assert rows and all(row in FRAME.to_dict("records") for row in rows)
+
+
+class Rows(list):
+    """As a dataset of HDF5 is."""
+
+    ndim = 2
+
+
+@pytest.mark.parametrize("kind", [Rows, pl.Series, lambda rows: pl.Series(rows, dtype=pl.Array(pl.Int64, 2))])
+def test_a_sequence_of_rows_is_a_column_of_lists(store, n, kind):
+    store.create_branch(n.main).import_rows({"id": ["a", "b"], "k": kind([[1, 2], [3, 4]])})
+    assert scan(store, n.main)["k"].to_pylist() == [[1, 2], [3, 4]]
 
 
 def test_python_objects_in_polars_are_not_stored_as_their_addresses(store, n):

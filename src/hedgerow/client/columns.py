@@ -4,7 +4,7 @@ import sys
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from itertools import chain, combinations
+from itertools import chain, combinations, product
 from typing import Any
 
 import numpy as np
@@ -34,12 +34,15 @@ def as_column(column: Any) -> Any:
         return pa.array(as_column(column.tolist()), pa.binary() if column.dtype.kind == "S" else pa.string())
     if isinstance(column, str) or _is_bytes(column):
         raise InvalidInput(f"a column must be a list, not the single value {column!r:.80}")
-    if (dimensions := getattr(column, "ndim", 1)) > 1:
-        raise InvalidInput(
-            f"a column must be a list, not a {type(column).__name__} of {dimensions} dimensions"
-        )
-    if isinstance(column, loaded("polars", "Series")) and column.dtype.is_object():
-        raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
+    if getattr(column, "ndim", 1) > 1 and (
+        hasattr(column, "columns") or isinstance(column, np.ndarray | memoryview)
+    ):
+        raise InvalidInput(f"a column must be a list, not a {type(column).__name__} of several dimensions")
+    if isinstance(column, loaded("polars", "Series")):
+        if column.dtype.is_object():
+            raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
+        if isinstance(column.dtype, (loaded("polars", "List"), loaded("polars", "Array"))):
+            return column.to_arrow()  # Its cells are Series, which Arrow does not know.
     return list(column) if isinstance(column, Iterator) else column
 
 
@@ -55,20 +58,44 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
     """Arrow pairs Series by position, and pandas by their labels. Refuses them where both can be meant, and differ."""
     series = loaded("pandas", "Series")
     labels = {name: column.index for name, column in columns.items() if isinstance(column, series)}
+    for name, index in list(labels.items()) if "id" in columns else ():
+        if index.equals(labels.get("id")):
+            continue
+        texts = [level for level in _levels(index) if level.dtype.kind in "OU"]
+        # A level that repeats is one of groups, whose names may well be ids too.
+        texts = [level.astype(object) for level in texts if index.nlevels == 1 or level.is_unique]
+        ids = table["id"].to_pylist() if texts else []
+        if any(level.equals(loaded("pandas", "Index")(ids, object)) for level in texts):
+            del labels[name]
+        elif any(level.isin(ids).any() for level in texts) and not _is_same(index, labels.get("id")):
+            raise _two_orders(f"the index of {name!r} has ids, and is not the column 'id'")
     for (one, ours), (other, theirs) in combinations(labels.items(), 2):
-        if not ours.equals(theirs) and not (_is_apart(ours, theirs) or _is_apart(theirs, ours)):
+        if not _has_one_order(ours, theirs):
             raise _two_orders(f"{one!r} and {other!r} have different indexes")
-    for name, index in labels.items() if "id" in columns else ():
-        if index.dtype.kind in "OU" and index.nlevels == 1 and not index.equals(labels.get("id")):
-            names, ids = index.tolist(), table["id"].to_pylist()
-            if names != ids and index.isin(ids).any():
-                raise _two_orders(f"the index of {name!r} has ids, and is not the column 'id'")
 
 
-def _is_apart(index: Any, other: Any) -> bool:
-    """Whether an index only counts its rows, so that it cannot be lined up with one that has other labels."""
-    counts = loaded("pandas", "RangeIndex")(len(index))
-    return bool(index.equals(counts) and (other.nlevels > 1 or not counts.isin(other).all()))
+def _levels(index: Any) -> list[Any]:
+    return list(map(index.get_level_values, range(index.nlevels)))
+
+
+def _is_same(index: Any, other: Any) -> bool:
+    """Whatever their dtypes."""
+    return other is not None and (index.equals(other) or index.astype(object).equals(other.astype(object)))
+
+
+def _has_one_order(ours: Any, theirs: Any) -> bool:
+    """The result of a groupby has the rows' labels as one of its levels. An index that only counts has no labels."""
+    if _is_same(ours, theirs):
+        return True
+    counts = loaded("pandas", "RangeIndex")(len(ours))
+    is_paired = _is_same(ours, counts) or _is_same(theirs, counts)
+    for one, other in product(_levels(ours), _levels(theirs)):
+        if one.is_unique and other.is_unique:
+            if _is_same(one, other):
+                is_paired = True
+            elif one.astype(object).isin(other.astype(object)).all():
+                return False
+    return is_paired
 
 
 def _two_orders(cause: str) -> InvalidInput:
