@@ -266,6 +266,23 @@ def test_a_number_that_only_equals_a_time_can_be_corrected(lab, columns, cells, 
     assert {row["label"] for row in lab.load({"f.csv": fix}, "f.csv", replace=True).values()} == {7}
 
 
+def test_a_label_of_0_is_no_start_of_rows_that_have_none(lab):
+    lines = jsonl({"audio_filepath": "r.wav", "duration": 1.0, "text": "x", "label": 0})
+    before = lab.load({"m.json": lines, "r.wav": wav(0, 4)}, whole_recordings=True)["r.wav"]
+    assert before["payload_start"] == 0
+    assert lab.load({"f.csv": "id,label\nr.wav,1\n"}, "f.csv", replace=True)["r.wav"] == before | {"label": 1}
+
+
+def test_a_label_of_minus_1_is_no_open_end(lab):
+    load_parts(lab, "offset,cluster", "1,-1")
+    assert correct(lab, "cluster", "2")["a"]["cluster"] == 2
+
+
+def test_an_open_end_beside_a_chosen_start_is_one(lab):
+    before = load_parts(lab, "cue_in,cue_out", "0.25,-1", time_columns=("cue_in", "cue_out"))
+    assert correct(lab, "cue_out", "2") == before
+
+
 def test_a_row_that_other_columns_placed_does_not_hide_one_at_the_start(lab):
     load_parts(lab, "cue_in,cue_out", "0.0,0.5", time_columns=("cue_in", "cue_out"))
     before = lab.load({"u.csv": "id,path,start,end\nz,r.wav,1,2\n"}, "u.csv", whole_recordings=True)

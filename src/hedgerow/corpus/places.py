@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
 import pyarrow as pa
@@ -69,9 +69,7 @@ def _causes(
     theirs = {
         id: cells for id, cells in theirs.items() if any(cells.get(each) is not None for each in _PLACES)
     }
-    others = (
-        chosen_columns(options.time_columns) if options.time_columns else _found(theirs.values(), columns)
-    )
+    others = chosen_columns(options.time_columns) if options.time_columns else _found(theirs, columns)
     has_starts = bool(others.starts or span_columns(frozenset(columns)).starts)
     causes = {}
     for row, id in rows.items():
@@ -118,21 +116,30 @@ def _says(cells: Cells, name: str, seconds: float, unit: str | None = None, with
     )  # as a float32 is
 
 
-def _found(rows: Collection[Cells], columns: list[str]) -> Span:
+def _found(held: dict[str, Cells], columns: list[str]) -> Span:
     """The columns that agree with the place of at least half of these rows. No record says which ones gave it."""
+    rows, placed = held.values(), [cells for id, cells in held.items() if not _is_head(id, cells)]
     later = [cells for cells in rows if cells["payload_start"]]  # A start of 0 agrees with any other 0.
     usual, found = span_columns(frozenset(columns)).starts, Span([], [], [])
     for name in columns:
         filled = _filled(later, name) or _filled(rows, name)
+        has_start = any(_filled(filled, each) for each in usual)
         for role, names in enumerate(found):
-            if filled and 2 * sum(_says(cells, name, _bounds(cells)[role]) for cells in filled) >= len(
-                filled
-            ):
+            places = [(cells, _bounds(cells)[role]) for cells in filled]
+            # A -1 is as often an unknown label as an open end, unless the start has an unusual name too.
+            votes = sum(_says(cells, name, at) for cells, at in places if at < math.inf or not has_start)
+            if filled and 2 * votes >= len(filled):
                 names.append(name)
         # A clip that was cut already starts at 0, whatever its own start says.
-        if name in found.starts and not _filled(later, name) and any(_filled(filled, each) for each in usual):
+        if name in found.starts and not _filled(later, name) and (has_start or not _filled(placed, name)):
             found.starts.remove(name)
     return found
+
+
+def _is_head(id: str, cells: Cells) -> bool:
+    """Whether it is a NeMo line with a duration alone. Any start would be part of the id that its file gave it."""
+    file, own = cells.get("audio_filepath"), cells.get("source_id") or id
+    return isinstance(file, str) and str(own).endswith(file) and cells.get("duration") is not None
 
 
 def _filled(rows: Iterable[Cells], name: str) -> list[Cells]:
