@@ -56,6 +56,8 @@ def test_json_has_it_as_text_and_the_rest_as_ever(value, tmp_path):
     [
         (2**128 - 1, "uhugeint", str(2**128 - 1)),
         (f"[{2**127}]", "uhugeint[]", f"[{2**127}]"),
+        (f"(1, {2**127})", "tuple(int, uhugeint)", f"(1, {2**127})"),
+        ("word", "variant", "word"),
         (10**50, "bignum", str(10**50)),
         ("101", "bit", "101"),
         ("12:00:00+02", "timetz", "12:00:00+02"),

@@ -20,8 +20,8 @@ if TYPE_CHECKING:
     from duckdb.sqltypes import DuckDBPyType
 
 _ROWS_A_TABLE = 10_000
-_NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone"}
-_NESTED = {"list", "array", "struct", "map", "union"}
+_NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone", "variant"}
+_NESTED = {"list", "array", "struct", "tuple", "map", "union"}
 
 
 @click.command()
