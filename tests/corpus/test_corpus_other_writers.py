@@ -68,7 +68,13 @@ def test_a_sample_may_be_named_like_a_column(lab):
 
 
 @pytest.mark.parametrize(
-    "log", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"]
+    "log",
+    [
+        "_delta_log/0.json",
+        ".hoodie/hoodie.properties",
+        "metadata/v1.metadata.json",
+        "metadata/00001-9c12d441-03fe-4693-9a96-a0705ddf69c1.gz.metadata.json",
+    ],
 )
 @pytest.mark.parametrize("named", ["", "t", "t/data"])
 def test_a_table_whose_log_says_which_files_count_is_refused(lab, log, named):
@@ -77,6 +83,11 @@ def test_a_table_whose_log_says_which_files_count_is_refused(lab, log, named):
         lab.load(files, named)
     assert list(lab.load({}, named, skip=[skip])) == ["a"]
     assert list(lab.load({}, "t/data/n=1/0.parquet", "named")) == ["a"]
+
+
+def test_other_metadata_above_a_folder_is_no_log(lab):
+    files = {"metadata/run.metadata.json": "{}", "t/0.parquet": saved(pa.table({"id": ["a"], "text": ["x"]}))}
+    assert list(lab.load(files, "t")) == ["a"]
 
 
 @pytest.mark.parametrize("is_apart", [False, True])

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import glob
 import os
+import re
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from fnmatch import fnmatch
@@ -14,9 +15,9 @@ from hedgerow.corpus.names import UNFINISHED, is_audio_file
 from hedgerow.errors import InvalidInput
 
 _TABLE_LOGS = {
-    "_delta_log": ("Delta Lake", "*.json"),
-    ".hoodie": ("Hudi", "hoodie.properties"),
-    "metadata": ("Iceberg", "*.metadata.json"),
+    "_delta_log": ("Delta Lake", r".*\.json"),
+    ".hoodie": ("Hudi", r"hoodie\.properties"),
+    "metadata": ("Iceberg", r"(v\d+|\d{5,}-[\da-f-]+)(\.gz)?\.metadata\.json(\.gz)?|snap-.*\.avro"),
 }
 
 
@@ -71,7 +72,8 @@ def require_no_table_log(files: Iterable[Path], options: Options) -> None:
     folders = {Path(os.path.abspath(file)).parent for file in files}
     for folder in sorted(folders.union(*(each.parents for each in folders))):
         for name, (kind, pattern) in _TABLE_LOGS.items():
-            if glob.glob(pattern, root_dir=folder / name) and not _is_skipped(folder, name, options):
+            is_log = any(re.fullmatch(pattern, each) for each in glob.iglob("*", root_dir=folder / name))
+            if is_log and not _is_skipped(folder, name, options):
                 raise InvalidInput(
                     f"{folder} is a table of {kind}, whose files may hold deleted rows; save its current rows as "
                     f"plain Parquet, or to read every file, use --skip {name}"
