@@ -1,11 +1,15 @@
 """A partitioned table has columns in the names of its folders."""
 
+from datetime import date, datetime
+
 import duckdb
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from corpora import wav
 
+from hedgerow import InvalidInput
 from hedgerow.corpus import attach_file, import_corpus
 
 ROWS = {
@@ -64,3 +68,55 @@ def test_rows_that_were_imported_without_their_partitions_change_only_when_asked
     assert lab.report.left_out == 2
     assert any("--type split=skip" in note for note in lab.report.notes)
     assert lab.load({}, replace=True)["b"] == {"text": "y", "split": "test"}
+
+
+@pytest.mark.parametrize(("column", "chosen"), [("id", None), ("utt_id", None), ("name", "name")])
+def test_a_partition_by_the_ids_adds_no_column(lab, column, chosen):
+    pl.DataFrame({column: ["a", "b"], "text": ["x", "y"]}).write_parquet(lab.folder, partition_by=column)
+    assert lab.load({}, id_column=chosen) == {"a": {"text": "x"}, "b": {"text": "y"}}
+    attach_file(lab.store, lab.folder, "main", "p", id_column=chosen)
+    assert lab.rows()["a"] == {"text": "x", "p/text": "x"}
+
+
+@pytest.mark.parametrize("folder", ["dGVzdDE=", "watch?v=abc", "overlap=50%ea"])
+def test_a_folder_that_no_tool_names_so_is_no_partition(lab, folder):
+    lab.load({f"{folder}/t.csv": "id,text\na,x\n"})
+    assert lab.store.snapshot("main").scan().read_all().column_names == ["id", "text"]
+
+
+def test_an_empty_partition_clears_its_column(lab):
+    lab.load({"t.csv": "id,split\na,train\n"})
+    assert lab.load({"f/split=/t.csv": "id,text\na,x\n"}, "f", replace=True)["a"].get("split") is None
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("day", date(2024, 1, 2)), ("at", datetime(2024, 1, 2, 3)), ("speaker_id", 7)]
+)
+def test_a_partition_takes_the_type_of_the_branch(lab, name, value):
+    lab.store.create_branch("main").import_rows({"id": ["a"], name: [value]})
+    pq.write_to_dataset(pa.table({"id": ["b", "c"], name: [value, None]}), lab.folder, [name])
+    assert [row[name] for _, row in sorted(lab.load({}).items())] == [value, value, None]
+
+
+def test_a_zero_before_a_number_is_dropped_but_not_one_before_a_name(lab):
+    lab.store.create_branch("main").import_rows({"id": ["a"], "month": [10], "speaker": [7]})
+    assert lab.load({"m/month=09/t.csv": "id,text\nb,x\n"}, "m")["b"]["month"] == 9
+    with pytest.raises(InvalidInput, match="--type speaker="):
+        lab.load({"s/speaker=007/t.csv": "id,text\nc,x\n"}, "s")
+
+
+@pytest.mark.parametrize(
+    ("name", "table"),
+    [("duration", "start,end\na,r.wav,1,2"), ("end", "offset\na,r.wav,1"), ("start", "end\na,r.wav,4")],
+)
+def test_a_time_in_a_folder_that_would_not_place_its_rows_is_refused(lab, name, table):
+    files = {f"{name}=3/t.csv": f"id,path,{table}\n", f"{name}=3/r.wav": wav(0, 4)}
+    with pytest.raises(InvalidInput, match=f"--type {name}=skip"):
+        lab.load(files, whole_recordings=True)
+    assert name not in lab.load({}, whole_recordings=True, types={name: "skip"})["a"]
+
+
+@pytest.mark.parametrize("table", ["start,end\na,r.wav,1,4", "text\na,r.wav,x"])
+def test_a_duration_that_contradicts_no_times_is_a_column(lab, table):
+    files = {"duration=3/t.csv": f"id,path,{table}\n", "duration=3/r.wav": wav(0, 4)}
+    assert lab.load(files)["a"]["duration"] == 3

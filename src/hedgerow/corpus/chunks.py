@@ -54,8 +54,8 @@ def chunks(
             yield group
             continue
         chunk = group if isinstance(group, Chunk) else _to_chunk(group, str(path), reading, untyped, fixed)
-        chunk = timing(_with_guesses(chunk))
         chunk = with_partitions(chunk, reading) if may_be_partitioned else chunk
+        chunk = timing(_with_guesses(chunk))
         yield from _with_ids(_with_columns(chunk, reading), reading.options.prefix_for(path))
 
 

@@ -279,6 +279,9 @@ class Reading:
     top: Path = Path(os.sep)  # the folder that holds every root
     owns: Callable[[str], bool] = lambda _: False  # whether a file is within the corpus's `Bounds`
     require_shown: Callable[[str, str], None] = lambda *_: None  # as in `Bounds`
+    id_columns: set[tuple[str, str]] = field(
+        default_factory=set
+    )  # each file, with a column that gave its ids
     guessed_ids: dict[str, tuple[str, str | None]] = field(default_factory=dict)  # id and audio columns
     own_ids: dict[Path, set[tuple[str, str]]] = field(default_factory=dict)  # see `keep_those_held`
     naming: Naming = field(default_factory=Naming)

@@ -5,18 +5,22 @@ from __future__ import annotations
 import os
 import re
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from urllib.parse import unquote
+from urllib.parse import unquote_to_bytes
 
 import pyarrow as pa
 
-from hedgerow.corpus.model import Chunk, Reading
-from hedgerow.corpus.names import folded
+from hedgerow.corpus.model import Chunk, Options, Reading, Timed
+from hedgerow.corpus.names import SECONDS_COLUMNS, folded
+from hedgerow.corpus.sound import WHOLE_WITHIN_S
+from hedgerow.corpus.times import readings, span_columns
+from hedgerow.errors import InvalidInput
 
 FORMATS = ("parquet", "csv", "tsv", "jsonl", "nemo")
 """What the tools that partition can write."""
-_PARTITION = re.compile(r"([^=]+)=([^=]*)")
+_PARTITION = re.compile(r"([^=?]+\??)=([^=]*)")  # `watch?v=abc` is part of a URL.
 _NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -30,12 +34,17 @@ def with_partitions(chunk: Chunk, reading: Reading) -> Chunk:
     folder, own = Path(os.path.abspath(chunk.file)).parent, set(map(folded, chunk.table.column_names[1:]))
     table, added = chunk.table, set[str]()
     for depth, part in enumerate(folder.parts):
-        if not (found := _PARTITION.fullmatch(part)):
+        if not (found := _parsed(part)):
             continue
-        name, value = (unquote(each, errors="strict") for each in found.groups())
+        name, value = found
+        if (chunk.file, folded(name)) in reading.id_columns:
+            continue
         if folded(name) in own or reading.options.types.get(name) == "skip":
             reading.columns.add(name)
+        elif not (value or name in reading.options.types or _is_held(name, reading)):  # as in base64
+            continue
         elif depth >= len(reading.top.parts):
+            _require_no_time(chunk, name, value, reading.options)
             reading.note(
                 f"column {name!r} comes from the names of folders; if the branch has these rows without it, "
                 f"add it with --replace, or use --type {name}=skip"
@@ -49,3 +58,44 @@ def with_partitions(chunk: Chunk, reading: Reading) -> Chunk:
                 f"the folder {part!r} gave no column {name!r}; if it should, name the folder above it"
             )
     return replace(chunk, table=table, partitions=frozenset(added)) if added else chunk
+
+
+def _parsed(folder: str) -> tuple[str, str] | None:
+    """The name and the value, if a tool that partitions can have written them."""
+    if found := _PARTITION.fullmatch(folder):
+        with suppress(UnicodeError):
+            name, value = (unquote_to_bytes(each).decode() for each in found.groups())
+            return name, value
+    return None
+
+
+def _is_held(name: str, reading: Reading) -> bool:
+    """Then a folder with no value clears it."""
+    return any(folded(each.rpartition("/")[2]) == folded(name) for each in reading.corrected)
+
+
+def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> None:
+    """Clips are cut by the columns of their file, and those who read a row would go by this one."""
+    if not options.audio or options.times == "ignore" or not any(chunk.audio) or not readings(name, value):
+        return
+    span, parts = span_columns(frozenset([name])), [row for row in chunk.audio if isinstance(row, Timed)]
+    if parts and name in ("duration", "end"):
+        is_time = True
+    elif options.time_columns:
+        is_time = name in options.time_columns
+    elif parts:
+        is_time = bool(span.ends or span.durations) and not any(row.end or row.duration for row in parts)
+    else:
+        has_ends = bool(span_columns(frozenset(chunk.table.column_names)).ends)
+        is_time = bool(span.starts) and (name in SECONDS_COLUMNS or has_ends)
+    if is_time and not (name == "duration" and parts and all(_lasts(row, value) for row in parts)):
+        raise InvalidInput(
+            f"{chunk.file}: its {name!r} is only in a folder's name, by which no clip is cut; "
+            f"if it is a time, save it in the files, and else use --type {name}=skip"
+        )
+
+
+def _lasts(row: Timed, value: str) -> bool:
+    if not row.end or {row.start.unit, row.end.unit} - {None, "seconds"}:
+        return False
+    return abs(row.end.value - row.start.value - readings("duration", value, "seconds")[0]) <= WHOLE_WITHIN_S

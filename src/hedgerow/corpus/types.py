@@ -151,6 +151,8 @@ class Types:
     def observe(self, chunk: Chunk) -> None:
         for name, column in zip(chunk.table.column_names[1:], chunk.table.columns[1:], strict=True):
             seen = self._seen.setdefault(name, _Seen(pa.null(), {}))
+            if name in chunk.partitions and name not in self._forced:
+                column = self._as_on_branch(chunk, name)
             if (
                 not seen.filled
                 and (row := pc.index(_conformed(chunk, name, column.type).is_valid(), True).as_py()) >= 0
@@ -177,6 +179,16 @@ class Types:
                 ) from None
             if kind != seen.kind:
                 seen.kind, seen.place = kind, place
+
+    def _as_on_branch(self, chunk: Chunk, name: str) -> pa.ChunkedArray:
+        """A folder's name has lost its type. It takes the branch's if it fits, as 09 does unless it is a name."""
+        column, theirs = chunk.table[name], self._existing.get(name, pa.null())
+        if theirs != pa.null() and (pa.types.is_primitive(theirs) or pa.types.is_decimal(theirs)):
+            with suppress(InvalidInput):
+                typed = _conformed(chunk, name, theirs)
+                if not is_text_column(name) or typed.cast(pa.string()).equals(column):
+                    return typed
+        return column
 
     def _rehearse(self, chunk: Chunk, name: str, may_be_float: bool) -> None:
         """Tries the types that the column may be given, so that a value out of range precedes every write."""

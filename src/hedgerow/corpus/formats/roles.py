@@ -22,7 +22,14 @@ from hedgerow.corpus.model import (
     Timed,
     as_id,
 )
-from hedgerow.corpus.names import AUDIO_COLUMNS, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
+from hedgerow.corpus.names import (
+    AUDIO_COLUMNS,
+    CLIP_ID_COLUMNS,
+    ID_COLUMNS,
+    find_column,
+    folded,
+    is_audio_file,
+)
 from hedgerow.corpus.times import TimeColumns, as_seconds, start_column
 from hedgerow.errors import InvalidInput
 
@@ -146,6 +153,8 @@ class Roles:
         self.embedded = False  # each row holds its own audio
         self._by_id = not self.audio and locate.has_clips_for(columns.get(str(self.id)))
         self._id_as_path = str(self.audio).lower() in ID_COLUMNS and not reading.options.audio_column
+        if self.id:
+            reading.id_columns.add((str(path), folded(self.id)))
         if self.id and not reading.options.id_column and not reading.keys:
             reading.guessed_ids[str(path)] = self.id, self.audio
         times = TimeColumns(columns if self.audio or self._by_id else {}, reading)
