@@ -43,6 +43,7 @@ class Kind(IntEnum):
     ALIVE = 6
     TELL = 7
     """A call that wants no answer."""
+    DECLINED = 8
 
 
 def greeting(secret: str) -> bytes:

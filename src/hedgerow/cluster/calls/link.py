@@ -41,6 +41,10 @@ class Disconnected(Unavailable):
     """The connection ended under the call. It may have been dead since a power cut, and the peer be well."""
 
 
+class Declined(Unavailable):
+    """The handler has done nothing about the call, and never will."""
+
+
 class _Watchdog:
     """One timer for all the links of a loop, since a timer costs a third of a call. It runs while any is watched."""
 
@@ -162,7 +166,8 @@ class Link:
         elif kind == Kind.ABSENT:
             reply.set_exception(Absent(body.decode()))
         else:
-            reply.set_exception(Unavailable(f"{self._label}: {body.decode()}"))
+            error = Declined if kind == Kind.DECLINED else Unavailable
+            reply.set_exception(error(f"{self._label}: {body.decode()}"))
 
     def _end(self, number: int) -> asyncio.Future[bytes]:
         start, reply, method, waiting = self._calls.pop(number)

@@ -5,18 +5,21 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
+from time import monotonic
 
 from xxhash import xxh3_64_intdigest
 
 from hedgerow.cluster.calls.frames import Body, size_of
-from hedgerow.cluster.calls.link import Link
+from hedgerow.cluster.calls.link import Declined, Link
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
+from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import first_answer
 
 BULK_BYTES = 2 << 20
 """Larger requests have a connection of their own, so that the others do not wait behind them."""
 _BEHIND_SECONDS = 0.1
+AVOIDED_SECONDS = 10
 
 
 def ranked(key: str, nodes: Iterable[Node]) -> list[Node]:
@@ -36,6 +39,7 @@ class Peers:
         self._links: dict[tuple[str, int, bool], Link] = {}
         self._once_suspect: defaultdict[str, frozenset[Link]] = defaultdict(frozenset)
         """By node. Other threads read them."""
+        self._avoided_until: dict[tuple[str, Role], float] = {}
         self.on_suspicion: list[Callable[[Node, Role], None]] = []
         """Each is called as soon as a process becomes suspect."""
 
@@ -77,10 +81,15 @@ class Peers:
         link = self._links.get((node.host, node.ports[role], False))
         return link is not None and link.longest_wait() > _BEHIND_SECONDS
 
+    def is_avoided(self, node: Node, role: Role) -> bool:
+        """Whether it lately failed a call that another node then answered. Its links to the others may be cut."""
+        return monotonic() < self._avoided_until.get((node.name, role), 0)
+
     def healthy_first(self, nodes: Iterable[Node], role: Role) -> list[Node]:
-        def ailments(node: Node) -> tuple[bool, bool]:
+        def ailments(node: Node) -> tuple[bool, bool, bool]:
             link = self._links.get((node.host, node.ports[role], False))
-            return self.is_suspect(node, role), link is not None and link.is_recovering
+            is_recovering = link is not None and link.is_recovering
+            return self.is_suspect(node, role), self.is_avoided(node, role), is_recovering
 
         return sorted(nodes, key=ailments)
 
@@ -92,11 +101,12 @@ class Peers:
         body: Body,
         hedge_after: float | None = None,
     ) -> bytes:
-        """Call the candidates in order, suspects last, as `first_answer` does."""
-        nodes = self.healthy_first(candidates, role)
-        return await first_answer(
-            (partial(self.call, node, role, method, body) for node in nodes), hedge_after
-        )
+        """Call the candidates in order, ailing ones last, as `first_answer` does."""
+        nodes, failover = self.healthy_first(candidates, role), Failover(self, role)
+        return await first_answer((partial(failover.call, node, method, body) for node in nodes), hedge_after)
+
+    def avoid(self, node: Node, role: Role) -> None:
+        self._avoided_until[node.name, role] = monotonic() + AVOIDED_SECONDS
 
     async def close(self) -> None:
         links, self._links = self._links, {}
@@ -115,3 +125,27 @@ class Peers:
         self._once_suspect[node.name] |= {link}
         for listener in self.on_suspicion:
             listener(node, role)
+
+
+class Failover:
+    """One call's tries at several nodes. Those that failed it are avoided only once another has answered.
+
+    So trouble that all nodes have, or that is the call's own, moves no work.
+    """
+
+    def __init__(self, peers: Peers, role: Role) -> None:
+        self._peers = peers
+        self._role = role
+        self._failed: list[Node] = []
+
+    async def call(self, node: Node, method: str, body: Body) -> bytes:
+        try:
+            answer = await self._peers.call(node, self._role, method, body)
+        except Unavailable as error:
+            # One that declines or is silent costs no wait, and shows by itself when it is back.
+            if not isinstance(error, Declined) and not self._peers.is_suspect(node, self._role):
+                self._failed.append(node)
+            raise
+        for failed in self._failed:
+            self._peers.avoid(failed, self._role)
+        return answer

@@ -10,6 +10,7 @@ from time import monotonic
 from typing import TypeAlias
 
 from hedgerow.cluster.calls.frames import Body, Framed, Kind, greeting
+from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import Unavailable
@@ -107,7 +108,9 @@ class _Caller(Framed):
                 self._reply(number, refusal)
 
     def _reply(self, number: int, answer: Body | Unavailable) -> None:
-        if isinstance(answer, Unavailable):
+        if isinstance(answer, Declined):
+            self.send(Kind.DECLINED, number, body=str(answer).encode())
+        elif isinstance(answer, Unavailable):
             kind = Kind.ABSENT if isinstance(answer, Absent) else Kind.UNAVAILABLE
             self.send(kind, number, body=str(answer).encode())
         else:

@@ -12,12 +12,14 @@ from time import monotonic
 from msgspec import msgpack
 
 from hedgerow.cluster.calls.connectivity import Reach
+from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Answer, Method, Request
-from hedgerow.cluster.calls.peers import Peers
+from hedgerow.cluster.calls.peers import Failover, Peers
 from hedgerow.cluster.journal.protocol import (
     ALLOW,
     COMMIT,
     GET,
+    HOLD_SECONDS,
     LEADER,
     LEADS,
     NOT_LEADING,
@@ -55,6 +57,8 @@ class JournalRefs:
         self._nearest = sorted(ranked, key=lambda node: not me or node.zone != me.zone)
         self._leader: Node | None = None
         self._search: asyncio.Task[None] | None = None
+        self._missed_at = -inf
+        """When a member last named a leader that does not answer this process."""
         self._calls = 0
         self._is_watched = False
         self.reach = Reach(peers, self._members)
@@ -64,6 +68,11 @@ class JournalRefs:
     def leader(self) -> Node | None:
         """As far as this process knows."""
         return self._leader
+
+    @property
+    def is_cut_off(self) -> bool:
+        """Whether others have a leader that this process cannot reach. Calls then wait for no election."""
+        return not self._leader and monotonic() - self._missed_at < _SEARCH_SECONDS
 
     async def get(self, *keys: str) -> list[Entry | None]:
         return await self.call(GET, keys)
@@ -127,30 +136,39 @@ class JournalRefs:
         return await first_answer([ask, partial(self.call, method, request)], _HEDGE_SECONDS)
 
     async def call_beside_leader(self, method: Method[Request, Answer], request: Request) -> Answer:
-        """Call the home on the leader's node. If that fails, all callers turn to the same other member's.
+        """Call the home on the leader's node. If that fails, all callers try the other members' in the same order.
 
-        The first may yet do it. So if the other answers None, for nothing done, the call stays in doubt.
+        One that failed may yet do it, unless it declined. So if a later one answers None, for nothing done, the call
+        stays in doubt.
         """
+        body, failover = _encode(request), Failover(self._peers, "home")
+        tried: list[Node] = []
+        doubt: Unavailable | None = None
         self._begin_call()
         try:
-            first = await self._home(None)
-            try:
-                return await method.call(self._peers, first, request)
-            except Unavailable:
-                if len(self._members) == 1:
-                    raise
-                if (answer := await method.call(self._peers, await self._home(first), request)) is None:
-                    raise
-                return answer
+            while True:
+                tried.append(home := await self._home(tried))
+                try:
+                    answer = method.answer_in(await failover.call(home, method.name, body))
+                except Unavailable as error:
+                    if not isinstance(error, Declined):
+                        doubt = doubt or error
+                    if len(tried) == len(self._members):
+                        raise doubt or error from None
+                else:
+                    if answer is None and doubt:
+                        raise doubt
+                    return answer
         finally:
             self._calls -= 1
 
-    async def _home(self, failed: Node | None) -> Node:
-        leader = self._leader or await self._find()
-        if leader is not failed and not self._peers.is_suspect(leader, "home"):
+    async def _home(self, tried: list[Node]) -> Node:
+        leader, peers = self._leader or await self._find(), self._peers
+        if not (leader in tried or peers.is_suspect(leader, "home") or peers.is_avoided(leader, "home")):
             return leader
-        homes = [node for node in (leader, *self._members) if node is not failed]
-        return self._peers.healthy_first(homes, "home")[0]
+        return peers.healthy_first((node for node in (leader, *self._members) if node not in tried), "home")[
+            0
+        ]
 
     def _begin_call(self) -> None:
         self._calls += 1
@@ -174,7 +192,11 @@ class JournalRefs:
         while not self._leader:
             if (left := deadline - monotonic()) <= 0:
                 raise Unavailable("the refs have no leader that this node can reach")
-            await asyncio.wait([self._searching()], timeout=left)
+            # A call that failed with no wait at all would make the loops that retry it spin.
+            seconds = _RETRY_SECONDS if self.is_cut_off else min(left, HOLD_SECONDS / 2)
+            await asyncio.wait([self._searching()], timeout=seconds)
+            if self.is_cut_off:
+                raise Unavailable("this node cannot reach the leader of the refs")
         return self._leader
 
     def _watch_later(self) -> None:
@@ -199,11 +221,14 @@ class JournalRefs:
         known = self._leader
         asks = [spawn(self._await_lead(node)) for node in self._members if node is not known]
         try:
-            done, _ = await asyncio.wait(asks, timeout=_SEARCH_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            wait = partial(asyncio.wait, asks, timeout=_SEARCH_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await wait()
+            while not done and self.is_cut_off:
+                done, _ = await wait()
         finally:
             abandon(asks)
         if done:
-            self._leader = done.pop().result()
+            self._leader, self._missed_at = done.pop().result(), -inf
             if known:
                 self._peers.give_up(known, "journal", "no longer leads")
                 self._peers.give_up(known, "home", "is no longer beside the leader")
@@ -223,6 +248,8 @@ class JournalRefs:
     async def _unknown_leader_of(self, node: Node) -> Node | None:
         """The leader may have been replaced or moved since this process read the cluster file."""
         leader = await LEADER.call(self._peers, node, None)
+        if leader and self._peers.is_suspect(leader, "journal"):
+            self._missed_at = monotonic()
         known = {each.address("journal") for each in (*self._members, self._leader) if each}
         return leader if leader and leader.address("journal") not in known else None
 

@@ -5,13 +5,14 @@ and the leader, which every operation passes, does not build packs.
 """
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 
 import msgspec
 
 from hedgerow.api.outcomes import Commit
+from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import Handler, Prompt, Reply, failure
@@ -36,6 +37,7 @@ _OPENING_SECONDS = 1.0
 _PROBE_SECONDS = 1.0
 _FLIGHTS = 3
 """One batch is built while the journal commits two."""
+_CUT_OFF = "it cannot reach the leader of the refs, or the objects of most zones"
 
 _LAND = Method[tuple[str, Proposal], Commit | None]("home", "land")
 QUEUES = Method[None, dict[str, int]]("home", "queues")
@@ -70,13 +72,15 @@ async def log_entries(refs: JournalRefs, first: int, _: int) -> list[Segment | N
 class QueueHome:
     """Any node's can land any branch's commits. Two that do so at once only lose swaps to each other.
 
-    One that cannot reach the bucket refuses at once, so that its callers turn to another without waiting.
+    One that is cut off from the leader or the objects declines, so that its callers turn to another without waiting.
     """
 
-    def __init__(self, bucket: Objects | None = None) -> None:
+    def __init__(self, bucket: Objects | None = None, is_cut_off: Callable[[], bool] = bool) -> None:
         self._bucket = bucket
+        self._is_cut_from_nodes = is_cut_off
+        self._waiting: set[Reply] = set()
         self._probing: asyncio.Task[None] | None = None
-        self._is_cut_off = False
+        self._is_cut_from_bucket = False
         self._committer: LocalCommitter | None = None
         self._opened = asyncio.Event()
 
@@ -93,20 +97,31 @@ class QueueHome:
     def prompts(self) -> Mapping[str, Prompt]:
         return {_LAND.name: self._land}
 
+    def dismiss_if_cut_off(self) -> None:
+        """Callers need not wait while the queues try every way to an object. Their proposals may yet land."""
+        if self._waiting and self._is_cut_from_nodes():
+            waiting, self._waiting = self._waiting, set()
+            for reply in waiting:
+                reply(Unavailable(_CUT_OFF))
+
     def _land(self, body: bytes, reply: Reply) -> None:
+        if self._is_cut_from_bucket:
+            return reply(Declined("it cannot reach the bucket"))
+        if self._is_cut_from_nodes():
+            return reply(Declined(_CUT_OFF))
         if not (committer := self._committer):
             spawn(self._land_once_open(body, reply))
             return
         incarnation, proposal = _LAND.request_in(body)
         if incarnation != committer.incarnation:
             return reply(Replaced())
-        if self._is_cut_off:
-            return reply(Unavailable("it cannot reach the bucket"))
+        self._waiting.add(reply)
         committer.queues.submit(proposal, partial(self._answer, reply))
 
     def _answer(self, reply: Reply, result: Commit | Exception | None) -> None:
         if isinstance(result, Unavailable) and self._bucket and (not self._probing or self._probing.done()):
             self._probing = spawn(self._probe_until_reached(self._bucket))
+        self._waiting.discard(reply)  # If it was dismissed, the caller ignores this second reply.
         reply(failure(_LAND.name.encode(), result) if isinstance(result, Exception) else encode(result))
 
     async def _probe_until_reached(self, bucket: Objects) -> None:
@@ -114,10 +129,10 @@ class QueueHome:
             while True:
                 with suppress(Unavailable):
                     return await probe(bucket)
-                self._is_cut_off = True
+                self._is_cut_from_bucket = True
                 await asyncio.sleep(_PROBE_SECONDS)
         finally:
-            self._is_cut_off = False
+            self._is_cut_from_bucket = False
 
     async def _lengths(self, _: None) -> dict[str, int]:
         return self._committer.queues.lengths() if self._committer else {}
@@ -127,5 +142,5 @@ class QueueHome:
             async with asyncio.timeout(_OPENING_SECONDS):
                 await self._opened.wait()
         if not self._committer:
-            return reply(Unavailable("it has yet to open the store"))
+            return reply(Declined("it has yet to open the store"))
         self._land(body, reply)

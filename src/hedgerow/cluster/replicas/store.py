@@ -147,6 +147,11 @@ class ReplicatedObjects(Local, Choosing, Gathering):
     def are_enough(self, holders: Collection[str]) -> bool:
         return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority
 
+    def is_cut_off(self) -> bool:
+        """Whether too few zones answer this process for it to store an object."""
+        answering = {node.name for node in self._placement.nodes if not self._peers.is_suspect(node, "blobs")}
+        return not self.are_enough(answering)
+
     def misses(self) -> int:
         return self._misses
 

@@ -34,6 +34,7 @@ from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.reach import Prober
 from hedgerow.cluster.node.status import Survey
 from hedgerow.cluster.replicas import blob_handlers, keep, open_objects
+from hedgerow.cluster.replicas.store import ReplicatedObjects
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.cluster.settings.passing import passed_cluster
 from hedgerow.collect.routine import Collector
@@ -101,7 +102,12 @@ async def run_home(
     runs, metrics = RunHome(cluster, me, peers, refs), NodeMetrics(me, Survey(cluster, peers))
     board = board_handlers(MemoryBoard(2 * _SMALL_CACHE_BYTES))
     objects = open_objects(cluster, me, peers)
-    queues = QueueHome(objects if cluster.s3 else None)
+
+    def is_cut_off() -> bool:
+        return refs.is_cut_off or (isinstance(objects, ReplicatedObjects) and objects.is_cut_off())
+
+    queues = QueueHome(objects if cluster.s3 else None, is_cut_off)
+    peers.on_suspicion.append(lambda *_: queues.dismiss_if_cut_off())
     handlers = {**board, **runs.handlers(), **metrics.handlers(), **clock_handlers(), **queues.handlers()}
     handlers |= {**run_handlers(me), **Prober(cluster, me, peers, objects).handlers()}
     await serve(cluster, me, "home", handlers, prompts=queues.prompts())

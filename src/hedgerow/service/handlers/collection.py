@@ -10,6 +10,7 @@ from hedgerow.collect import check, deletion, epochs, full, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.format import records
 from hedgerow.service import messages
 from hedgerow.service.registry import handler
 from hedgerow.storage.objects import Lost
@@ -65,7 +66,7 @@ async def _poll(
 ) -> T | Failure | None:
     """Start the request's job unless this process has, and return its result if that comes soon.
 
-    While the job waits for objects that this process cannot reach, polls are refused, so the client asks elsewhere.
+    While the job waits for refs or objects that are out of reach, polls are refused, so the client asks elsewhere.
     """
     key = id(engine), request
     if key not in _jobs:
@@ -79,6 +80,7 @@ async def _poll(
         _jobs.pop(key, None)
         return job.result()
     if stalled.is_set():
+        await engine.refs.get(records.STORE)
         await probe(engine.objects)
     return None
 
