@@ -8,4 +8,4 @@
 
 **Fix.** That answer is now `Unavailable`, so the client [reports no refusal as final](refused_write_lands_later.md). While a home fails over, a stale plan costs a retry by the client.
 
-**Test.** `tests/cluster/journal/test_silent_homes.py`.
+**Test.** `tests/simulation/test_cut_links.py`.

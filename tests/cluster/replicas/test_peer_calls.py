@@ -16,7 +16,7 @@ from replica_rig import eventually, with_rig
 
 from hedgerow.cluster.calls import serving
 from hedgerow.cluster.calls.frames import Kind, greeting
-from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Link
+from hedgerow.cluster.calls.link import PING_SECONDS, QUIET_SECONDS, Declined, Link
 from hedgerow.cluster.calls.peers import ranked
 from hedgerow.cluster.calls.traffic import Traffic, Waits, traffic_of, waits
 from hedgerow.cluster.settings.secrets import Secrets
@@ -48,7 +48,12 @@ async def test_bodies_of_any_size_make_the_round_trip(rig, tls):
 
 @pytest.mark.parametrize(
     "error, seen",
-    [(Absent("why"), Absent), (Unavailable("why"), Unavailable), (KeyError("why"), Unavailable)],
+    [
+        (Absent("why"), Absent),
+        (Declined("why"), Declined),
+        (Unavailable("why"), Unavailable),
+        (KeyError("why"), Unavailable),
+    ],
 )
 @with_rig
 async def test_failures_reach_the_caller(rig, error, seen):
