@@ -1,4 +1,4 @@
-"""Reading a folder needs no room on its disk."""
+"""Reading a folder needs no room on its disk, and nor does collecting it."""
 
 import errno
 import os
@@ -23,6 +23,26 @@ tempfile.gettempdir()
 resource.setrlimit(resource.RLIMIT_FSIZE, (int(sys.argv[2]),) * 2)
 store = hedgerow.connect(sys.argv[1], timeout=0)
 print(store.snapshot("v1").get(["a"]).num_rows, store.check().findings)
+"""
+COLLECT = """
+import os, subprocess, sys, hedgerow
+disk, delete_first = sys.argv[1], sys.argv[2] == "True"
+if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "none", disk]).returncode:
+    sys.exit(77)
+
+def call(expression):
+    program = f"import os, hedgerow; store = hedgerow.connect('{disk}/lab', timeout=2); {expression}"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+for mebibytes in 8, 1:  # The second job is too small to earn enough room by itself.
+    call(f"store.create_branch('job').import_rows(dict(id=['a'], payload=[os.urandom({mebibytes} << 20)]))")
+    held = os.path.getsize(ballast) if os.path.exists(ballast := f"{disk}/lab/writer/ballast") else 0
+    delete = "store.delete_branch('job', force=True); "
+    if delete_first:
+        call(delete)
+    subprocess.run(f"cat /dev/zero > {disk}/other 2> /dev/null", shell=True)
+    call(delete * (not delete_first) + f"print(store.gc().objects > 0, store.check().orphaned, {held >> 20})")
+    os.unlink(f"{disk}/other")
 """
 
 
@@ -55,3 +75,23 @@ def test_a_store_is_restored_from_a_disk_that_takes_no_new_folder(tmp_path, monk
     assert hedgerow.connect(full, timeout=0).snapshot("v1").get(["a"]).num_rows == 1
     hedgerow.restore(full, tmp_path / "new", timeout=0)
     assert hedgerow.connect(tmp_path / "new").snapshot("v1").count() == 1
+
+
+@pytest.mark.parametrize("delete_first", [True, False])
+def test_garbage_is_freed_each_time_that_another_program_has_filled_the_disk(tmp_path, delete_first):
+    if not shutil.which("unshare") or subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("needs the right to mount")
+    command = ["unshare", "-m", sys.executable, "-c", COLLECT, tmp_path, str(delete_first)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode == 77:
+        pytest.skip("needs the right to mount")
+    assert done.stdout == "True 0 2\nTrue 0 8\n", done.stderr
+
+
+def test_a_small_store_holds_no_room_and_a_disk_that_has_room_keeps_it(tmp_path):
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("main").import_rows({"id": ["a"], "payload": [b"x"]})
+    assert not (ballast := tmp_path / "writer/ballast").exists()
+    store.branch("main").import_rows({"id": ["b"], "payload": [os.urandom(1 << 20)]})
+    store.gc()
+    assert ballast.stat().st_size >> 10 == 256

@@ -19,8 +19,17 @@ from hedgerow.client.local.folder import OpenFolder
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.errands import serve_with_help
-from hedgerow.service.messages import AcceptRefs, BarTries, Collect, DeleteBranches, FindCommit, Operation
+from hedgerow.service.messages import (
+    AcceptRefs,
+    BarTries,
+    Collect,
+    DeleteBranch,
+    DeleteBranches,
+    FindCommit,
+    Operation,
+)
 from hedgerow.service.uploads import HoldUpload, PutPart
+from hedgerow.storage import ballast
 from hedgerow.storage.mounts import is_local, may_write
 from hedgerow.storage.sqlite_files import Locked
 from hedgerow.util.tasks import abandon, spawn
@@ -75,6 +84,8 @@ class Embedded:
     async def _answer(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         if isinstance(request, _Write | Collect | AcceptRefs | BeginRestore) and not may_write(self._path):
             raise Unauthorized(f"this process has no right to write to {self._path}")
+        if isinstance(request, Collect | DeleteBranch | DeleteBranches):
+            ballast.give_up_if_full(self._path)
         if isinstance(request, FindCommit):
             # On a shared file system, another host may keep the turn to write.
             if may_write(self._path, self._path / "refs.sqlite") and is_local(self._path):

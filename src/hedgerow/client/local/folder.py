@@ -23,6 +23,7 @@ from hedgerow.index import histories
 from hedgerow.index.feed import Feed
 from hedgerow.index.shard import Shard
 from hedgerow.storage import rights
+from hedgerow.storage.ballast import BallastedObjects
 from hedgerow.storage.folder import FolderObjects
 from hedgerow.storage.mounts import may_write, private_folder, working_folder
 from hedgerow.storage.sqlite import SqliteRefs
@@ -83,7 +84,8 @@ class OpenFolder:
             return Shard(folder, Feed(log))
 
         try:
-            refs, objects = SqliteRefs(path / "refs.sqlite"), FolderObjects(path / "objects")
+            refs = SqliteRefs(path / "refs.sqlite")
+            objects: FolderObjects = BallastedObjects(path)
             await _check_place(path, objects)
             if (opening := await identity.read(refs)) is None and (path / BACKUP_LOCK).exists():
                 raise WrongStore(identity.UNFINISHED)

@@ -1,0 +1,62 @@
+"""A file that really holds room beside a folder's refs, since another program can take the reserve.
+
+A collection must commit before it can delete. The file grows with what is stored, so a small store stays small.
+"""
+
+import os
+import shutil
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from hedgerow.storage import rights
+from hedgerow.storage.folder import FolderObjects
+from hedgerow.storage.objects import Bytes
+from hedgerow.storage.reserve import reserve_bytes
+
+MOST_BYTES = 8 << 20
+"""Twice what the WAL has when it is checkpointed."""
+_STORED_A_BYTE = 4
+_STEP_BYTES = 64 << 10
+"""A process adds to it each time that it has stored this much."""
+_SPENT_BYTES = 1
+"""Its size once it was given up. It is then filled at once, when there is room again."""
+_PATH = "writer/ballast"
+
+
+class BallastedObjects(FolderObjects):
+    def __init__(self, store: Path) -> None:
+        super().__init__(store / "objects")
+        self._store = store
+        self._counting = threading.Lock()
+        self._uncounted_bytes = 0
+
+    def _write(self, name: str, data: Bytes) -> None:
+        super()._write(name, data)
+        with self._counting, suppress(OSError):
+            self._uncounted_bytes += memoryview(data).nbytes
+            if (stored_bytes := self._uncounted_bytes) >= _STEP_BYTES:
+                self._uncounted_bytes = 0
+                _grow(self._store, stored_bytes // _STORED_A_BYTE)
+
+
+def give_up_if_full(store: Path) -> None:
+    with suppress(OSError):
+        if shutil.disk_usage(store).free < MOST_BYTES:
+            with open(os.open(store / _PATH, os.O_WRONLY | os.O_NOFOLLOW), "wb") as file:
+                file.truncate(_SPENT_BYTES)
+
+
+def _grow(store: Path, more_bytes: int) -> None:
+    """Its bytes are random, since a file system may compress."""
+    path, size, wanted = store / _PATH, 0, more_bytes
+    with suppress(FileNotFoundError):
+        wanted = MOST_BYTES if (size := path.stat().st_size) == _SPENT_BYTES else size + more_bytes
+    if (count := min(wanted, MOST_BYTES) - size) <= 0:
+        return
+    disk = shutil.disk_usage(store)
+    if disk.free - count >= max(reserve_bytes(disk.total), MOST_BYTES):
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666), "wb") as file:
+            rights.match(file.fileno(), path.parent)
+            file.seek(size)
+            file.write(os.urandom(count))
