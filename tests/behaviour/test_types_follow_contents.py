@@ -316,6 +316,32 @@ def test_nor_does_a_plain_key_take_another_shape_by_other_ways(store, n, main, f
         store.revert(undone.id, n.main) if undone else store.merge(n.job, n.main)
 
 
+@PREFIXES
+@pytest.mark.parametrize("how", ["merge", "restore"])
+def test_the_advice_brings_a_plain_value_that_was_last_read_under_a_mistaken_extension(
+    store, n, main, fork, prefix, how
+):
+    mistake = write(main, prefix, "d", tensor(2, 3))
+    written = write(fork(n.job) if how == "merge" else main, prefix, "e", FLAT)
+    removal = main.remove(["e"]) if how == "restore" else None
+    store.revert(mistake.id, n.main)
+    write(main, prefix, "g", right := tensor(3, 2))
+    with pytest.raises(hedgerow.Conflict, match=r"clash of types.* on a fork of the source.* replace=True"):
+        store.revert(removal.id, n.main) if removal else store.merge(n.job, n.main)
+    if how == "merge":
+        store.revert(mistake.id, store.create_branch(n.fork, n.job).name)
+        store.merge(n.fork, n.main)
+    else:
+        plain_values = store.snapshot(written.id).get(["e"])[prefix + "x"].combine_chunks().storage
+        if prefix:
+            main.detach("p", ["x"], ["e"])
+        main.import_rows(table("e") if prefix else table("e", x=plain_values), replace=True)
+        if prefix:
+            main.attach("p", table("e", x=plain_values), replace=True)
+    assert column(store, n.main, prefix + "x")["e"] == list(range(6))
+    assert type_of(store, n.main, prefix + "x") == right.type
+
+
 def test_the_reverts_of_both_values_take_the_extension_back(store, n, main):
     write(main, "", "f", pa.nulls(1))
     first, second = write(main, "", "d", tensor(2, 3)), write(main, "", "e", FLAT)

@@ -25,6 +25,12 @@ _BEFORE_A_SUBSET = (
     "or merge into the branch that the subset was made from, and make the subset again"
 )
 
+_MISTAKEN_EXTENSION = (
+    ". A value that was given without an extension comes with the one under which it was last read. If that was "
+    "a mistake: for a merge, revert its commit on a fork of the source, and merge the fork; for a restore, "
+    "write the value again with replace=True, after you detach it if it is a key"
+)
+
 
 class Clash(NamedTuple):
     """Conflicts on one key, or on rows: for each, the row's address, both values, and where they are stored."""
@@ -123,6 +129,9 @@ def type_conflict(
     types = [pa.array([str(pair[side])[:_TEXT_CHARACTERS] for pair in listed.values()]) for side in (0, 1)]
     count = len(listed)
     message = f"{action} has a clash of types: the column {column!r} is {ours} on that branch, and {theirs} is offered"
+    bare = values.bare_type(theirs)
+    if bare != theirs and values.unify(ours, bare) is not None:
+        message += _MISTAKEN_EXTENSION
     cells = _cells([None] * count, *zip(*owners, strict=True), *types, [into] * count, [source] * count)
     if others is None:
         return Conflict(message, len(clashes), cells)
