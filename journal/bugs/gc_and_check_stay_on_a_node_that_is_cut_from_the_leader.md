@@ -10,4 +10,4 @@
 
 **Cost.** When no node has a leader, these calls now end at the client's `timeout`, as others do.
 
-**Test.** The last in `tests/simulation/test_cut_links.py`.
+**Test.** `test_polls_are_refused_by_a_process_that_cannot_reach_the_refs` in `tests/simulation/test_cut_links.py`.

@@ -222,3 +222,19 @@ def test_polls_are_refused_by_a_process_that_cannot_reach_the_refs(request_, out
         assert isinstance(answer, outcome)
 
     simulate(0, story)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="polls do not ask the index")
+def test_polls_of_a_check_are_refused_by_a_process_that_cannot_reach_the_index():
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.add("main", {"a": 0})
+        link = Link(process.engine.index)
+        link.is_cut, link.copies = True, lambda: {"the index": link}
+        process.engine = replace(process.engine, index=link)
+        with pytest.raises(Unavailable):
+            for _ in range(40):
+                assert await process.request(messages.Check("once")) is None
+
+    simulate(0, story)
