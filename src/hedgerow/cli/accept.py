@@ -12,7 +12,10 @@ from hedgerow.cli.options import store_option
 
 @click.command()
 @partial(store_option, connects=False)
-@click.confirmation_option(prompt="The objects that these refs do not know will be deleted for good. Go on?")
+@click.confirmation_option(
+    prompt="The objects that these refs do not know will be deleted for good. If none wait for that, "
+    "`check` will stop reporting the records of op ids that are lost. Go on?"
+)
 def accept_refs(store: tuple[str, str | None, float]) -> None:
     """Go on from refs that are older than the objects beside them, and give up the newer objects.
 
