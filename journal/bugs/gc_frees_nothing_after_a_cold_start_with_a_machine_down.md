@@ -9,6 +9,8 @@ A full collection that ran while anything was spared is due again when that time
 
 Sparing only what no ledger lists in every epoch would have been simpler. But a part is published before the write that names it, which may be the lost one.
 
-**Cost.** What is written in the epoch of the look, about half a minute, still waits a week, and `gc` does not say so. `check` does not count the rest as orphaned before it is freed.
+The same model saw by reading that `gc` in a loop can open more than the eight epochs that were spared, between two stamps. It is 256 now.
 
-**Test.** The last in `tests/simulation/test_partial_listings.py`, and `test_a_full_collection_that_had_to_spare_is_repeated_once_when_the_time_is_up` in `test_cold_starts.py`.
+**Cost.** What refused writes leave in the two hours after such a start waits a week. What is written in the epoch of the look, about half a minute, still waits a week, and `gc` does not say so. `check` does not count the rest as orphaned before it is freed.
+
+**Test.** The last two in `tests/simulation/test_partial_listings.py`, and `test_a_full_collection_that_had_to_spare_is_repeated_once_when_the_time_is_up` in `test_cold_starts.py`.

@@ -11,11 +11,11 @@ So the look after a cold start could miss a lost write, which a later sweep woul
 
 Refusing every partial listing would have stopped two things for as long as a machine is dead, since after a cold start no node can catch up without it.
 
-- Sweeps, and so op records would fill the refs. After 10 s of partial listings, the look spares the unswept epochs whole, and the next eight.
+- Sweeps, and so op records would fill the refs. After 10 s of partial listings, the look spares the unswept epochs whole, and the next 256.
 - The start of older or salvaged refs. A mark of a later stamp shows that they went back, whatever the listing lacks.
 
 A first try waited 60 s, which outlasted the patience of `gc`'s client.
 
-**Cost.** After `recover --without`, the first sweep waits 10 s or a round, and what refused writes leave in about five minutes stays for a week.
+**Cost.** After `recover --without`, the first sweep waits 10 s or a round, and what refused writes leave in about two hours stays for a week.
 
 **Tests.** The three on nodes that have not caught up, older refs and partial listings in `tests/simulation/test_partial_listings.py`. One in `test_hung_reads.py` had demanded that a node which has just restarted make a listing complete, and now demands the opposite.

@@ -266,3 +266,21 @@ def test_work_that_was_published_after_a_partial_look_is_freed_though_its_epoch_
         assert len(spared) == 3 and spared <= set(world.objects.stored)
 
     simulate_engine(0, story)
+
+
+def test_a_partial_look_spares_the_epochs_that_collections_in_a_row_can_open_between_two_stamps():
+    async def story(world):
+        process, _, _ = await lose_the_last_write(world)
+        names = world.objects.names
+        epoch = (await epochs.current(process.engine.refs)).epoch
+        world.objects.put(lost := object_name(epoch + 100, b"lost"), b"lost")
+        world.objects.names = lambda epoch: Partial(set(names(epoch)) - {lost})
+        with pytest.raises(Unavailable):
+            await Collector(process.engine).round()
+        await asyncio.sleep(100)
+        await Collector(process.engine).round()
+        world.objects.names = names
+        await collect(process)
+        assert lost in world.objects.stored
+
+    simulate_engine(0, story)

@@ -48,8 +48,8 @@ _MOST_NAMED = 4096
 _MOST_GIVEN_UP = 32768
 _START_BYTES = 8
 _PARTIAL_SECONDS = 10
-_LOST_EPOCHS = 8
-"""More than can open between two stamps."""
+_LOST_EPOCHS = 256
+"""More than can open between two stamps. Full collections in a row open 50 a second at most."""
 
 _have_looked: WeakSet[Packs] = WeakSet()
 """One for each opening of a store."""
