@@ -9,6 +9,7 @@ from history import History, collect
 from world import simulate
 
 from hedgerow.api.outcomes import Collected
+from hedgerow.cluster.worker.roles import needs_no_copy
 from hedgerow.collect import check, epochs, full, keys, routine, sparing
 from hedgerow.collect.sweep import Swept
 from hedgerow.errors import Unavailable
@@ -145,6 +146,21 @@ def test_a_part_that_is_spared_does_not_pass_for_unpublished():
         assert (set(world.objects.stored) - before) & record.until.keys()
         for name in world.objects.stored:
             assert await sparing.was_unpublished(process.engine.refs, name) == (name == lost)
+
+    simulate(0, story)
+
+
+def test_no_keeper_misses_a_pack_until_it_has_stopped_riding():
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.add("main", {"a": 0})
+        engine = process.engine
+        riding = await engine.commits.packs.riding(range(1, 2))
+        assert riding
+        assert all([await needs_no_copy(engine.refs, engine, name) for name in riding])
+        await engine.commits.packs.move(riding)
+        assert not any([await needs_no_copy(engine.refs, engine, name) for name in riding])
 
     simulate(0, story)
 

@@ -48,7 +48,10 @@ from hedgerow.engine.graph.packs import MOVE_SECONDS
 from hedgerow.engine.identity import Identity, open_store, stamp
 from hedgerow.engine.incarnation import BoundRefs
 from hedgerow.engine.reading.bundler import Bundler
+from hedgerow.format import records
 from hedgerow.index import histories
+from hedgerow.storage.objects import is_intact
+from hedgerow.storage.refs import Refs
 
 _BUNDLERS = 8
 _SMALL_CACHE_BYTES = 128 << 20
@@ -137,9 +140,6 @@ async def run_keeper(
 
     engine: Engine | None = None
 
-    async def is_unpublished(name: str) -> bool:
-        return await was_unpublished(refs, name) or bool(engine and await was_left_out(engine, name))
-
     async def collect() -> None:
         nonlocal engine
         engine = await open_engine(cluster, me, peers, refs, watcher, _SMALL_CACHE_BYTES)
@@ -160,8 +160,16 @@ async def run_keeper(
     await when_available(watcher.check_disk)
     if not me.index:
         await asyncio.to_thread(histories.remove_all, Path(me.data, "index"))
-    keeping = keep(cluster, me, peers, is_unpublished)
+    keeping = keep(cluster, me, peers, lambda name: needs_no_copy(refs, engine, name))
     await asyncio.gather(keeping, collect(), Changes(cluster, me, peers).follow())
+
+
+async def needs_no_copy(refs: Refs, engine: Engine | None, name: str) -> bool:
+    """Whether it was never published as an object. A pack that still rides has yet to be."""
+    (riding,) = await refs.get(records.PACK + name)
+    if riding and is_intact(name, riding.value):
+        return True
+    return await was_unpublished(refs, name) or bool(engine and await was_left_out(engine, name))
 
 
 async def open_engine(
