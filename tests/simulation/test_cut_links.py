@@ -224,7 +224,6 @@ def test_polls_are_refused_by_a_process_that_cannot_reach_the_refs(request_, out
     simulate(0, story)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="polls do not ask the index")
 def test_polls_of_a_check_are_refused_by_a_process_that_cannot_reach_the_index():
     async def story(world):
         history = History(world, [process := await world.start()])
@@ -236,5 +235,9 @@ def test_polls_of_a_check_are_refused_by_a_process_that_cannot_reach_the_index()
         with pytest.raises(Unavailable):
             for _ in range(40):
                 assert await process.request(messages.Check("once")) is None
+        link.is_cut = False
+        while (answer := await process.request(messages.Check("once"))) is None:
+            pass
+        assert isinstance(answer, Checked) and not answer.findings
 
     simulate(0, story)

@@ -10,6 +10,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
+from hedgerow.storage.objects import Lost
 from hedgerow.util.tasks import map_limited
 
 SAMPLED_CLAIMS = 256
@@ -17,6 +18,10 @@ SAMPLED_CLAIMS = 256
 _NUMBER_BITS = 32
 
 logger = logging.getLogger(__name__)
+
+
+class Unanswered(Unavailable):
+    """No copy of the index has answered."""
 
 
 async def mend(
@@ -46,7 +51,7 @@ async def mend(
         except Unavailable as error:
             failures.append(error)
     if len(failures) == len(copies) and not wrong:
-        raise failures[0]
+        raise failures[0] if isinstance(failures[0], Lost) else Unanswered(str(failures[0]))
     return wrong
 
 

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from hedgerow.api.outcomes import Checked, Collected, Failure
 from hedgerow.collect import check, deletion, epochs, full, sparing
 from hedgerow.engine import identity
+from hedgerow.engine.cells.index_check import Unanswered
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.format import records
@@ -26,8 +27,8 @@ _NAMED_OP_IDS = 20
 _OUTAGE_SECONDS = 60
 _LONGEST_PAUSE_SECONDS = 5
 
-_jobs: dict[tuple[int, object], tuple[asyncio.Task[Any], asyncio.Event]] = {}
-"""Each with an event that is set once it has met an outage."""
+_jobs: dict[tuple[int, object], tuple[asyncio.Task[Any], list[Unavailable]]] = {}
+"""Each with the outages that it has met."""
 
 
 @handler
@@ -66,26 +67,28 @@ async def _poll(
 ) -> T | Failure | None:
     """Start the request's job unless this process has, and return its result if that comes soon.
 
-    While the job waits for refs or objects that are out of reach, polls are refused, so the client asks elsewhere.
+    While what the job waits for is out of reach, polls are refused, so the client asks elsewhere.
     """
     key = id(engine), request
     if key not in _jobs:
-        stalled = asyncio.Event()
-        job = spawn(_persist(work, stalled))
+        outages: list[Unavailable] = []
+        job = spawn(_persist(work, outages))
         job.add_done_callback(lambda _: job.get_loop().call_later(_KEPT_SECONDS, _jobs.pop, key, None))
-        _jobs[key] = job, stalled
-    job, stalled = _jobs[key]
+        _jobs[key] = job, outages
+    job, outages = _jobs[key]
     await asyncio.wait([job], timeout=_POLL_SECONDS)
     if job.done():
         _jobs.pop(key, None)
         return job.result()
-    if stalled.is_set():
+    if outages:
         await engine.refs.get(records.STORE)
         await probe(engine.objects)
+        if isinstance(outages[-1], Unanswered):
+            await engine.index.lacking()  # It asks every part.
     return None
 
 
-async def _persist(work: Callable[[], Coroutine[Any, Any, T]], stalled: asyncio.Event) -> T | Failure:
+async def _persist(work: Callable[[], Coroutine[Any, Any, T]], outages: list[Unavailable]) -> T | Failure:
     """An outage is borne for as long as a client bears it by default. An object that is gone will hardly come back."""
     now = asyncio.get_running_loop().time
     tries, deadline = 0, math.inf
@@ -97,5 +100,5 @@ async def _persist(work: Callable[[], Coroutine[Any, Any, T]], stalled: asyncio.
             if tries >= _TRIES and (isinstance(error, Lost) or now() >= deadline):
                 return Failure.of(error)
             if not isinstance(error, Lost):
-                stalled.set()
+                outages.append(error)
         await asyncio.sleep(min(2**tries - 1, _LONGEST_PAUSE_SECONDS))
