@@ -1,6 +1,6 @@
 """Ordinary commands still work beside the checks that stop doubtful ones."""
 
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import pytest
 from corpora import jsonl, tar, wav, write
@@ -252,6 +252,49 @@ def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, wher
     assert lab.store.check().findings == []
     out = () if where == "unmerged job" else (3, 5)
     assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n not in out}
+
+
+@pytest.mark.parametrize("where", ["main", "merge", "job", "subset"])
+def test_the_removal_of_a_reverted_row_lasts_while_it_stands(lab, where):
+    store, branch = lab.store, "main" if where in ("main", "merge") else "job"
+    store.revert(many_clips(lab), "main")
+    store.branch("main").import_rows({"id": ["other"]})
+    store.branch("main").remove(["5"])
+    if where == "merge":
+        store.create_branch("job", "main").remove(["3"])
+    last = store.merge("job", "main") if where == "merge" else store.branch("main").remove(["3"])
+    if branch == "job":
+        store.create_branch(
+            "job", store.pin("main", "v1", where="id != ''" if where == "subset" else None).id
+        )
+    for stands in False, True, False:
+        last = store.revert(last.id, branch)
+        if where == "job":
+            store.merge("job", "main")
+        withdrawn = Held(store, "job" if where == "subset" else "main").withdrawals(["3", "4", "5"])
+        assert set(withdrawn) == ({"3", "5"} if stands else {"5"})
+    rows = lab.load({}, into="job" if where == "subset" else "main", id_column="sentence")
+    assert "say 3" in rows and "say 5" not in rows
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize("steps", ["remove", "remove revert", "revert remove"])
+@pytest.mark.parametrize("how", ["import", "list"])
+def test_a_clip_that_was_withdrawn_before_a_subset_stays_out_of_its_branches(lab, steps, depth, how):
+    first, store, head = many_clips(lab), lab.store, "main"
+    store.branch("main").import_rows({"id": ["other"]})
+    for step in steps.split():
+        store.revert(first, "main") if step == "revert" else store.branch("main").remove(["3"])
+    store.create_branch("whole", "main")
+    for level in range(depth):
+        head = store.pin(head, f"part {level}", where="id != ''").id
+    store.create_branch("team", head)
+    if how == "list":
+        listed = [sorted(chain(*Held(store, each).all_removed())) for each in ("team", "whole")]
+        assert "3" in listed[0] and listed[0] == listed[1]
+    else:
+        rows = [set(lab.load({}, into=each, id_column="sentence")) for each in ("team", "whole")]
+        assert rows[0] == rows[1] and len(rows[0]) == 20 and not rows[0] & {"3", "say 3"}
 
 
 @pytest.mark.parametrize("replace", [False, True])

@@ -16,7 +16,7 @@ from hedgerow import Commit, Store, values
 from hedgerow.corpus.json_values import to_json
 from hedgerow.errors import NotFound
 from hedgerow.format.payloads import key_of
-from hedgerow.service.questions import ListRemoved, NamePayloads
+from hedgerow.service.questions import ListRemoved, NamePayloads, SubsetSources
 
 Cells = dict[str, Any]
 _IDS_AT_ONCE = 1 << 15
@@ -77,24 +77,46 @@ class Held:
             found.update(zip(named["id"].to_pylist(), named["name"].to_pylist(), strict=True))
         return found
 
-    def removed(self, ids: Iterable[str], again: bool = False) -> Iterator[str]:
-        """Those whose rows were removed, or with `again` those that a `remove` named when they were gone already."""
-        for part in _in_parts(ids if self.exists else ()):
-            request = ListRemoved(self._snapshot.id, again=again)
-            yield from self._snapshot.session.fetch(request, pa.table({"id": part}))["id"].to_pylist()
+    def removed(self, ids: Iterable[str]) -> Iterator[str]:
+        """Those whose rows were removed, also before a subset that the branch comes from."""
+        return (sample for _, own in self._removers(ids) for sample in own)
 
     def all_removed(self) -> Iterator[list[str]]:
         after, none = 0, pa.table({"id": pa.array([], pa.string())})
         while page := self._snapshot.session.fetch(ListRemoved(self._snapshot.id, after), none):
             after = page["segment"][0].as_py()
             yield page["id"].to_pylist()
+        for earlier in self._whole.all_removed() if self._whole else ():
+            yield list(self.removed(earlier))
+
+    def _removers(self, ids: Iterable[str]) -> Iterator[tuple[Held, list[str]]]:
+        """The removed ones, with the commit that knows of that. A subset has nothing of an id that it leaves out."""
+        ids = list(ids)
+        if own := list(self._listed(ids)):
+            yield self, own
+        if ids and self._whole:
+            for whole, earlier in self._whole._removers(sorted(set(ids).difference(own))):
+                back = self.among(earlier)
+                yield whole, [sample for sample in earlier if sample not in back]
+
+    def _listed(self, ids: Iterable[str], again: bool = False) -> Iterator[str]:
+        for part in _in_parts(ids if self.exists else ()):
+            request = ListRemoved(self._snapshot.id, again=again)
+            yield from self._snapshot.session.fetch(request, pa.table({"id": part}))["id"].to_pylist()
+
+    @cached_property
+    def _whole(self) -> Held | None:
+        """The source of the nearest subset that the branch comes from."""
+        sources = self._snapshot.session.call(SubsetSources(self._snapshot.id)) if self.exists else []
+        return Held(self._store, sources[0], self._prefix) if sources else None
 
     def former_columns(self, ids: Iterable[str]) -> set[str]:
         """Those that the branch had before it lost the first and the last of these rows that it has removed."""
-        removed, names = list(self.removed(ids)), set[str]()
-        for sample in {*removed[:1], *removed[-1:]}:
-            for removal in self._removals(sample)[:1]:
-                names.update(Held(self._store, removal.parents[0]).types)
+        names = set[str]()
+        for held, removed in self._removers(ids):
+            for sample in {*removed[:1], *removed[-1:]}:
+                for removal in held._removals(sample)[:1]:
+                    names.update(Held(self._store, removal.parents[0]).types)
         return names
 
     def withdrawals(self, ids: Iterable[str]) -> dict[str, Commit | None]:
@@ -102,12 +124,17 @@ class Held:
 
         A row that only reverts took away was never meant to be there, so it is left out until a `remove` names it.
         """
-        removed, found = list(self.removed(ids)), dict[str, Commit | None]()
+        found: dict[str, Commit | None] = {}
+        for held, removed in self._removers(ids):
+            found |= held._withdrawals(removed, set(self._listed(removed, again=True)))
+        return found
+
+    def _withdrawals(self, removed: list[str], named: set[str]) -> dict[str, Commit | None]:
+        found: dict[str, Commit | None] = {}
         last = self._last_removals(removed)
         if reverted := [sample for sample, commit in last.items() if _is_revert(commit)]:
             for sample in self._may_be_withdrawn(reverted):
                 del last[sample]
-        named = set(self.removed(removed, again=True))
         for sample in removed:
             removals = [last[sample]] if sample in last else self._removals(sample)
             if not removals or sample in named or not all(map(_is_revert, removals)):

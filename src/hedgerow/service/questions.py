@@ -79,6 +79,14 @@ class ListRemoved(Request[None], frozen=True):
     """Asks instead for those that a `remove` named when they were gone already."""
 
 
+class SubsetSources(Request[list[str]], frozen=True):
+    """The sources of the subsets that a commit comes from, nearest first."""
+
+    answer = list[str]
+    cost = Cost("lookup", LISTS_BYTES)
+    commit: str
+
+
 class OnlyAdd(Request[list[bool]], frozen=True):
     """For each commit, whether its counts prove that it is a write which removed, replaced and restored nothing."""
 

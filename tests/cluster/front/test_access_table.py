@@ -209,6 +209,7 @@ READS = [
     messages.SampleMissing("x", "p", "k", []),
     messages.MissingAmong("x", "p", "k"),
     questions.ListRemoved("x"),
+    questions.SubsetSources("x"),
     questions.OnlyAdd(["x"]),
     questions.MadeRemoval("x", "a"),
     questions.NamePayloads("x"),

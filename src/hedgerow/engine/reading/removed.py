@@ -1,12 +1,13 @@
 """The ids whose rows a version has removed."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 import pyarrow as pa
 
 from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.reading import provenance
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
@@ -16,6 +17,8 @@ from hedgerow.format.states import SEEN
 
 PAGE_SEGMENTS = 256
 PAGE_ROWS = 1 << 15
+TAKEN_BACK = Switches("/removal reverted\t")
+"""By their numbers, the segments of ids that were removed again, where a revert has undone that."""
 
 
 async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
@@ -24,13 +27,20 @@ async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
     return ids.filter((found.rows == 0) & (found.revisions != 0))
 
 
-async def named_again(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
-    """Those that a `remove` in its history named when they were gone already."""
+async def named_again(engine: Engine, version: Version, wholes: Sequence[Version], ids: pa.Array) -> pa.Array:
+    """Those that a standing `remove` in its history named when they were gone already.
+
+    That includes the history of the `wholes`, the sources of the subsets that it comes from.
+    """
     claims = claim_ids(engine.store.secret, ids)
-    matches = await engine.index.probe(claims, await provenance.log_end(engine))
-    matches = (await lookup.complete_for(matches, version, with_past=True)).spread()
-    matches = matches.take(await version.states(matches.numbers()) & SEEN != 0)
-    return ids.take(distinct(matches.queries[await provenance.are_repeats(engine, matches.numbers())]))
+    probed = await engine.index.probe(claims, await provenance.log_end(engine))
+    taken_back, found = list(map(int, TAKEN_BACK.on(version))), []
+    for each in version, *wholes:
+        matches = (await lookup.complete_for(probed, each, with_past=True)).spread()
+        is_seen = await each.states(matches.numbers()) & SEEN != 0
+        matches = matches.take(is_seen & ~np.isin(matches.numbers(), taken_back))
+        found.append(matches.queries[await provenance.are_repeats(engine, matches.numbers())])
+    return ids.take(distinct(np.concatenate(found)))
 
 
 async def page(engine: Engine, version: Version, after: int) -> pa.Table:

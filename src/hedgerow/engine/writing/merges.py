@@ -38,6 +38,7 @@ from hedgerow.engine.writing import (
     missed,
     moves,
     old_keys,
+    repeated_removals,
     repeats,
     reverted,
     revivals,
@@ -141,6 +142,7 @@ class Merge:
         await reverted.refuse_repeat(draft, self._action, source_id, source)
         await reverted.note_merge(draft, source)
         detach_notes.note_merge(draft, source)
+        repeated_removals.note_merge(draft, source)
         await missed.note_merge(draft, source)
         parts = self._parts.items()
         self._parts = {n: part for n, part in parts if await draft.target.meets(part.draft.premises())}

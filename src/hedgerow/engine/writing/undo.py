@@ -25,15 +25,16 @@ from hedgerow.engine.writing import (
     keys,
     missed,
     moves,
+    repeated_removals,
     reverted,
     rows,
 )
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.errors import InvalidInput, NotFound
-from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.detaches import MOST_RANGES, Detached
-from hedgerow.format.segment import AGAIN_PRODUCER, MAX_ROWS, Segment, addresses_of
+from hedgerow.format.segment import MAX_ROWS, Segment, addresses_of
 from hedgerow.format.states import SEEN
 from hedgerow.util.tasks import map_limited
 
@@ -49,18 +50,10 @@ async def remove(attempt: Attempt, branch: str, intake: Intake) -> Commit:
         ours = await lookup.find(draft.target, matches, count)
         lookup.require(ids[start:], ours.rows | ours.revisions)
         if not ours.rows.all():
-            await _note_again(draft, claims.take(ours.rows == 0))
+            await repeated_removals.note(draft, claims.take(ours.rows == 0))
         await rows.join(draft, rows.Offer(claims, Found(*np.zeros((2, count), np.int64))), "undo", matches)
     await moves.count(draft)
     return await draft.land(f"the removal from {branch!r}")
-
-
-async def _note_again(draft: Draft, claims: Claims) -> None:
-    """It changes no cell, but tells an import that these rows were withdrawn, where only a revert had taken them."""
-    columns = {"again": pa.nulls(len(claims.keys))}
-    staged = await draft.stage(AGAIN_PRODUCER, columns, columns, claims)
-    draft.written[staged.number] = staged.segment
-    draft.see(staged.number)
 
 
 async def detach(
@@ -159,6 +152,7 @@ async def revert(attempt: Attempt, commit: str, branch: str) -> Commit:
     draft.reverted = commit_id
     reverted.note_revert(draft, commit_id, undone, before, after)
     await missed.note_revert(draft, commit_id, undone, plan.may_miss)
+    await repeated_removals.note_revert(draft, before, after)
     return await draft.land(f"the revert of {commit_id} on {branch!r}", commit_id)
 
 

@@ -11,6 +11,7 @@ from hedgerow.engine.coordination.answers import MAX_PARTS, Part
 from hedgerow.engine.core import Engine
 from hedgerow.engine.reading import payload_names, removed, undoings
 from hedgerow.engine.reading.passing import Passing, locate, sift
+from hedgerow.engine.writing import forgotten
 from hedgerow.errors import InvalidInput
 from hedgerow.service import questions
 from hedgerow.service.handlers.reading import column_of, version_at
@@ -52,8 +53,16 @@ async def list_removed(engine: Engine, request: questions.ListRemoved, data: pa.
     ids, version = await _ids(data), await version_at(engine, request.commit)
     if request.after is not None:
         return await removed.page(engine, version, request.after)
-    find = removed.named_again if request.again else removed.among
-    return pa.table({"id": await find(engine, version, ids)})
+    if not request.again:
+        return pa.table({"id": await removed.among(engine, version, ids)})
+    wholes = [await engine.commits.version(each) for each in await forgotten.sources(engine, request.commit)]
+    return pa.table({"id": await removed.named_again(engine, version, wholes, ids)})
+
+
+@handler
+async def subset_sources(engine: Engine, request: questions.SubsetSources) -> list[str]:
+    await version_at(engine, request.commit)
+    return await forgotten.sources(engine, request.commit)
 
 
 @handler
