@@ -1,5 +1,9 @@
 """Lightning restores its own count of steps. One process plays the first of several ranks."""
 
+from contextlib import suppress
+from itertools import islice
+from operator import itemgetter
+
 import pytest
 
 import hedgerow
@@ -7,7 +11,8 @@ import hedgerow
 lightning = pytest.importorskip("lightning")
 
 import torch  # noqa: E402
-from torch.utils.data import DataLoader  # noqa: E402
+from lightning.pytorch.utilities import CombinedLoader  # noqa: E402
+from torch.utils.data import DataLoader, IterableDataset  # noqa: E402
 
 from hedgerow.torch import Batches  # noqa: E402
 
@@ -19,27 +24,52 @@ class Killed(Exception):
     pass
 
 
+class Pairs(IterableDataset):
+    """A program's own batching. It keeps the first of each two."""
+
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __len__(self):
+        return len(self.batches) // 2
+
+    def __iter__(self):
+        return islice(self.batches, 0, None, 2)
+
+
+LOADERS = {
+    "plain": lambda batches: DataLoader(batches, None),
+    "workers": lambda batches: DataLoader(batches, None, num_workers=2),
+    "wrapped": lambda batches: DataLoader(Pairs(batches), None),
+    "paired": lambda batches: DataLoader(batches, 2, collate_fn=itemgetter(0)),
+    "measured": lambda batches: len(batches) and DataLoader(batches, 2, collate_fn=itemgetter(0)),
+    "combined": lambda batches: CombinedLoader([DataLoader(batches, None), range(4)], "min_size"),
+}
+
+
 class Model(lightning.LightningModule):
-    def __init__(self, pin, ranks, stop=None, path=None, estimates=False, workers=0):
+    def __init__(self, pin, ranks, stop=None, path=None, estimates=False, loader="plain", lag=0):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.zeros(1))
         self.batches = Batches(pin, ["n"], batch_size=1, shard=(0, ranks), even=True)
-        self.ranks, self.stop, self.path, self.estimates, self.workers = ranks, stop, path, estimates, workers
+        self.stride = ranks * (2 if loader in ("wrapped", "paired", "measured") else 1)
+        self.stop, self.path, self.estimates, self.loader, self.lag = stop, path, estimates, loader, lag
         self.place, self.seen, self.validated = (0, 0), [], []
 
     def done(self):
         return self.place[1] if self.place[0] == self.current_epoch else 0
 
     def train_dataloader(self):
-        self.batches.seek(self.current_epoch, self.done())
-        return DataLoader(self.batches, None, num_workers=self.workers)
+        self.batches.seek(self.current_epoch, max(self.done() - self.lag, 0))
+        return LOADERS[self.loader](self.batches)
 
     def val_dataloader(self):
         return DataLoader([0])
 
     def training_step(self, batch):
+        batch = batch[0] if self.loader == "combined" else batch
         self.seen.append((self.current_epoch, int(batch["n"])))
-        self.place = self.current_epoch, self.done() + self.ranks
+        self.place = self.current_epoch, self.done() + self.stride
         return self.weight.sum()
 
     def validation_step(self, _):
@@ -78,12 +108,13 @@ def pin(tmp_path_factory):
     return store.pin("main", "run")
 
 
-def resumed(pin, folder, before, after, stop, reloads=1, max_steps=-1, **options):
+def resumed(pin, folder, before, after, stop, reloads=1, max_steps=-1, limit=None, **options):
     def fit(model, path):
         quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
         limits = {
             "max_epochs": None if max_steps > 0 else EPOCHS,
             "max_steps": max_steps,
+            "limit_train_batches": limit,
             "num_sanity_val_steps": 0,
         }
         trainer = lightning.Trainer(
@@ -106,26 +137,65 @@ def rest(pin, ranks, epoch, done):
     return rows
 
 
-@pytest.mark.parametrize("options", [{}, {"estimates": True}, {"max_steps": 1000}], ids=str)
-@pytest.mark.parametrize("stop", [(0, 4), (1, 8), (0, BATCHES), (0, "validation"), (0, "end")], ids=str)
-@pytest.mark.parametrize(("before", "after"), [(1, 2), (2, 1), (2, 2)])
+OPTIONS = [{}, {"estimates": True}, {"max_steps": 1000}]
+
+
+@pytest.mark.parametrize("options", OPTIONS, ids=str)
+@pytest.mark.parametrize(
+    ("before", "after", "stop"),
+    [(2, 2, stop) for stop in [(0, 4), (1, 8), (0, BATCHES), (0, "validation"), (0, "end")]]
+    + [(1, 2, stop) for stop in [(0, BATCHES), (0, "validation"), (0, "end")]]
+    + [(2, 1, stop) for stop in [(0, 4), (1, 8), (0, "validation"), (0, "end")]],
+    ids=str,
+)
 def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, options):
-    model = resumed(pin, tmp_path, before, after, stop, **options)
-    assert model.seen == rest(pin, after, *stop)
-    assert set(model.validated) >= {epoch for epoch, _ in model.seen}
+    assert resumed(pin, tmp_path, before, after, stop, **options).seen == rest(pin, after, *stop)
 
 
-def test_with_workers(pin, tmp_path):
-    assert resumed(pin, tmp_path, 1, 3, (1, 7), workers=2).seen == rest(pin, 3, 1, 7)
+@pytest.mark.parametrize("options", [*OPTIONS, {"reloads": 0}, {"loader": "workers"}], ids=str)
+@pytest.mark.parametrize(("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 6))], ids=str)
+def test_more_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, stop, options):
+    with pytest.raises(hedgerow.InvalidInput, match=f"resume on {before}, or from the end of an epoch"):
+        resumed(pin, tmp_path, before, after, stop, **options)
 
 
-@pytest.mark.parametrize(("before", "after", "done"), [(1, 2, 4), (2, 1, BATCHES)])
-def test_a_length_that_would_be_kept_is_refused(pin, tmp_path, before, after, done):
-    with pytest.raises(hedgerow.InvalidInput, match="reload_dataloaders_every_n_epochs=1"):
-        resumed(pin, tmp_path, before, after, (0, done), reloads=0)
+@pytest.mark.parametrize("reloads", [0, 1])
+@pytest.mark.parametrize(
+    ("options", "done"),
+    [({"limit": limit}, done) for limit in (0.5, 3) for done in (4, 6)]
+    + [({"loader": loader}, done) for loader in ("wrapped", "paired", "measured") for done in (4, BATCHES)]
+    + [({"loader": "combined"}, 8), ({"lag": 2}, 8)],
+    ids=str,
+)
+def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch, options, done, reloads):
+    model = resumed(pin, tmp_path, 2, 2, (0, done), reloads, **options)
+    monkeypatch.setattr(Batches, "__len__", lambda _: BATCHES // 2)
+    fixed = resumed(pin, tmp_path, 2, 2, (0, done), reloads, **options)
+    assert model.seen
+    assert (model.seen, model.validated) == (fixed.seen, fixed.validated)
 
 
-@pytest.mark.parametrize("after", [1, 2])
-def test_no_reload_is_needed_where_nothing_is_lost(pin, tmp_path, after):
-    model = resumed(pin, tmp_path, 2, after, (0, 4), reloads=0)
-    assert len(model.seen) == (EPOCHS * BATCHES - 4) // after
+def test_a_lightning_with_other_private_names_gets_the_length(pin):
+    scope = {"__name__": "lightning.pytorch.loops.fit_loop"}
+    exec("def setup_data(self, combined_loader, loader): return len(loader)", scope)
+    batches = Batches(pin, ["n"], batch_size=1)
+    batches.seek(0, 4)
+    loader = DataLoader(batches, None)
+    assert scope["setup_data"](object(), CombinedLoader(loader), loader) == BATCHES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint does not name its ranks")
+@pytest.mark.parametrize(
+    ("before", "after", "done", "options"),
+    [(2, 1, BATCHES, {}), (1, 2, 4, {"limit": 100}), (1, 2, 4, {"loader": "wrapped"})],
+    ids=["last step", "limited", "wrapped"],
+)
+def test_other_ranks_lose_no_batch_or_are_refused(pin, tmp_path, before, after, done, options):
+    with suppress(hedgerow.InvalidInput):
+        model = resumed(pin, tmp_path, before, after, (0, done), **options)
+        assert len(model.seen) == (EPOCHS * BATCHES - done) // model.stride
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's count never reaches the length")
+def test_an_epoch_that_resumes_on_fewer_ranks_is_validated(pin, tmp_path):
+    assert resumed(pin, tmp_path, 2, 1, (0, 4)).validated == list(range(EPOCHS))

@@ -94,10 +94,7 @@ class IterableDataset(_Filtered, Resumable):
 
     def __len__(self) -> int:
         """The items of this rank in a whole epoch."""
-        items = self._items(self._divide(self._caller())[2])
-        return self._length(
-            lambda start: [max(items[part] - taken, 0) for part, taken in _resumed(items, start)]
-        )
+        return self._length(self._items(self._divide(self._caller())[2]))
 
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         rank, ranks, rows = self._divide(caller)

@@ -1,50 +1,47 @@
-"""The length that Lightning needs of a dataset when it resumes from a checkpoint.
+"""The steps that Lightning has already counted, when it resumes inside an epoch.
 
-It restores its own count of the epoch's steps, and ends the epoch when that reaches the loader's length. On another
-number of ranks the two are of different units. It tells a dataset nothing, but its loop is among the callers.
+It restores that count, and ends the epoch when it reaches the loader's length. On more ranks the length is shorter,
+so the epoch would end early. It tells a dataset nothing, but its loop is among the callers of `len`.
 """
 
 import inspect
+from contextlib import suppress
 from typing import Any
 
-from hedgerow.errors import InvalidInput
+from torch.utils.data import DataLoader
 
 _FIT_LOOPS = ("lightning.pytorch.loops.fit_loop", "pytorch_lightning.loops.fit_loop")
 
 
-def steps_to_report(whole: int, left: int | None) -> int:
-    """Given this rank's steps in a whole epoch, and those that are left if the next pass starts inside one."""
-    if (loop := _asking_loop()) is None or (progress := _restored(loop)) is None:
-        return whole
-    taken = int(progress["current"]["processed"])
-    if not progress["is_last_batch"]:
-        needed = whole if left is None else taken + left
-    elif progress["current"]["completed"] < taken < whole:
-        needed = (
-            taken + whole
-        )  # It goes on to the next epoch, but starts its count anew only if that is full.
-    else:
-        return whole
-    if loop.trainer.reload_dataloaders_every_n_epochs == 1:
-        return needed
-    if needed > whole:  # This length will serve for every epoch.
-        raise InvalidInput(
-            f"Lightning resumes at step {taken} of {whole}, and would leave out the last {needed - whole}:"
-            " pass reload_dataloaders_every_n_epochs=1 to the Trainer, or resume on as many ranks as before"
-        )
-    return whole
-
-
-def _asking_loop() -> Any:
+def restored_steps(dataset: object) -> int:
+    """It is 0 unless a step is an item of this dataset, and the dataset's length ends the epoch."""
     frame = inspect.currentframe()
     while frame := frame and frame.f_back:
         if frame.f_code.co_name == "setup_data" and frame.f_globals.get("__name__") in _FIT_LOOPS:
-            return frame.f_locals["self"]
-    return None
+            # These names are private to Lightning. The loaders are also missing while the program makes them.
+            with suppress(AttributeError, LookupError, TypeError):
+                loop, loaders = frame.f_locals["self"], frame.f_locals["combined_loader"].flattened
+                if _reads_only(loaders, dataset) and _is_unlimited(loop.trainer.limit_train_batches):
+                    return _steps(loop)
+    return 0
 
 
-def _restored(loop: Any) -> Any:
+def _reads_only(loaders: list[Any], dataset: object) -> bool:
+    loader, others = loaders[0], loaders[1:]
+    is_plain = type(loader) is DataLoader and loader.batch_size in (None, 1)
+    return not others and is_plain and loader.dataset is dataset
+
+
+def _is_unlimited(limit: object) -> bool:
+    return isinstance(limit, float) and limit == 1
+
+
+def _steps(loop: Any) -> int:
     """`estimated_stepping_batches` asks for the length before the loop has been given the checkpoint."""
     if loops := loop.trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
-        return loops["fit_loop"]["epoch_loop.batch_progress"]
-    return loop.epoch_loop.batch_progress.state_dict() if loop.restarting else None
+        progress = loops["fit_loop"]["epoch_loop.batch_progress"]
+    elif loop.restarting:
+        progress = loop.epoch_loop.batch_progress.state_dict()
+    else:
+        return 0
+    return 0 if progress["is_last_batch"] else int(progress["current"]["processed"])

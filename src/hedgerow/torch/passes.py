@@ -3,7 +3,7 @@
 import os
 import time
 from abc import abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 from weakref import WeakSet
@@ -14,7 +14,6 @@ from hedgerow.client.reading.failing import StaysFailed
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import Caller, caller, calling_loader
-from hedgerow.torch.lightning import steps_to_report
 
 _MOST_WORKERS = 1024
 
@@ -62,11 +61,6 @@ class Cursor:
     @property
     def point(self) -> Point:
         return self._point._replace(start=0) if self.is_used else self._point
-
-    @property
-    def chosen_start(self) -> int:
-        """It stays as it is when the pass begins."""
-        return self._point.start
 
     def move(self, epoch: int, start: int) -> None:
         self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
@@ -154,15 +148,11 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         """One worker's items in a pass."""
 
-    def _length(self, items: Callable[[int], list[int]]) -> int:
-        """The length from which the calling loader gets its own right, given each worker's items after a `start`.
+    def _length(self, items: list[int]) -> int:
+        """The length from which the calling loader gets its own right, given how many items each worker has.
 
         Lightning ends an epoch at that length, and each worker has a last batch of its own.
         """
         loader = self._caller().loader
-        size, start = loader.batch_size, self._cursor.chosen_start
-
-        def steps(start: int) -> int:
-            return sum(count // size if loader.drop_last else -(-count // size) for count in items(start))
-
-        return size * steps_to_report(steps(0), steps(start) if start else None)
+        size = loader.batch_size
+        return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
