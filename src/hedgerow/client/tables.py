@@ -80,24 +80,35 @@ def _joined(table: pa.Table) -> pa.Table:
 
 
 def _decoded(table: pa.Table) -> pa.Table:
-    """Without the encodings that travel badly. The store names any fault in those that stay."""
+    """Without the encodings that travel badly. A fault in one is refused here, since it might not arrive as one."""
     room = limits.MAX_WRITE_BYTES
-    with suppress(InvalidInput, IndexError, UnicodeDecodeError, pa.ArrowException):
-        for at in [at for at, type in enumerate(table.schema.types) if _travels_badly(type)]:
+    for at in [at for at, type in enumerate(table.schema.types) if _travels_badly(type)]:
+        try:
+            name = table.field(at).name
+        except UnicodeDecodeError:
+            raise InvalidInput("the name of a column is not UTF-8") from None
+        try:
             (column := table.column(at)).validate()
             values.logical_type(column.type)
             for chunk in column.chunks:
                 if (room := room - values.expanded_bytes(chunk, room)) < 0:
-                    return table
+                    raise InvalidInput(
+                        f"it takes the data over the limit of {limits.MAX_WRITE_BYTES:,} bytes"
+                    )
             column.validate(full=True)
-            table = table.set_column(at, table.field(at).name, values.canonical(column))
+            table = table.set_column(at, name, values.canonical(column))
+        except (InvalidInput, IndexError, UnicodeDecodeError, pa.ArrowException) as error:
+            raise InvalidInput(f"the column {name!r:.80}: {error}") from None
     return table
 
 
 def _travels_badly(type: pa.DataType, is_shared: bool = False) -> bool:
-    """A slice of views keeps all its buffers. Arrow leaves out a dictionary that equals the last, as 0.0 does -0.0."""
+    """A slice of views keeps all its buffers. Arrow leaves out a dictionary that equals the last, as 0.0 does -0.0.
+
+    It also leaves out a dictionary that is the values of another, whose indices then pass for values.
+    """
     if types.is_dictionary(type := values.storage_type(type)):
-        return _travels_badly(type.value_type, is_shared=True)
+        return is_shared or _travels_badly(type.value_type, is_shared=True)
     if any(test(type) for test in _VIEWS) or (is_shared and types.is_floating(type)):
         return True
     return any(_travels_badly(type.field(at).type, is_shared) for at in range(type.num_fields))
