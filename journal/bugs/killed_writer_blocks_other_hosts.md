@@ -7,9 +7,9 @@
 **Cause.** That host could not tell a killed writer from a paused one, which would wake and write its cached pages.
 
 **Fix.** A writer deletes a file that it keeps open. An NFS client, or a FUSE one that works by paths, hides that file and deletes it at the last close. So the writer's own kernel reports its death, by emptying a folder on the server (`storage/witnesses.py`).
-Another host that can remove that folder [displaces the writer](../../docs/internals/folder.md#hosts). A pause, a cut link or a wrong clock leaves the file in place.
+Another host that finds that folder empty [removes the writer's file](../../docs/internals/folder.md#hosts), and [replaces nothing](killed_writer_locks_the_owner_out_of_a_shared_folder.md). A pause, a cut link or a wrong clock leaves the file in place.
 
-**Cost,** only on a shared file system. A turn takes about ten more calls to the server. The first write after a kill copies `refs.sqlite`.
+**Cost,** only on a shared file system. A turn takes about ten more calls to the server.
 
 **Open.** Nothing reports the death of a whole host, nor of a process on a file system that hides no files, nor of one that is killed in the moment of taking its turn. The wait then ends at the timeout, with the holder's name and what to delete.
 
@@ -23,4 +23,4 @@ That last danger is also there for a [paused clone](paused_clone_loses_acknowled
 
 **Wrong guess.** That no file system shows a death to another host. Only locks had been considered.
 
-**Tests.** `test_a_writer_keeps_its_turn_while_it_is_paused_and_loses_it_once_it_is_killed` and the three after it, of which the last is an expected failure, in `tests/storage/test_hosts.py`. They use `bindfs`. None has run on a real NFS.
+**Tests.** `test_a_writer_keeps_its_turn_while_it_is_paused_and_loses_it_once_it_is_killed` and those after it, of which one is an expected failure, in `tests/storage/test_hosts.py`. They use `bindfs`. None has run on a real NFS.

@@ -163,6 +163,14 @@ def test_after_a_crash_its_host_goes_on_and_others_are_told_what_to_do(lab):
     assert elm("add('b'), ids()") == "(1, ['a', 'b', 'c', 'd', 'e'])"
 
 
+def test_after_a_plain_kill_its_host_goes_on_through_a_new_mount(lab):
+    lab.founder("ash").crash_while_writing("a")
+    again = lab.host("ash", mount="mounted again")
+    assert again("add('b', timeout=1)") == "1"
+    again.crash_while_writing("c")
+    assert lab.host("ash", mount="a third time")("add('d', timeout=1), ids()") == "(1, ['a', 'b', 'c', 'd'])"
+
+
 def test_a_live_host_is_not_mistaken_for_an_earlier_boot_of_its_clone(lab):
     ash, clone = lab.founder("ash"), lab.host("ash", boot="2")
     assert clone("ids()") == "[]"
@@ -241,7 +249,7 @@ def test_a_writer_that_may_yet_touch_the_files_by_their_paths_keeps_its_turn(lab
 
 @pytest.mark.parametrize("syncs", range(3))
 def test_a_host_may_crash_again_while_it_replaces_the_files_of_its_earlier_boot(lab, syncs):
-    lab.founder("ash").crash_while_writing("a")
+    lab.go_down(lab.founder("ash"), "a")
     again = lab.host("ash", boot="2")
     crash = f"lambda _, left=[0] * {syncs}: left.pop() if left else os.kill(os.getpid(), 9)"
     again(f"{SEES_NO_LOCKS}, setattr(hedgerow.storage.sqlite_copy, 'sync_folder', {crash}), add('never')")
@@ -337,6 +345,36 @@ def test_a_killed_writer_does_not_cost_a_paused_one_of_its_host_the_turn(mounted
     assert ash("add('c')") == "1"
     ash.exit()
     assert elm("add('d'), ids()") == "(1, ['a', 'b', 'c', 'd'])"
+
+
+def test_a_killed_writers_turn_passes_on_with_no_new_refs_that_would_need_rights_or_room(mounted):
+    mounted.founder("ash").crash_while_writing("a")
+    with (mounted.disk / "store/refs.sqlite").open("rb") as before:
+        for name in "elm", "oak", "ash":
+            mounted.host(name).crash_while_writing(name)
+        assert os.path.samestat(os.fstat(before.fileno()), os.stat(before.name))
+    assert mounted.host("elm")("add('b'), ids()") == "(1, ['a', 'ash', 'b', 'elm', 'oak'])"
+
+
+def test_a_writers_death_still_shows_after_the_first_to_see_it_was_killed(mounted):
+    mounted.founder("ash").crash_while_writing("a")
+    elm = mounted.host("elm")
+    die = "lambda *a, real=host_lock.Witnesses.has_ended: real(*a) and os.kill(os.getpid(), 9)"
+    elm(f"setattr(host_lock.Witnesses, 'has_ended', {die}), add('never')")
+    assert elm.process.wait() == -signal.SIGKILL
+    assert mounted.host("oak")("add('b', timeout=2), ids()") == "(1, ['a', 'b'])"
+
+
+def test_a_host_that_cannot_replace_the_files_of_its_earlier_boot_names_the_cure(lab):
+    lab.go_down(lab.founder("ash"), "a")
+    again = lab.host("ash", boot="2")
+    refuse = "lambda *_: (_ for _ in ()).throw(PermissionError('sticky'))"
+    again(f"{SEES_NO_LOCKS}, setattr(host_lock.Path, 'replace', {refuse})")
+    refusal = again("add('never', timeout=0)")
+    assert refusal.endswith("writer/displaced")
+    assert not (lab.disk / "store/refs.sqlite.new").exists()
+    shutil.rmtree(refusal.rpartition("delete ")[2])
+    assert lab.host("ash", boot="2")("add('b', timeout=0), ids()") == "(1, ['a', 'b'])"
 
 
 def test_witnesses_do_not_pile_up(lab):

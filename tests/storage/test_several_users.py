@@ -102,6 +102,32 @@ def test_another_user_who_reads_or_writes_does_not_shut_the_owner_out(machine, r
     assert machine.once(ADA, 0o022, WORK) == "(4, [])"
 
 
+REPLACE = (
+    """hedgerow.storage.sqlite_copy.SqliteCopy(hedgerow.storage.mounts.Path(folder, "refs.sqlite"), "")"""
+)
+REPLACE += ".replace_original()"
+
+
+def test_refs_that_a_stranger_replaces_after_a_reboot_stay_open_to_everyone(machine):
+    os.chown(machine.store, ADA, ADA)
+    machine.store.chmod(0o777)
+    assert machine.once(ADA, 0, WORK) == "(1, [])"
+    subprocess.run(["chmod", "-R", "a+w", machine.store], check=True)
+    assert machine.once(BOB, 0, REPLACE) == "None"
+    assert machine.once(ADA, 0, WORK) == "(2, [])"
+
+
+def test_a_member_who_replaces_the_refs_after_a_reboot_keeps_off_the_founders_working_files(machine):
+    os.chown(machine.store, ADA, TEAM)
+    machine.store.chmod(0o2775)
+    enrich = "bool(hedgerow.connect(folder).enrich('main', '%s', ['k'], lambda t: {'id': t['id'], 'k': [1]}))"
+    assert machine.once(ADA, 0o002, WORK) == "(1, [])"
+    assert machine.once(ADA, 0o022, enrich % "p") == "True"
+    assert machine.once(BOB, 0o022, REPLACE) == "None"
+    assert machine.once(BOB, 0o022, enrich % "q") == "True"
+    assert machine.once(ADA, 0o022, enrich % "r") == "True"
+
+
 def test_an_owner_who_is_not_of_the_team_shares_the_store_with_it(machine):
     try:
         os.getxattr(machine.store, "system.posix_acl_access")

@@ -7,7 +7,6 @@ No file is taken from a holder for being slow, since it may be paused with write
 
 What looks like an earlier boot of this host may be a paused clone of it. Such a holder is only *displaced*: the next
 view puts new files in place of those that it has open. So it must have said that it will use no others.
-One that a witness shows to have died on another host is displaced too, since its last writes may still be on their way.
 """
 
 import errno
@@ -17,6 +16,7 @@ import os
 import re
 import shutil
 import socket
+import sqlite3
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
@@ -110,7 +110,13 @@ class HostLock:
             if set(os.listdir(folder)) - {self._mine.parent.name}:
                 fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 if views := os.listdir(folder):
-                    replace_files()
+                    try:
+                        replace_files()
+                    except (OSError, sqlite3.OperationalError) as error:
+                        raise Unavailable(
+                            f"the metadata cannot be put out of reach of a writer from before a reboot: {error}. "
+                            f"If that process is gone, and is not on a paused clone, delete {self._displaced}"
+                        ) from error
                     for view in views:
                         (self._displaced / view).unlink()
                     os.fsync(folder)
@@ -210,9 +216,9 @@ class HostLock:
                 with suppress(FileNotFoundError):
                     if not (holder and holder.pid.isdecimal() and _NONCE.fullmatch(holder.nonce)):
                         self._set_aside(file)
-                    elif self._is_gone(file, holder, me):
+                    elif self._is_gone(file, holder, me) or self._witnesses.has_ended(holder.nonce):
                         file.unlink()
-                    elif self._may_be_displaced(file, holder, me) or self._witnesses.has_ended(holder.nonce):
+                    elif self._may_be_displaced(file, holder, me):
                         rights.mkdir(self._displaced)
                         file.rename(self._displaced / view.name)
                     else:

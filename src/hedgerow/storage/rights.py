@@ -34,15 +34,18 @@ def match_path(path: Path, like: Path) -> None:
 
 
 def match(descriptor: int, like: Path) -> None:
-    """Give a file of ours the group and mode of `like`, and as root its owner. If that is refused, it stays."""
+    """Give a file of ours the group and mode of `like`, and as root its owner. What is refused stays."""
     with suppress(OSError):
         mine, model, user = os.fstat(descriptor), like.stat(), os.geteuid()
         if mine.st_uid != user:
             return
-        with suppress(PermissionError):
+        mode = stat.S_IMODE(model.st_mode) & (0o7777 if stat.S_ISDIR(mine.st_mode) else 0o666)
+        try:
             if (owners := (user or model.st_uid, model.st_gid)) != (user, mine.st_gid):
                 os.fchown(descriptor, *owners)
-            mode = stat.S_IMODE(model.st_mode) & (0o7777 if stat.S_ISDIR(mine.st_mode) else 0o666)
+        except PermissionError:  # It has another group, which gains only what everyone may do.
+            mode = stat.S_IMODE(mine.st_mode) | (mode & 0o007) * 0o011
+        with suppress(PermissionError):
             if mode != stat.S_IMODE(mine.st_mode):
                 os.fchmod(descriptor, mode)
         if model.st_mode & (stat.S_IWGRP | stat.S_IWOTH) == stat.S_IWGRP:

@@ -61,11 +61,15 @@ class SqliteCopy:
             return
         draft = main.with_name(f"{main.name}.new")
         draft.unlink(missing_ok=True)
-        with closing(sqlite3.connect(draft)) as db:
-            rights.match_path(draft, main)
-            db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
-            self.current().backup(db)
-        draft.replace(main)
+        try:
+            with closing(sqlite3.connect(draft)) as db:
+                rights.match_path(draft, main)
+                db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
+                self.current().backup(db)
+            draft.replace(main)
+        finally:
+            if main.exists():
+                draft.unlink(missing_ok=True)
         for spent in self._wal_path, self._index_path:
             sync_folder(main.parent)
             spent.unlink(missing_ok=True)

@@ -2,7 +2,9 @@
 
 NFS and most FUSE file systems cannot delete a file that is open. The client hides it under another name, and deletes
 it at the last close, which only that client's kernel can bring about. A *witness* is a folder with just such a file.
-So once the server can remove the folder, its process has closed that file or ended. A host that is down shows nothing.
+So once the server finds the folder empty, its process has closed that file or ended. A host that is down shows nothing.
+
+No write of that process is then still on its way: Linux flushes all files of one that ends before it lets go of any.
 """
 
 import os
@@ -28,7 +30,7 @@ class Witnesses:
             rights.mkdir(self._folder)
             rights.mkdir(draft)
             undo.callback(_remove, draft)
-            undo.callback(self.has_ended, name)
+            undo.callback(_remove, self._folder / name)
             undo.enter_context((file := draft / "open").open("xb"))
             file.unlink()
             if any(each.startswith(_HIDDEN) for each in os.listdir(draft)):
@@ -36,9 +38,18 @@ class Witnesses:
                 until.push(undo.pop_all())
 
     def has_ended(self, name: str) -> bool:
-        """It is true only once, so act on it."""
-        refresh(self._folder)
-        return _remove(self._folder / name)
+        """A listing may be old, but the server renames over no folder that has a file. The evidence stays."""
+        witness, probe = self._folder / name, self._folder / f"probe-{os.urandom(8).hex()}"
+        refresh(self._folder, witness)
+        try:
+            if os.listdir(witness):
+                return False
+            rights.mkdir(probe)
+            probe.rename(witness)
+        except OSError:
+            _remove(probe)
+            return False
+        return True
 
     def clear(self, wanted: Callable[[], Collection[str]]) -> None:
         """Remove the other empty ones. A client deletes a hidden file only some time after the close."""
@@ -50,9 +61,6 @@ class Witnesses:
                         _remove(self._folder / name)
 
 
-def _remove(folder: Path) -> bool:
-    try:
+def _remove(folder: Path) -> None:
+    with suppress(OSError):
         folder.rmdir()
-    except OSError:
-        return False
-    return True
