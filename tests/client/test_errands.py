@@ -51,6 +51,12 @@ def test_large_data_and_extension_types_are_not_passed_on():
     tensor = pa.ExtensionArray.from_storage(
         pa.fixed_shape_tensor(pa.int8(), [1]), pa.array([[1]], pa.list_(pa.int8(), 1))
     )
-    assert errands._errand(request, pa.table({"id": ["a"]}))
-    assert not errands._errand(request, pa.table({"id": ["a" * (errands.MOST_BYTES + 1)]}))
-    assert not errands._errand(request, pa.table({"x": pa.ListArray.from_arrays([0, 1], tensor)}))
+    repeated = pa.DictionaryArray.from_arrays([0] * 5000, ["a" * 1000])
+
+    def is_passed_on(column):
+        return bool(asyncio.run(errands._errand(request, pa.table({"x": column}))))
+
+    assert is_passed_on(["a"]) and is_passed_on(repeated[:100])
+    assert not is_passed_on(["a" * (errands.MOST_BYTES + 1)])
+    assert not is_passed_on(pa.ListArray.from_arrays([0, 1], tensor))
+    assert not is_passed_on(repeated)

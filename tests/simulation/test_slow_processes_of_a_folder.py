@@ -13,6 +13,7 @@ from test_slow_planners import ROWS
 from world import simulate
 
 from hedgerow.api.outcomes import Commit, RefOutcome
+from hedgerow.collect import epochs
 from hedgerow.engine.data import sequencer
 from hedgerow.engine.landing import swaps
 from hedgerow.engine.landing.notices import RESERVED, Notice
@@ -20,7 +21,7 @@ from hedgerow.engine.landing.queue import Queues
 from hedgerow.engine.writing import undo
 from hedgerow.errors import InvalidInput, Unavailable
 from hedgerow.format import records
-from hedgerow.service import errands, messages
+from hedgerow.service import errands, messages, wire
 
 REQUESTS = PLANNED | {
     "import": (messages.ImportRows("main", op_id="slow"), pa.table({"id": ["new"], "x": [1]})),
@@ -107,6 +108,95 @@ def test_the_request_of_a_process_that_has_ended_is_not_run_for_it():
     simulate(0, story)
 
 
+def test_an_errand_that_reads_as_another_request_is_left_to_its_holder(monkeypatch):
+    decode, misread = wire.decode_request, []
+
+    def decode_wrongly(*arguments):
+        misread.append(True)
+        request, data = decode(*arguments)
+        return request, data.set_column(1, "x", pa.array([2]))
+
+    async def story(world):
+        race = await Race.begin(world, "import", 1)
+        assert isinstance(outcome := await race.outcome(), Commit)
+        assert misread and await race.quick[0].request(*REQUESTS["import"]) == outcome
+
+    monkeypatch.setattr(wire, "decode_request", decode_wrongly)
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("kind", ["remove", "merge"])
+@pytest.mark.parametrize("calls", [0, 2, 4, "all but its swap"])
+def test_a_paused_helper_lands_nothing_once_a_dead_holders_notice_is_gone(monkeypatch, kind, calls):
+    run, kept = errands._run, []
+
+    async def keep(*arguments):
+        kept.append(arguments)
+
+    async def story(world):
+        race = await Race.begin(world, kind, 1)
+        while not kept:
+            await asyncio.sleep(0.01)
+        race.slow.alive = False
+        with pytest.raises(Unavailable):
+            await race.outcome()
+        (writing,), made = race.writing, count()
+        is_paused, has_woken = asyncio.Event(), asyncio.Event()
+
+        async def pause(method, *arguments):
+            is_swap = method == "commit" and records.OP + "slow" in arguments[1]
+            if next(made) == calls or is_swap:
+                is_paused.set()
+            if is_paused.is_set():
+                await has_woken.wait()
+
+        helper = await world.start()
+        helper.before_call = pause
+        helping = asyncio.create_task(run(helper.engine, *kept[0][1:]))
+        await is_paused.wait()
+        await writing
+        assert not world.refs.under(RESERVED)
+        has_woken.set()
+        with pytest.raises(Unavailable, match="no longer posted"):
+            await helping
+        assert await race.quick[0].request(messages.GetResult("slow")) is None
+
+    monkeypatch.setattr(errands, "_run", keep)
+    simulate(0, story)
+
+
+def test_the_turn_of_a_helper_that_was_killed_passes_on():
+    async def story(world):
+        world.refs.commit({}, {records.LEASE + "errand/turn/slow": records.encode(0)})
+        race = await Race.begin(world, "remove", 3)
+        assert isinstance(await race.outcome(), Commit)
+        assert max(race.waits) <= 7
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("is_killed", [True, False])
+def test_a_collection_drops_the_request_of_a_process_only_if_that_was_killed(is_killed):
+    async def story(world):
+        race = await Race.begin(world, "import", 1)
+        while not world.refs.under(RESERVED):
+            await asyncio.sleep(0.1)
+        race.quick[0].alive, race.slow.alive = False, not is_killed
+        race.slow.before_call = lambda method, *arguments: asyncio.sleep(
+            600 if method == "commit" and records.REF + "main" in arguments[1] else 0
+        )
+        collector = await world.start()
+        if is_killed:
+            await collect(collector)
+        else:
+            await epochs.close_before(collector.engine.refs, 1000)
+        assert bool(world.refs.under(RESERVED)) != is_killed
+        race.asking.cancel()
+        await asyncio.gather(race.asking, *race.writing, return_exceptions=True)
+
+    simulate(0, story)
+
+
 def test_a_refusal_that_is_not_recorded_is_not_final_once_another_may_land_the_work(monkeypatch):
     async def refuse(*_):
         raise InvalidInput("not now")
@@ -161,6 +251,11 @@ def test_every_append_gets_the_number_of_its_own_entry_whoever_writes_it(seed):
                 await history.add(name, {f"r{(number := next(numbers))}": number}, on=process)
                 await asyncio.sleep(0.1)
 
+        async def write_slowly(process, name):
+            await write(process, name, 3)
+            while len(handed_in) < 3:
+                await history.add(name, {f"r{(number := next(numbers))}": number}, on=process)
+
         async def collect_often():
             while not writing.done():
                 await collect(quick)
@@ -168,7 +263,7 @@ def test_every_append_gets_the_number_of_its_own_entry_whoever_writes_it(seed):
 
         for process in slow:
             process.before_call = delay
-        writing = asyncio.gather(*(write(each, f"slow{n}", 3) for n, each in enumerate(slow)))
+        writing = asyncio.gather(*(write_slowly(each, f"slow{n}") for n, each in enumerate(slow)))
         collecting = asyncio.create_task(collect_often())
         for number in range(60):
             if not writing.done():

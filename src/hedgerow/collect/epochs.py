@@ -6,6 +6,7 @@ from hedgerow.collect import keys
 from hedgerow.engine.coordination.lease import has_lapsed
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.engine.landing.notices import RESERVED, Notice
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.format.records import Epoch, SortedTable, decode, encode
@@ -57,9 +58,18 @@ async def close_before(refs: Refs, epoch: int) -> bool:
         return wanted if wanted < epoch and (await refs.get(key))[0] else epoch
 
     limit = min([epoch, *await map_limited(allowed_by, leases, 256)])
+    await _drop_abandoned_notices(refs)
     closing = [number for number in await keys.suffixes(refs, records.OPEN) if int(number) < limit]
     await keys.delete_paced(refs, (records.OPEN + number for number in closing))
     return limit == epoch
+
+
+async def _drop_abandoned_notices(refs: Refs) -> None:
+    """They may hold rows. One whose operation is too young for a lease only costs that another try."""
+    async for page in keys.pages(refs, RESERVED):
+        for key, posted in page:
+            if not (await refs.get(decode(posted.value, type=Notice).lease))[0]:
+                await refs.commit({key: posted.revision}, {key: None})
 
 
 async def store_object(engine: Engine, data: Bytes) -> tuple[str, dict[str, int], dict[str, bytes | None]]:

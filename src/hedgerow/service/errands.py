@@ -12,16 +12,17 @@ from hedgerow.api.request import Request
 from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.core import Engine, LocalCommitter
 from hedgerow.engine.incarnation import BoundRefs
-from hedgerow.engine.landing.errands import Errands, Offer
+from hedgerow.engine.landing.errands import Errands, Mandate, Offer
 from hedgerow.engine.operations.allowance import briefly
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
 from hedgerow.service import wire
 from hedgerow.service.messages import Operation
 from hedgerow.service.registry import REQUESTS, serve
+from hedgerow.service.sizes import weigh
 
 MOST_BYTES = 4 << 20
-"""Of an errand's data, which goes through the refs."""
+"""Of an errand's data, both as it goes through the refs and as another process expands it."""
 _EXTENSION = b"ARROW:extension:name"
 """Another program may know other extension types, and read the data otherwise."""
 
@@ -41,18 +42,20 @@ async def serve_with_help(
         raise
 
 
-def _errand(request: Operation, data: pa.Table | None) -> bytes:
-    if data is not None and (data.nbytes > MOST_BYTES or _EXTENSION in data.schema.serialize().to_pybytes()):
+async def _errand(request: Operation, data: pa.Table | None) -> bytes:
+    if data is not None and (
+        max(data.nbytes, await weigh(data)) > MOST_BYTES or _EXTENSION in data.schema.serialize().to_pybytes()
+    ):
         return b""
     urgent = msgspec.structs.replace(request, is_failover=True)
     return msgspec.msgpack.encode((type(request).__name__, wire.encode_request(urgent, data)))
 
 
-async def _run(engine: Engine, coordinator: Coordinator, errand: bytes) -> None:
+async def _run(engine: Engine, coordinator: Coordinator, errand: bytes, mandate: Mandate) -> None:
     """It lands through a queue of its own, since this process's is waiting for it."""
     kind, body = msgspec.msgpack.decode(errand, type=tuple[str, bytes])
     request, data = wire.decode_request(body, REQUESTS[kind])
-    errands = Errands(is_helping=True)
+    errands = Errands(mandate)
     committer = LocalCommitter(cast(BoundRefs, engine.refs), engine.commits, engine.recall, errands)
     helper = replace(engine, committer=committer, errands=errands, turns=Turns())
     await briefly(partial(serve, helper, coordinator, OWNER, request, data))

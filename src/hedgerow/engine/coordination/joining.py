@@ -24,8 +24,6 @@ from hedgerow.util.tasks import abandon, spawn
 
 T = TypeVar("T")
 
-_SILENCE_SECONDS = 1.5 * lease.SLOW_SECONDS
-"""A lease that stands still for this long is no longer waited for."""
 _WATCH_SECONDS = 0.1
 
 
@@ -136,7 +134,7 @@ class OpLease:
 
     async def _next(self, found: Entry) -> Entry | None:
         """The lease once it is renewed or given up, or as it was if its holder stays silent."""
-        return await lease.watch(self._refs, self.key, found, _SILENCE_SECONDS, _WATCH_SECONDS)
+        return await lease.watch(self._refs, self.key, found, lease.SILENCE_SECONDS, _WATCH_SECONDS)
 
     async def _withdraw(self, contest: asyncio.Task[None]) -> None:
         abandon([contest])

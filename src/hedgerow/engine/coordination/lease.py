@@ -12,6 +12,8 @@ from hedgerow.util.tasks import spawn
 
 SLOW_SECONDS = 2.0
 """Work takes a lease once it has run this long, and renews it as often."""
+SILENCE_SECONDS = 1.5 * SLOW_SECONDS
+"""A lease that stands still for this long is no longer waited for."""
 LAPSE_SECONDS = 10.0
 _WATCH_SECONDS = 0.1
 

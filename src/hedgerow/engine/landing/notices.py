@@ -29,6 +29,8 @@ class Notice(msgspec.Struct, frozen=True, array_like=True):
     seconds: float
     errand: bytes = b""
     """See `errands`."""
+    digest: bytes = b""
+    """The hash of the errand's request, as its op record is to have it."""
 
 
 async def post(refs: Refs, name: str, notice: Notice) -> None:

@@ -169,7 +169,7 @@ class Swaps:
 
         if not is_foreign():
             return False
-        await self._errands.outlast(self._refs, notice, is_foreign)
+        await self._errands.outlast(self._refs, proposals[0].name, posted, is_foreign)
         return True
 
     def _was_held_up(self, name: str, batch: Batch) -> bool:
@@ -204,7 +204,9 @@ class Swaps:
             ended: dict[str, None] = {}
             if posted and (is_over or records.OP + decode(posted.value, type=Notice).op_id in changes):
                 ended = {RESERVED + name: None}
-            guards[RESERVED + name] = posted.revision if posted else 0
+            standing = posted.revision if posted else 0
+            if guards.setdefault(RESERVED + name, standing) != standing:
+                return False  # It is an errand, which needs its own notice.
             landed = await self._refs.commit({**guards, records.REF + name: guard}, {**changes, **ended})
         finally:
             if first and not landed:

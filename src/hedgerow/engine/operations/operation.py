@@ -112,8 +112,10 @@ class Attempt(msgspec.Struct, frozen=True):
         return not self.is_guess or name == next(iter(self.entries))
 
     async def confirmation(self, but: str | None = None) -> dict[str, int]:
-        """The guards under which its ticket is good, and a guess is as good as a read."""
+        """The guards under which its ticket and any mandate are good, and a guess is as good as a read."""
         ticket = {self.intent.barred_key: self.intent.ticket}
+        if mandate := self.engine.errands.mandate:
+            ticket |= mandate.guards
         if self.archived is None:
             return ticket
         if await self.archived is not None:
@@ -160,7 +162,7 @@ async def perform(
         limits.check_name("the name", name)
     if len(intent.message.encode()) + len(intent.author.encode()) > limits.MAX_MESSAGE_BYTES:
         raise InvalidInput(f"the message and author are longer than {limits.MAX_MESSAGE_BYTES} bytes")
-    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover, engine.errands.is_helping)
+    op_lease = OpLease(engine.refs, intent.op_id, intent.is_failover, bool(engine.errands.mandate))
     attempts = partial(_attempts, engine, intent, names, work, op_lease)
     outcome = await engine.turns.take(intent.op_id, partial(op_lease.around, attempts))
     if not (engine.role or isinstance(outcome, Failure)) and any(map(_may_be_commit_id, names)):
@@ -179,6 +181,7 @@ async def _attempts(
     work: Callable[[Attempt], Awaitable[Outcome]],
     op_lease: OpLease,
 ) -> Outcome:
+    engine.errands.begin(intent.op_id, intent.request)
     async with Lease(engine.refs, on_renewal=op_lease.contest) as lease:
         earlier, allowance = 0, Allowance()
         if (guess := engine.recall.guess(intent.op_id, names)) and not intent.is_failover:
@@ -224,6 +227,7 @@ async def _attempts(
             except Stale:
                 if allowance.is_spent:
                     raise TooSlow from None
+                await engine.errands.before_retry(engine.refs)
             except (InvalidInput, Unauthorized):  # These are not recorded, but they too rest on the read.
                 if not reign or await engine.refs.commit(reign_guard(reign), {}):
                     raise
