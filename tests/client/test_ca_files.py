@@ -1,5 +1,6 @@
 """A connection's CA file is found from any folder, and a pickle's on any machine."""
 
+import contextlib
 import os
 import pickle
 import shutil
@@ -65,6 +66,23 @@ def test_a_pickle_whose_file_is_absent_takes_the_programs(secure, tmp_path, prog
         capture_output=True,
     )
     assert done.stdout == b"1\n", done.stderr
+
+
+@pytest.mark.parametrize("name", ["ca.pem", "./certs/ca.pem"])
+def test_a_pickles_relative_one_is_found_in_another_jobs_folder(secure, tmp_path, monkeypatch, name):
+    url, token, folder = secure
+    (makers := tmp_path / "one" / name).parent.mkdir(parents=True)
+    shutil.copy(folder / "ca.pem", makers)
+    with contextlib.chdir(tmp_path / "one"):
+        saved = pickle.dumps(hedgerow.connect(url, token, ca_file=name).snapshot("main"))
+    monkeypatch.setenv("HEDGEROW_TOKEN", token)
+    done = subprocess.run(
+        [sys.executable, "-c", LOAD + "print(pin.count()); os.chdir('/')\n" + IN_A_CHILD],
+        input=saved,
+        cwd=(tmp_path / "one").rename(tmp_path / "two"),
+        capture_output=True,
+    )
+    assert done.stdout == b"1\n1\n", done.stderr
 
 
 def test_one_that_is_named_and_absent_is_never_replaced(secure, monkeypatch):

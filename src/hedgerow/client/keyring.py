@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+from pathlib import Path
 from typing import Any, TypeAlias
 
 from hedgerow.errors import Unauthorized
@@ -36,6 +37,12 @@ def own_token(target: str, handle: str) -> str:
     )
 
 
+def anchored(ca_file: str) -> str:
+    """An absolute path, in which `/./` marks where a relative one began."""
+    path = Path(ca_file)
+    return str(path) if path.is_absolute() else os.path.join(os.getcwd(), ".", path)
+
+
 def remember_ca(target: str, ca_file: str) -> None:
     _inherited().setdefault("hedgerow_ca_files", {})[target] = ca_file
 
@@ -44,7 +51,10 @@ def own_ca(target: str, handle: str, ca_file: str | None) -> str | None:
     """A pickle of another program names its maker's file. If there is none such here, ours serves."""
     if not ca_file or not handle or recall(target, handle) or os.path.exists(ca_file):
         return ca_file
-    return _inherited().get("hedgerow_ca_files", {}).get(target) or os.environ.get("HEDGEROW_CA") or ca_file
+    ours: dict[str, str] = _inherited().setdefault("hedgerow_ca_files", {})
+    if target not in ours and os.path.isfile(relative := ca_file.partition("/./")[2]):
+        remember_ca(target, anchored(relative))
+    return ours.get(target) or os.environ.get("HEDGEROW_CA") or ca_file
 
 
 def _ring() -> _Ring:

@@ -100,7 +100,7 @@ def _session(
             raise InvalidInput("the token is empty")
         token, ca_file = token or os.environ.get("HEDGEROW_TOKEN"), ca_file or os.environ.get("HEDGEROW_CA")
         if ca_file:
-            keyring.remember_ca(target, ca_file := str(Path(_path("ca_file", ca_file)).absolute()))
+            keyring.remember_ca(target, ca_file := keyring.anchored(_path("ca_file", ca_file)))
         return Session(target, token, ca_file or None, timeout)
     if not target or "://" in target:
         raise InvalidInput(f"a store is a folder or a URL that starts with {SCHEME}, not {target!r}")
