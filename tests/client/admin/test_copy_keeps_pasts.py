@@ -359,3 +359,29 @@ def test_what_the_receiver_restored_after_one_pin_stays_after_the_next(stores, r
     put(receiver.branch("main"), "a", restored := 2 if removal is REMOVALS["revert"] else 1)
     send(sender, receiver)
     assert keys(receiver) == {"a": restored, "b": 2}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the detach comes home with a later date"
+)
+@pytest.mark.parametrize("stores", ["from the lab"], indirect=True)
+def test_a_detach_that_comes_home_after_a_subset_conflicts_with_later_work(stores):
+    lab, laptop = stores
+    lab.branch("main").import_rows({"id": ["c"]})
+    send(lab, laptop, "added")
+    job = lab.create_branch("later", "main")
+    put(laptop.branch("main"), "c", 3)
+    laptop.pin("main", "part", where="id != 'x'")
+    laptop.copy("part", lab)
+    lab.merge("part", "main")
+    lab.branch("main").detach("p", ids=["c"])
+    send(lab, laptop, "detached")
+    put(job, "c", 3)
+    send(laptop, lab)
+    with pytest.raises(hedgerow.Conflict):
+        lab.merge("main", "later")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier payload keeps its value")
+def test_a_revert_of_another_branchs_merge_leaves_the_same_hidden_values_after_subsets(tmp_path):
+    Story(tmp_path, 30, **STORIES["only subsets at first"]).run([4, 6, 11, 13, 18, 19])
