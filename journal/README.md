@@ -62,6 +62,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [cluster-time](cluster-time.md) | Commits take the time of most nodes. | Stands |
 | [chained-swaps](chained-swaps.md) | Several swaps of one trunk in flight. | In part: they went with etcd, and came back when the queues left the leader. |
 | [one-voter-for-each-zone](one-voter-for-each-zone.md) | A zone has one seat in the journal, which an election gives to one process. | Stands |
+| [cut-links](cut-links.md) | A node that is cut off declines work, and callers avoid one that failed. The leader stays. | Stands |
 | [changing-machines](changing-machines.md) | A node refuses a cluster file that would lose data. | Stands |
 
 ## Objects, garbage and backups
