@@ -17,6 +17,8 @@ from hedgerow.client import session
 from hedgerow.client.local import folder as folders
 from hedgerow.collect.routine import Collector
 from hedgerow.engine import identity
+from hedgerow.format import records
+from hedgerow.format.marks import Mark
 from hedgerow.index import run, table
 from hedgerow.index.checkpoints import checkpoint
 from hedgerow.index.shard import Shard
@@ -411,3 +413,25 @@ def test_a_write_that_no_mark_shows_is_not_kept_for_ever(lacking_the_last_write,
         monkeypatch.setattr(time, "time", lambda now=time.time: now() + 8 * 86400)
     start(path).gc()
     assert not lost & objects(path)
+
+
+def test_a_second_try_at_accepting_a_mix_up_reports_it_and_gives_up_no_op_record(tmp_path, monkeypatch):
+    write(path := tmp_path / "store", "a")
+    op_id = next(start(path).log("main")).op_id
+    stop()
+    with closing(sqlite3.connect(path / "refs.sqlite")) as db, db:
+        assert db.execute("DELETE FROM refs WHERE key = ?", [records.OP + op_id]).rowcount
+    (path / "objects/marks" / Mark("1" * 16, "1" * 16, 1, "1" * 16).name).touch()
+    stamp, tries = identity.stamp, []
+
+    async def lose_the_first_answer(*arguments, **options):
+        tries.append(found := await stamp(*arguments, **options))
+        if len(tries) == 1:
+            raise hedgerow.Unavailable("the answer was lost")
+        return found
+
+    monkeypatch.setattr(identity, "stamp", lose_the_first_answer)
+    assert "1" * 16 in accept(path)
+    assert len(tries) == 2
+    assert start(path).check().missing == 1
+    assert op_id in accept(path)

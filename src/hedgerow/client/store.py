@@ -60,7 +60,9 @@ def accept_refs(
 
     Returns why those objects had been kept, or empty text if there were none.
     """
-    return _session(target, token, timeout, ca_file).call(messages.AcceptRefs())
+    session = _session(target, token, timeout, ca_file)
+    kept = session.call(messages.AcceptRefs(only_asks=True))
+    return session.call(messages.AcceptRefs(keeps_records=bool(kept))) or kept
 
 
 def restore(

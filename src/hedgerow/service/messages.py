@@ -408,6 +408,9 @@ class AcceptRefs(Request[str], frozen=True):
 
     answer = str
     cost = Cost("ref", NAMES_BYTES)
+    only_asks: bool = False
+    keeps_records: bool = False
+    """Whether lost op records stay reported even if no objects are kept, as they are not after a first try."""
 
     @property
     def access(self) -> Access:

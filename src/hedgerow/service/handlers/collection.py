@@ -48,10 +48,12 @@ async def collect(engine: Engine, request: messages.Collect) -> Collected | Fail
 
 @handler
 async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
+    if request.only_asks:
+        return await deletion.why_kept(engine)
     given_up = await sparing.giving_up(engine.refs, engine.objects)
     found = await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, beside=given_up)
     # Whoever decides about a mix-up has not decided about these.
-    if found.kept or not (op_ids := await check.give_up_lost_records(engine)):
+    if found.kept or request.keeps_records or not (op_ids := await check.give_up_lost_records(engine)):
         return found.kept
     named = ", ".join(map(repr, op_ids[:_NAMED_OP_IDS])) + ", ..." * (len(op_ids) > _NAMED_OP_IDS)
     return f"the records of op ids are gone, {len(op_ids):,} in all, so do not resubmit those: {named}"
