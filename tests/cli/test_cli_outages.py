@@ -83,6 +83,56 @@ def test_ctrl_c_ends_a_program(run, monkeypatch, silent, call):
     assert done.stderr.strip().endswith("KeyboardInterrupt")
 
 
+def test_a_program_that_called_an_interrupted_command_keeps_its_timeout(run, monkeypatch):
+    monkeypatch.setenv("CTRL_C", "1")
+    program = """import contextlib, hedgerow, hedgerow.cli
+with contextlib.suppress(SystemExit):
+    hedgerow.cli.main()
+hedgerow.connect('./store', timeout=5).snapshot('main').scan().read_all()"""
+    done = run(READS, program, *COMMANDS["export"][1], "--timeout", "3600")
+    assert done.stderr.strip().startswith("Aborted!")
+    assert "no answer within 5 s" in done.stderr.splitlines()[-1]
+
+
+def test_ctrl_c_cancels_a_recovery_at_its_next_wait(run):
+    program = """import asyncio, signal
+from hedgerow.cli import cluster, main
+
+async def recover(*_):
+    signal.raise_signal(signal.SIGINT)
+    try:
+        await asyncio.Event().wait()
+    except asyncio.CancelledError:
+        print("cancelled")
+        raise
+
+cluster.config.load, cluster.operator.recover = str, recover
+main()"""
+    done = run("", program, "cluster", "recover", "rows.jsonl", "--yes")
+    assert (done.returncode, done.stdout, done.stderr.strip()) == (1, "cancelled\n", "Aborted!")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread might still read that scan")
+def test_a_program_that_ends_gives_up_what_it_read_ahead(run):
+    program = """import hedgerow, threading
+from hedgerow.client.reading.streams import prefetch
+
+main, began = hedgerow.connect('./store', timeout=5).snapshot('main'), threading.Event()
+
+def read(is_ahead):
+    if not is_ahead:
+        return began.wait()
+    began.set()
+    try:
+        main.take([0])
+    except hedgerow.Unavailable as error:
+        print(error)
+
+next(held := prefetch(read, [False, True]))
+raise KeyboardInterrupt"""
+    assert run(READS, program).stdout.startswith("given up")
+
+
 def test_ctrl_c_as_a_pool_starts_its_thread_lets_the_program_end(run):
     program = """import threading
 from hedgerow.util.threads import Pool

@@ -3,19 +3,15 @@
 from __future__ import annotations
 
 import os
-import signal
 import sys
-import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
 from importlib import import_module
 from typing import Any
 
 import click
 
 from hedgerow.cli.failure import report_failure
-from hedgerow.errors import HedgerowError, Unavailable
-from hedgerow.util.giving_up import PROGRAM, is_given_up
+from hedgerow.cli.interrupts import giving_up_on_ctrl_c
+from hedgerow.errors import HedgerowError
 
 # name -> ("module:attribute" within this package, its line in `hedgerow --help`)
 COMMANDS = {
@@ -70,35 +66,12 @@ class _Main(click.Group):
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
-            with _giving_up_on_ctrl_c():
+            with giving_up_on_ctrl_c():
                 return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click ends quietly when the reader of a pipe has left
         except (HedgerowError, OSError) as error:
             ctx.exit(report_failure(error))
-
-
-@contextmanager
-def _giving_up_on_ctrl_c() -> Iterator[None]:
-    """Before the command unwinds, since that waits for threads, and makes calls of its own."""
-
-    def interrupt(*_: object) -> None:
-        PROGRAM.give_up()
-        raise KeyboardInterrupt
-
-    is_main = threading.current_thread() is threading.main_thread()
-    if not is_main or signal.getsignal(signal.SIGINT) is not signal.default_int_handler:
-        yield  # A shell has its background jobs ignore Ctrl-C.
-        return
-    signal.signal(signal.SIGINT, interrupt)
-    try:
-        yield
-    except Unavailable:
-        if is_given_up():
-            raise KeyboardInterrupt from None
-        raise
-    finally:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @click.group(cls=_Main, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110})

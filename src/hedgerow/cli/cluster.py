@@ -8,6 +8,7 @@ from pathlib import Path
 import click
 
 from hedgerow.api.hosts import DEFAULT_PORT
+from hedgerow.cli.interrupts import leave_ctrl_c_to_asyncio
 from hedgerow.cluster import local
 from hedgerow.cluster.node import operator
 from hedgerow.cluster.node.supervisor import run_node
@@ -91,6 +92,7 @@ def init(
 )
 def recover(cluster_file: Path, without: tuple[str, ...], salvage: bool) -> None:
     """Start refs that are waiting for members or disks that will not return."""
+    leave_ctrl_c_to_asyncio()
     asyncio.run(operator.recover(described := config.load(cluster_file), without, salvage))
     if salvage:
         from hedgerow.cluster.node import identity  # `hedgerow node` does without NumPy and Arrow.

@@ -34,7 +34,7 @@ from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
 from hedgerow.cluster.node.children import dying_with_parent
-from hedgerow.util.giving_up import PROGRAM
+from hedgerow.util.giving_up import give_up_everything
 
 _DEATHS_PER_WORKER, _DEATHS_BESIDES = 5, 20
 """How many workers may die, with no sample committed in between, before the command gives up."""
@@ -225,7 +225,7 @@ def _work(
 
 def _give_up_with(wanted: Connection) -> None:
     wanted.poll(None)
-    PROGRAM.give_up()
+    give_up_everything()
 
 
 def _load(name: str) -> Any:

@@ -17,7 +17,7 @@ from hedgerow.client.transport import Cut, Transport
 from hedgerow.errors import Barred, HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.messages import BarTries, ImportRows, Operation
-from hedgerow.util.giving_up import is_given_up
+from hedgerow.util import giving_up
 from hedgerow.util.names import public
 
 if TYPE_CHECKING:
@@ -113,6 +113,7 @@ class Session:
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
+        is_given_up = giving_up.watch()
         deadline, bars = (began := time.monotonic()) + self.timeout, 0
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:

@@ -23,16 +23,33 @@ class Interest:
 
     def bound(self, work: Callable[[], T]) -> Callable[[], T]:
         """The work, for another thread. It is given up with this interest, or with any that its maker serves."""
-        return partial(_serving, (*_served.get(), self), work)
+        return partial(_serving, (*_interests(), self), work)
 
 
-PROGRAM = Interest()
+_program = Interest()
 """Every thread serves it."""
-_served: ContextVar[tuple[Interest, ...]] = ContextVar("served", default=(PROGRAM,))
+_served: ContextVar[tuple[Interest, ...]] = ContextVar("served", default=())
 
 
-def is_given_up() -> bool:
-    return any(each._is_lost for each in _served.get())
+def give_up_everything() -> None:
+    _program.give_up()
+
+
+def begin_anew() -> None:
+    """Work that was given up stays so, and later work is wanted."""
+    global _program
+    if _program._is_lost:
+        _program = Interest()
+
+
+def watch() -> Callable[[], bool]:
+    """It tells whether the work that begins now has been given up."""
+    interests = _interests()
+    return lambda: any(each._is_lost for each in interests)
+
+
+def _interests() -> tuple[Interest, ...]:
+    return _served.get() or (_program,)
 
 
 def _serving(interests: tuple[Interest, ...], work: Callable[[], T]) -> T:
