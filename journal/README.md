@@ -32,6 +32,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [joining-resubmissions](joining-resubmissions.md) | A resubmission waits for the running attempt. | Stands |
 | [struct-order-and-extensions](struct-order-and-extensions.md) | Struct fields match by name, and Arrow's extension types stay. | Stands |
 | [copy-builds-on-a-twin](copy-builds-on-a-twin.md) | A copy builds on an earlier copy. | Stands. Work that returns is now repeated commit by commit. |
+| [copy-sends-names-of-payloads](copy-sends-names-of-payloads.md) | A payload that neither the pin nor the receiver has travels as its hash. | Stands |
 
 ## The index
 
