@@ -8,6 +8,8 @@
 
 **Fix.** The client decodes a column that has a dictionary anywhere inside another (`client/tables.py`). If such a column is invalid or too large, the client refuses it. It used to send it as it was for the store to refuse, where an index that is out of range would pass for a value.
 
+Arrow pickles a filter through such a stream too, so `isin` with such values matched their indices, in a folder as well. Only that pickle shows an expression's values, so such a filter is refused (`filters.frozen`).
+
 **Cost.** Such a column travels expanded.
 
 **Test.** `tests/behaviour/test_nested_dictionaries.py`.

@@ -1,6 +1,7 @@
 """Arrow's streams leave out a dictionary that is the values of another."""
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 
 import hedgerow
@@ -38,3 +39,15 @@ def test_an_inner_dictionary_that_is_invalid_is_refused(store, n):
     inner = pa.DictionaryArray.from_arrays(pa.array([0, 1, 7], pa.int32()), PLAIN, safe=False)
     with pytest.raises(hedgerow.InvalidInput, match="the column 'x'"):
         store.create_branch(n.main).import_rows(pa.table({"id": ["x", "y", "z"], "x": encoded(inner)}))
+
+
+def test_a_filter_with_a_dictionary_of_a_dictionary_is_refused(store, n):
+    store.create_branch(n.main).import_rows({"id": ["x", "y"], "x": pa.array([0, 700], pa.int32())})
+    snapshot, x = store.snapshot(n.main), pc.field("x")
+    for where in x.isin(TWICE), ~x.isin(encoded(TWICE)), x == TWICE[0]:
+        with pytest.raises(hedgerow.InvalidInput):
+            snapshot.count(where=where)
+        with pytest.raises(hedgerow.InvalidInput):
+            store.pin(n.main, n.pin, where=where)
+    for where in x.isin(encoded(PLAIN)), x.isin(encoded(pa.array([float("nan"), None, 700]))):
+        assert snapshot.scan(["id"], where=where).read_all()["id"].to_pylist() == ["y"]

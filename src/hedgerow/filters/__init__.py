@@ -4,6 +4,8 @@ import pickle
 from contextlib import suppress
 from typing import TYPE_CHECKING, TypeAlias, TypeVar
 
+from hedgerow.errors import InvalidInput
+
 if TYPE_CHECKING:
     from pyarrow.compute import Expression
 
@@ -21,8 +23,11 @@ def as_bytes(where: object) -> bytes | None:
 
 
 def frozen(where: T) -> T:
-    """A copy to keep."""
+    """A copy to keep. Arrow pickles a dictionary that is the values of another as its indices."""
     copy: T = pickle.loads(said) if (said := as_bytes(where)) else where
+    equals = getattr(copy, "equals", None)
+    if equals and not equals(where) and "dictionary" in (text := str(where)) and str(copy) != text:
+        raise InvalidInput("where cannot hold a dictionary of a dictionary: decode it first")
     return copy
 
 

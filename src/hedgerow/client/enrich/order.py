@@ -11,7 +11,7 @@ from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput
-from hedgerow.filters import Where
+from hedgerow.filters import Where, frozen
 from hedgerow.filters.filter import Filter
 from hedgerow.util.caching import cached_property
 
@@ -52,7 +52,7 @@ class Order:
 
     @cached_property
     def filter(self) -> Filter | None:
-        return None if self.where is None else Filter(self.where)
+        return None if self.where is None else Filter(frozen(self.where))
 
     def input_columns(self, snapshot: Snapshot) -> list[str]:
         if self.columns is None:
