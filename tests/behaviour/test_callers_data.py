@@ -1,5 +1,7 @@
 """What the caller gave is what is stored or asked, whatever it shares memory with."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -147,6 +149,11 @@ def grouped(frame, groups):
         {"id": FRAME["id"][::-1], "k": grouped(FRAME[::-1], "xyx")},
         {"id": FRAME["id"], "k": grouped(FRAME, [2, 1, 0])},
         {"id": list("abc"), "k": grouped(FRAME.set_index("id"), "xyx")},
+        {"id": pd.concat([FRAME[1:], FRAME[:1]], keys=["x", "y"])["id"], "k": FRAME["k"]},
+        {"id": FRAME["k"].astype(str), "k": FRAME.groupby("k").size()},
+        {"id": FRAME["k"].astype(str), "k": pd.Series({1: 1, 2: 2, 3: 3})},
+        {"id": list("210"), "k": FRAME["k"][::-1], "j": FRAME["k"]},
+        {"id": pd.Series(list("201")), "k": FRAME["k"].rename_axis("id")},
     ],
 )
 def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
@@ -161,6 +168,7 @@ def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
     [
         dict(FRAME.sort_values("k")),
         {"id": FRAME["id"][1:], "k": pd.Series([1, 2])},
+        {"id": FRAME["id"][1:], "k": pd.Series([1, 2], ["ann", "bob"])},
         {"id": FRAME["id"], "k": FRAME.groupby("id")["k"].sum()},
         {"id": list("bca"), "k": FRAME["k"].sort_values()},
         {"id": FRAME["id"], "k": grouped(FRAME, "aac")},
@@ -174,6 +182,32 @@ def test_others_are_paired_by_position(store, n, data):
     store.create_branch(n.main).import_rows(data)
     rows = scan(store, n.main).to_pylist()
     assert rows and all(row in FRAME.to_dict("records") for row in rows)
+
+
+@pytest.mark.parametrize("k", [pd.Series([7, 8]), pd.Series([7, 8], pd.Index([1, 0], name="id"))])
+def test_ids_that_are_numbers_are_paired_by_position(store, n, k):
+    store.create_branch(n.main).import_rows({"id": pd.Series(["1", "0"]), "k": k})
+    assert sorted(zip(*scan(store, n.main).to_pydict().values(), strict=True)) == [("0", 8), ("1", 7)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its labels have nothing to be compared with")
+@pytest.mark.parametrize("on", [None, "t"])
+def test_a_rolling_result_does_not_land_under_other_ids(store, n, on):
+    frame = FRAME.assign(speaker=list("xyx"), t=[10, 20, 30])
+    k = frame.groupby("speaker").rolling(1, on=on)["k"].sum()
+    with suppress(hedgerow.InvalidInput):
+        store.create_branch(n.main).import_rows({"id": frame["id"] if on else list("abc"), "k": k})
+        assert all(row in FRAME.to_dict("records") for row in scan(store, n.main).to_pylist())
+
+
+@pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])
+def test_a_series_of_polars_keeps_its_nanoseconds(store, n, kind):
+    fine, whole = (pl.Series("t", [ticks]).cast(kind) for ticks in (1001, 1000))
+    data = {"id": ["a"], "fine": fine, "inner": fine.implode().to_frame().to_struct(), "whole": whole}
+    store.create_branch(n.main).import_rows(data)
+    table = scan(store, n.main)
+    assert table["fine"][0].value == table["inner"][0]["t"][0].value == 1001
+    assert table["whole"].type.unit == "us"
 
 
 class Rows(list):

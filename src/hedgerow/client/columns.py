@@ -43,7 +43,21 @@ def as_column(column: Any) -> Any:
             raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
         if isinstance(column.dtype, (loaded("polars", "List"), loaded("polars", "Array"))):
             return column.to_arrow()  # Its cells are Series, which Arrow does not know.
+        if _has_nanoseconds(column):  # Others keep the types that Python's objects give them.
+            return column.to_arrow()
     return list(column) if isinstance(column, Iterator) else column
+
+
+def _has_nanoseconds(series: Any) -> bool:
+    """Whether a Series of Polars has a time that is finer than Python's."""
+    if isinstance(series.dtype, loaded("polars", "Struct")):
+        return any(map(_has_nanoseconds, series.struct.unnest()))
+    if series.dtype.is_nested():
+        return _has_nanoseconds(series.explode())
+    is_fine = (
+        isinstance(series.dtype, loaded("polars", "Time")) or getattr(series.dtype, "time_unit", "") == "ns"
+    )
+    return is_fine and bool((series.to_physical() % 1000 != 0).any())
 
 
 def _is_bytes(column: Any) -> bool:
@@ -58,20 +72,38 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
     """Arrow pairs Series by position, and pandas by their labels. Refuses them where both can be meant, and differ."""
     series = loaded("pandas", "Series")
     labels = {name: column.index for name, column in columns.items() if isinstance(column, series)}
+    own = labels.get("id")
     for name, index in list(labels.items()) if "id" in columns else ():
-        if index.equals(labels.get("id")):
+        if own is not None and index.names == own.names and _is_same(index, own):
             continue
-        texts = [level for level in _levels(index) if level.dtype.kind in "OU"]
         # A level that repeats is one of groups, whose names may well be ids too.
-        texts = [level.astype(object) for level in texts if index.nlevels == 1 or level.is_unique]
-        ids = table["id"].to_pylist() if texts else []
-        if any(level.equals(loaded("pandas", "Index")(ids, object)) for level in texts):
-            del labels[name]
-        elif any(level.isin(ids).any() for level in texts) and not _is_same(index, labels.get("id")):
+        levels = [level for level in _levels(index) if index.nlevels == 1 or level.is_unique]
+        texts = [level.astype(object) for level in levels if level.dtype.kind in "OU"]
+        numbers = [level.astype(str).astype(object) for level in levels if _may_be_numbered_ids(level)]
+        ids = table["id"].to_pylist() if texts or numbers else []
+        if same := [
+            level for level in texts + numbers if level.equals(loaded("pandas", "Index")(ids, object))
+        ]:
+            if same[0].name is not None or any(
+                same[0] is level for level in texts
+            ):  # Else it may number rows.
+                del labels[name]
+        elif any(level.isin(ids).all() for level in numbers) or (
+            any(level.isin(ids).any() for level in texts) and not _is_same(index, own)
+        ):
             raise _two_orders(f"the index of {name!r} has ids, and is not the column 'id'")
     for (one, ours), (other, theirs) in combinations(labels.items(), 2):
         if not _has_one_order(ours, theirs):
             raise _two_orders(f"{one!r} and {other!r} have different indexes")
+
+
+def _may_be_numbered_ids(level: Any) -> bool:
+    counts = loaded("pandas", "RangeIndex")(len(level))
+    return (
+        level.dtype.kind in "iu"
+        and level.is_unique
+        and (level.name is not None or not _is_same(level, counts))
+    )
 
 
 def _levels(index: Any) -> list[Any]:
@@ -86,6 +118,8 @@ def _is_same(index: Any, other: Any) -> bool:
 def _has_one_order(ours: Any, theirs: Any) -> bool:
     """The result of a groupby has the rows' labels as one of its levels. An index that only counts has no labels."""
     if _is_same(ours, theirs):
+        return True
+    if ours.nlevels == theirs.nlevels == 1 and not ours.astype(object).isin(theirs.astype(object)).any():
         return True
     counts = loaded("pandas", "RangeIndex")(len(ours))
     is_paired = _is_same(ours, counts) or _is_same(theirs, counts)

@@ -1,0 +1,11 @@
+# A Series that was indexed by integer ids was stored under other ids
+
+**Found by** a model that tested the fixes to imports. 0.5.0 has it.
+
+**How it showed.** `{"id": frame.id.astype(str), "snr": frame.groupby("id").snr.mean()}` gave samples each other's values.
+
+**Cause.** Only levels of text were compared with the ids.
+
+**Fix.** A level of integers is refused if its text is the ids in another order. One that has no name and counts from 0 only numbers the rows.
+
+**Tests.** `test_series_whose_labels_pair_them_otherwise_are_refused` and `test_ids_that_are_numbers_are_paired_by_position` in `tests/behaviour/test_callers_data.py`.
