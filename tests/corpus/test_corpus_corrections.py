@@ -278,6 +278,31 @@ def test_a_label_of_minus_1_is_no_open_end(lab):
     assert correct(lab, "cluster", "2")["a"]["cluster"] == 2
 
 
+@pytest.mark.parametrize("start", [0, 1])
+def test_open_ends_do_not_hide_a_real_one(lab, start):
+    before = load_parts(lab, "start,cue_out", f"{start},3", "2,-1", "3,-1", time_columns=("start", "cue_out"))
+    assert lab.load({"f.csv": "id,cue_out\na,2\nb,-1\nc,-1\n"}, "f.csv", replace=True) == before
+
+
+@pytest.mark.parametrize(
+    "other",
+    [
+        2,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it is stored as a NeMo line with a label is"
+            ),
+        ),
+    ],
+)
+def test_a_start_of_0_is_one_under_an_id_that_is_a_files_name(lab, other):
+    table = f"id,audio_filepath,cue_in,duration\nr.wav,r.wav,0,1\nb,r.wav,{other},1\n"
+    files = {"t.csv": table, "r.wav": wav(0, 4)}
+    before = lab.load(files, whole_recordings=True, time_columns=("cue_in", "duration"))
+    assert lab.load({"f.csv": "id,cue_in\nr.wav,1\n"}, "f.csv", replace=True) == before
+
+
 def test_an_open_end_beside_a_chosen_start_is_one(lab):
     before = load_parts(lab, "cue_in,cue_out", "0.25,-1", time_columns=("cue_in", "cue_out"))
     assert correct(lab, "cue_out", "2") == before

@@ -49,6 +49,11 @@ class Held:
             return False
         return self._snapshot.count(where=pc.field(column).isin(wanted) & pc.field(beside).is_valid()) > 0
 
+    def later_parts(self, name: str, limit: int) -> list[Cells]:
+        """Some rows that have this column, and do not start where their recordings do."""
+        where = (pc.field("payload_start") > 0) & pc.field(name).is_valid()
+        return cells_of(self._snapshot.head(limit, [name, "payload_start"], where=where))
+
     def column(self, name: str) -> Iterator[pa.Array]:
         return (batch.column(0) for batch in self._snapshot.scan([self._prefix + name]))
 

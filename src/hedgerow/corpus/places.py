@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterable, Iterator
+from functools import cache, partial
 from itertools import islice
 
 import pyarrow as pa
@@ -36,12 +37,15 @@ def without_stale_places(
 ) -> Iterator[Chunk | Problem]:
     """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
     columns = [name for name, kind in held.types.items() if _may_hold_times(name, kind)]
+    starts_others = cache(partial(_starts_others, held))
     for item in items:
         if isinstance(item, Problem) or "payload_start" not in held.types:
             yield item
         else:
             rows = {row: id for row, id in enumerate(ids_of(item)) if not (has_audio and item.audio[row])}
-            yield from item.without(_causes(item, rows, held, columns, options) if rows else {})
+            yield from item.without(
+                _causes(item, rows, held, columns, options, starts_others) if rows else {}
+            )
 
 
 def _may_hold_times(name: str, kind: pa.DataType) -> bool:
@@ -54,7 +58,12 @@ def _is_usual(name: str) -> bool:
 
 
 def _causes(
-    chunk: Chunk, rows: dict[int, str], held: Held, columns: list[str], options: Options
+    chunk: Chunk,
+    rows: dict[int, str],
+    held: Held,
+    columns: list[str],
+    options: Options,
+    starts_others: Callable[[str], bool],
 ) -> dict[int, str]:
     given = [field for field in chunk.table.schema if field.name not in chunk.places]
     stated = [field.name for field in given if field.name in _PLACES]
@@ -69,7 +78,11 @@ def _causes(
     theirs = {
         id: cells for id, cells in theirs.items() if any(cells.get(each) is not None for each in _PLACES)
     }
-    others = chosen_columns(options.time_columns) if options.time_columns else _found(theirs, columns)
+    others = (
+        chosen_columns(options.time_columns)
+        if options.time_columns
+        else _found(theirs, columns, lambda name: name in names and starts_others(name))
+    )
     has_starts = bool(others.starts or span_columns(frozenset(columns)).starts)
     causes = {}
     for row, id in rows.items():
@@ -116,7 +129,7 @@ def _says(cells: Cells, name: str, seconds: float, unit: str | None = None, with
     )  # as a float32 is
 
 
-def _found(held: dict[str, Cells], columns: list[str]) -> Span:
+def _found(held: dict[str, Cells], columns: list[str], starts_others: Callable[[str], bool]) -> Span:
     """The columns that agree with the place of at least half of these rows. No record says which ones gave it."""
     rows, placed = held.values(), [cells for id, cells in held.items() if not _is_head(id, cells)]
     later = [cells for cells in rows if cells["payload_start"]]  # A start of 0 agrees with any other 0.
@@ -124,20 +137,39 @@ def _found(held: dict[str, Cells], columns: list[str]) -> Span:
     for name in columns:
         filled = _filled(later, name) or _filled(rows, name)
         has_start = any(_filled(filled, each) for each in usual)
-        for role, names in enumerate(found):
-            places = [(cells, _bounds(cells)[role]) for cells in filled]
-            # A -1 is as often an unknown label as an open end, unless the start has an unusual name too.
-            votes = sum(_says(cells, name, at) for cells, at in places if at < math.inf or not has_start)
-            if filled and 2 * votes >= len(filled):
+        # A -1 is as often an unknown label as an open end, unless the start has an unusual name too.
+        ended = (_ended(later, name) or _ended(rows, name)) if has_start else filled
+        for role, (names, voters) in enumerate(zip(found, (filled, ended, ended), strict=True)):
+            if _agrees(voters, name, role):
                 names.append(name)
         # A clip that was cut already starts at 0, whatever its own start says.
-        if name in found.starts and not _filled(later, name) and (has_start or not _filled(placed, name)):
+        if (
+            name in found.starts
+            and not _filled(later, name)
+            and (has_start or not (_filled(placed, name) or starts_others(name)))
+        ):
             found.starts.remove(name)
     return found
 
 
+def _agrees(rows: list[Cells], name: str, role: int) -> bool:
+    return bool(rows) and 2 * sum(_says(cells, name, _bounds(cells)[role]) for cells in rows) >= len(rows)
+
+
+def _starts_others(held: Held, name: str) -> bool:
+    return _agrees(held.later_parts(name, ROWS_TRIED), name, 0)
+
+
+def _ended(rows: Iterable[Cells], name: str) -> list[Cells]:
+    """Those that are filled, less those where it may say that they have no end."""
+    return _filled(
+        (cells for cells in rows if not (_says(cells, name, math.inf) and _bounds(cells)[1] == math.inf)),
+        name,
+    )
+
+
 def _is_head(id: str, cells: Cells) -> bool:
-    """Whether it is a NeMo line with a duration alone. Any start would be part of the id that its file gave it."""
+    """Whether it looks like a NeMo line with a duration alone, since a start would be part of that line's id."""
     file, own = cells.get("audio_filepath"), cells.get("source_id") or id
     return isinstance(file, str) and str(own).endswith(file) and cells.get("duration") is not None
 
