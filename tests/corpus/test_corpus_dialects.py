@@ -103,3 +103,22 @@ def test_spaces_are_not_kept_unasked_before_an_id_of_any_name(lab):
     table = "text,path,note\nhi, a, x\nyo,b,y\nno,c,z\n"
     with pytest.raises(InvalidInput, match="--trim or --no-trim"):
         lab.load({"t.csv": table}, audio=False)
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "ID,Speaker ID,Text\na, s1, hi\n",
+        "id,text,day\na, hi, 2024-01-02\n",
+        "id,text,at\na, hi, 2024-01-02 03:04:05+01:00\n",
+        "id;text;n\na; hi; 1,5\n",
+    ],
+)
+def test_nor_do_spaces_before_speakers_dates_or_decimal_commas(lab, table):
+    assert texts(lab.load({"t.csv": table}, types={"n": "text"} if ";" in table else {})) == ["hi"]
+
+
+def test_a_speaker_with_no_space_trims_no_transcript(lab):
+    head = "id,speaker,text,translation\na,, Ja, Yes\n"
+    stops(lab, {"t.csv": head}, "--trim or --no-trim")
+    assert texts(lab.load({"t.csv": head + "b,s, Ja, Yes\nc,s, Ja, Yes\n"})) == [" Ja"] * 3

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum, auto
-from itertools import islice
+from itertools import chain, islice, repeat
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +25,7 @@ from hedgerow.corpus.names import (
     AUDIO_SUFFIXES,
     ID_COLUMNS,
     SPEAKER_COLUMNS,
-    find_column,
+    folded,
     free_name,
     is_audio_file,
 )
@@ -37,7 +37,7 @@ _BOM = "\ufeff"
 _ZEROS = "it holds NUL bytes, so the file is damaged here, or is not text"
 _UNDECODED = re.compile("[\ud800-\udfff]")
 _QUOTED_CELL = re.compile(r'"(?:[^"]|"")*+"')
-_NOT_WORDS = re.compile(r"[+-]?(\d*+\.)?\d++([eE][+-]?\d+)?|(?i:true|false)")
+_NOT_WORDS = re.compile(r"[+-]?\.?\d++([.,:/-]\d++)*+([eE][+-]?\d+|[T ]\d\d?:\d[\d:.+Z-]*)?|(?i:true|false)")
 _BETWEEN_ELEMENTS = re.compile(r"[\s,]*")
 _FIRST_CHARS = 1 << 20
 _OBJECTS = re.compile(r"\[\s*\{")
@@ -315,13 +315,11 @@ def _has_spaced_separators(sample: list[str], separator: str, options: Options) 
         if _is_spaced(rows.pop(0), 1):
             return True
         names = [name.strip('" ') for name in sample[0].split(separator)]
-    if find_column(names[1:], [options.id_column] if options.id_column else ID_COLUMNS) or find_column(
-        names[1:], SPEAKER_COLUMNS
-    ):
-        return True  # No such name starts with a space.
+    labels = {*([folded(options.id_column)] if options.id_column else ID_COLUMNS), *SPEAKER_COLUMNS}
     rows = [row for row in rows if len(row) == width] or rows[:1]  # The others are left out.
-    for column in zip(*rows, strict=True):
-        if ' "' in column or _has_spaced_values(column):
+    for name, column in zip(chain(names[1:], repeat("")), zip(*rows, strict=True), strict=False):
+        is_label = folded(name) in labels and "".join(column).startswith(" ")  # as no id or speaker does
+        if is_label or ' "' in column or _has_spaced_values(column):
             return True
     spaced = sum(_is_spaced(row, 0) for row in rows)
     return Doubt.ALL if spaced == len(rows) else Doubt.MOST if 2 * spaced >= len(rows) else Doubt.FEW
@@ -333,7 +331,7 @@ def _is_spaced(cells: list[str], least: int) -> bool:
 
 
 def _has_spaced_values(column: tuple[str, ...]) -> bool:
-    """A number, a boolean or a file's name has no space of its own at its start."""
+    """A number, a date, a time, a boolean or a file's name has no space of its own at its start."""
     filled = [cell for cell in column if cell.strip()]
     values = [cell for cell in filled if is_audio_file(cell) or _NOT_WORDS.fullmatch(cell.strip())]
     return 2 * len(values) > len(filled) and any(cell[0] == " " for cell in values)
