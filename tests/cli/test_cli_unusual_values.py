@@ -60,6 +60,8 @@ def test_json_has_it_as_text_and_the_rest_as_ever(value, tmp_path):
         ("word", "variant", "word"),
         (10**50, "bignum", str(10**50)),
         ("101", "bit", "101"),
+        ("24:00:00", "time", "24:00:00"),
+        ("01:00:00.123456789", "time_ns", "01:00:00.123456789"),
         ("12:00:00+02", "timetz", "12:00:00+02"),
     ],
 )
@@ -70,6 +72,15 @@ def test_a_query_may_give_what_arrow_has_no_type_for(tmp_path, value, kind, text
     done = CliRunner().invoke(main, ["sql", "main", query, "--json", "--store", str(tmp_path)])
 
     assert list(map(json.loads, done.output.splitlines())) == [{"id": id, 'a "b': text} for id in "ba"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python has no such time")
+def test_a_query_may_give_the_end_of_a_day_in_a_list(tmp_path):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
+
+    done = CliRunner().invoke(main, ["sql", "main", "select ['24:00:00'::time] t", "--store", str(tmp_path)])
+
+    assert "24:00:00" in done.output
 
 
 def test_a_query_may_give_an_infinite_date(tmp_path):

@@ -66,10 +66,12 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
 
 def _exact(result: DuckDBPyRelation) -> DuckDBPyRelation:
     """With text for the columns whose values DuckDB would change on their way to Arrow."""
-    if not any(map(_is_lossy, result.types)):
+    # Python has no time of 24:00:00. A nested column keeps its shape.
+    as_text = [_is_lossy(kind) or kind.id in ("time", "time_ns") for kind in result.types]
+    if not any(as_text):
         return result
     names = (name.replace('"', '""') for name in result.columns)
-    columns = enumerate(zip(names, map(_is_lossy, result.types), strict=True), 1)
+    columns = enumerate(zip(names, as_text, strict=True), 1)
     return result.project(
         ", ".join(f'#{at}{"::text" * is_lossy} as "{name}"' for at, (name, is_lossy) in columns)
     )
