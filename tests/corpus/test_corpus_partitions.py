@@ -120,3 +120,33 @@ def test_a_time_in_a_folder_that_would_not_place_its_rows_is_refused(lab, name, 
 def test_a_duration_that_contradicts_no_times_is_a_column(lab, table):
     files = {"duration=3/t.csv": f"id,path,{table}\n", "duration=3/r.wav": wav(0, 4)}
     assert lab.load(files)["a"]["duration"] == 3
+
+
+@pytest.mark.parametrize(("name", "other"), [("label", "x"), ("label", ""), ("tag", "x")])
+def test_an_empty_partition_is_attached(lab, name, other):
+    lab.store.create_branch("main").import_rows({"id": ["a", "b"]})
+    pq.write_to_dataset(pa.table({"id": ["a", "b"], name: ["", other]}), lab.folder, [name])
+    assert attach_file(lab.store, lab.folder, "main", "p").added == 2
+
+
+@pytest.mark.parametrize(
+    ("old", "path", "table"),
+    [
+        (1, "n=0x1F/t.csv", "id,text\nb,x\n"),
+        (1.5, f"n={2**60 + 1}/t.csv", "id,text\nb,x\n"),
+        (1.5, f"n={2**53 + 1}/t.csv", "id,text\nb,x\n"),
+        (1.5, "t.csv", f"id,n\nb,{2**53 + 1}\n"),
+    ],
+)
+def test_a_value_does_not_become_another_to_fit_the_branch(lab, old, path, table):
+    lab.store.create_branch("main").import_rows({"id": ["a"], "n": [old]})
+    with pytest.raises(InvalidInput, match="--type n="):
+        lab.load({path: table})
+
+
+@pytest.mark.parametrize(
+    ("folder", "name"), [("start_time=1", "duration"), ("start_ms=1000/end_ms=3000", "n")]
+)
+def test_a_start_of_any_name_in_a_folder_is_refused(lab, folder, name):
+    with pytest.raises(InvalidInput, match=r"--type start_\w+=skip"):
+        lab.load({f"{folder}/t.csv": f"id,path,{name}\na,r.wav,2\n", f"{folder}/r.wav": wav(0, 4)})

@@ -60,6 +60,7 @@ class Corpus:
         self._reading = Reading(options, Path(), {}, keys=keys, corrected=corrected, naming=naming)
         self._sources = find_sources(named, self._reading)
         self._reading.manifests.extend(source.path for source in self._sources)
+        self._reading.partitions.update(*map(partitions.filled_in, self._reading.manifests))
         self.repeats = repeats = Repeats(self._reading)
         folders = [source.root for source in self._sources if source.in_folder]
         self._in_folders = {str(source.path) for source in self._sources if source.in_folder}

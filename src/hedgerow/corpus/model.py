@@ -275,6 +275,7 @@ class Reading:
     clips_near: dict[Path, dict[str, list[str]]] = field(default_factory=dict)  # a cache: paths by stem
     clips: dict[tuple[Path, bool], Any] = field(default_factory=dict)  # a cache of `Clips`
     manifests: list[Path] = field(default_factory=list)
+    partitions: set[str] = field(default_factory=set)  # the names to which manifests' folders give values
     in_folder: bool = False  # the user named the root
     top: Path = Path(os.sep)  # the folder that holds every root
     owns: Callable[[str], bool] = lambda _: False  # whether a file is within the corpus's `Bounds`

@@ -21,6 +21,7 @@ from hedgerow.errors import InvalidInput
 FORMATS = ("parquet", "csv", "tsv", "jsonl", "nemo")
 """What the tools that partition can write."""
 _PARTITION = re.compile(r"([^=?]+\??)=([^=]*)")  # `watch?v=abc` is part of a URL.
+_BASE64 = re.compile(r"([\w+-]{4})*[\w+-]{2}[AEIMQUYcgkosw048]=", re.ASCII)
 _NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
@@ -41,8 +42,11 @@ def with_partitions(chunk: Chunk, reading: Reading) -> Chunk:
             continue
         if folded(name) in own or reading.options.types.get(name) == "skip":
             reading.columns.add(name)
-        elif not (value or name in reading.options.types or _is_held(name, reading)):  # as in base64
-            continue
+        elif not value and _BASE64.fullmatch(part) and not _is_known(name, reading):
+            if depth >= len(reading.top.parts):
+                reading.note(
+                    "a folder whose name may be base64 gave no column; for NAME=, use --type NAME=text"
+                )
         elif depth >= len(reading.top.parts):
             _require_no_time(chunk, name, value, reading.options)
             reading.note(
@@ -69,9 +73,17 @@ def _parsed(folder: str) -> tuple[str, str] | None:
     return None
 
 
-def _is_held(name: str, reading: Reading) -> bool:
-    """Then a folder with no value clears it."""
-    return any(folded(each.rpartition("/")[2]) == folded(name) for each in reading.corrected)
+def filled_in(file: str | Path) -> set[str]:
+    """The names to which its folders give a value."""
+    return {
+        found[0] for found in map(_parsed, Path(os.path.abspath(file)).parent.parts) if found and found[1]
+    }
+
+
+def _is_known(name: str, reading: Reading) -> bool:
+    """Whether an option, another folder or the branch shows it to be a column."""
+    is_held = any(folded(each.rpartition("/")[2]) == folded(name) for each in reading.corrected)
+    return is_held or name in reading.options.types or name in reading.partitions
 
 
 def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> None:
@@ -86,8 +98,8 @@ def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> N
     elif parts:
         is_time = bool(span.ends or span.durations) and not any(row.end or row.duration for row in parts)
     else:
-        has_ends = bool(span_columns(frozenset(chunk.table.column_names)).ends)
-        is_time = bool(span.starts) and (name in SECONDS_COLUMNS or has_ends)
+        _, ends, durations = span_columns(frozenset([*chunk.table.column_names, *filled_in(chunk.file)]))
+        is_time = bool(span.starts and (name in SECONDS_COLUMNS or ends or durations))
     if is_time and not (name == "duration" and parts and all(_lasts(row, value) for row in parts)):
         raise InvalidInput(
             f"{chunk.file}: its {name!r} is only in a folder's name, by which no clip is cut; "

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from decimal import Decimal, InvalidOperation
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -165,6 +166,8 @@ class Types:
                 if "text" not in seen.cells:
                     seen.cells = _cell_kinds(column, chunk) | seen.cells
                     self._rehearse(chunk, name, may_be_float="float" in seen.cells)
+                    if "long" in seen.cells:
+                        self._rehearse_integers(chunk, name)
                 continue
             self._rehearse(chunk, name, may_be_float=pa.types.is_integer(column.type))
             if column.type == seen.kind:
@@ -184,9 +187,11 @@ class Types:
         """A folder's name has lost its type. It takes the branch's if it fits, as 09 does unless it is a name."""
         column, theirs = chunk.table[name], self._existing.get(name, pa.null())
         if theirs != pa.null() and (pa.types.is_primitive(theirs) or pa.types.is_decimal(theirs)):
-            with suppress(InvalidInput):
+            with suppress(InvalidInput, InvalidOperation):
                 typed = _conformed(chunk, name, theirs)
-                if not is_text_column(name) or typed.cast(pa.string()).equals(column):
+                if typed.cast(pa.string()).equals(column) or not (
+                    is_text_column(name) or _differs(column, typed)
+                ):
                     return typed
         return column
 
@@ -198,6 +203,18 @@ class Types:
                 _conformed(chunk, name, kind)
             except InvalidInput as error:
                 misfits[kind] = str(error)
+
+    def _rehearse_integers(self, chunk: Chunk, name: str) -> None:
+        """Arrow rounds the text of an integer that the branch's floats do not hold."""
+        theirs, column = self._existing.get(name, pa.null()), chunk.table[name]
+        if pa.types.is_floating(theirs):
+            for text in column.filter(pc.match_substring_regex(column, _CELL_KINDS["long"])).to_pylist():
+                if float(text) != int(text):
+                    self._seen[name].misfits.setdefault(
+                        theirs,
+                        f"{chunk.file}: the column {name!r} is {theirs} on the branch, which would round {text}; "
+                        f"give it another name, or use --type {name}=float",
+                    )
 
     def notes(self) -> Iterator[str]:
         for name, seen in self._seen.items():
@@ -280,6 +297,12 @@ def _conformed(chunk: Chunk, name: str, kind: pa.DataType) -> pa.ChunkedArray:
     if chunk.is_untyped(name) and column.type == pa.string() and name not in TRANSCRIPT_COLUMNS:
         column = pc.if_else(pc.equal(column, ""), None, column)
     return pa.nulls(len(chunk)) if kind == pa.null() else _cast(column, name, kind, chunk)
+
+
+def _differs(column: pa.ChunkedArray, typed: pa.ChunkedArray) -> bool:
+    """Whether a folder's value became another number. Raises InvalidOperation if it is none, as 0x1F is."""
+    number = typed[0].as_py() if pa.types.is_integer(typed.type) or pa.types.is_floating(typed.type) else None
+    return number is not None and Decimal(column[0].as_py()) != Decimal(str(number))
 
 
 def _are_blanks(parts: Iterable[pa.Array]) -> bool:
