@@ -80,15 +80,11 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
         levels = [level for level in _levels(index) if index.nlevels == 1 or level.is_unique]
         texts = [level.astype(object) for level in levels if level.dtype.kind in "OU"]
         numbers = [level.astype(str).astype(object) for level in levels if _may_be_numbered_ids(level)]
-        ids = table["id"].to_pylist() if texts or numbers else []
-        if same := [
-            level for level in texts + numbers if level.equals(loaded("pandas", "Index")(ids, object))
-        ]:
-            if same[0].name is not None or any(
-                same[0] is level for level in texts
-            ):  # Else it may number rows.
-                del labels[name]
-        elif any(level.isin(ids).all() for level in numbers) or (
+        ids = loaded("pandas", "Index")(table["id"].to_pylist() if texts or numbers else [], object)
+        named = [level for level in numbers if level.name is not None]  # Others may number the rows too.
+        if any(level.equals(ids) for level in texts + named):
+            del labels[name]
+        elif any(level.isin(ids).all() and not level.equals(ids) for level in numbers) or (
             any(level.isin(ids).any() for level in texts) and not _is_same(index, own)
         ):
             raise _two_orders(f"the index of {name!r} has ids, and is not the column 'id'")
