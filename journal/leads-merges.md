@@ -34,6 +34,17 @@ The next merge then counts that revision as unchanged. Both counts are true of w
 No race is needed. That history was made again one commit at a time, in 120 orders with the same parents. The 8 that gave 0 all had a rerun of an attach come after a detach on another branch, and the other 112 gave 1.
 So the order of writes across branches decides, as above, and the replay that showed it did not keep that order. Whether the manual settles both counts was not judged. About 100 new races of two or four samples had no count that differed.
 
+## A raced merge that counted `unchanged` 45, and 53 alone
+
+That run's record was not kept, and no race made such a difference again. In 72 races, and in 153 histories whose merges were overtaken on purpose, every merge counted what it counted alone, at the same parents in the same store.
+
+The order of writes on two branches does make one. A trunk and a job correct row y alike, and the job also corrects x. They merge down, up and down again.
+The last merge counts 2 as `unchanged` if the trunk wrote first, and 1 if the job did. 0.5.0 does the same. Contents and the other counts are equal, and a repeated merge counts nothing.
+A replay that keeps the parents but not the journal's order can therefore differ.
+
+This is no bug. The manual says that `unchanged` is what arrived where the branch had an equal one, and that is true of both counts. No promise says which equal revisions arrive, and law 5 leaves `unchanged` out.
+`tests/behaviour/test_counts_of_raced_merges.py` holds both orders to what is promised.
+
 ## A subset of reverted work that is refused, or counted
 
 This repeats. A job imported twice, and its merge was reverted. A subset of the job is refused if it has any row of the job's last segment, and otherwise counted in `suppressed`, whatever its size.

@@ -1,6 +1,6 @@
 """What a branch of a subset must know of the past of the rows that were left out."""
 
-from acts import must_stand
+from acts import may_stand, must_stand
 from observing import Place, payload_of
 
 
@@ -73,9 +73,12 @@ def may_be_kept_out(head, source, place):
     )
 
 
-def only_forgotten(merge):
-    """Whether it is refused just for what happened before its target's subset. That goes one way only."""
-    head, source = merge.parents
-    return not merge and merge.named <= {
-        p.name for p in source.state.cells if may_be_kept_out(head, source, p)
-    }
+def is_kept_out(head, source, place):
+    """For certain, where the target has nothing of its own for the sample."""
+    past = forgotten(head, source, place)
+    return (
+        place in source.state.shown
+        and bool(past)
+        and not head.at(Place(place.id))
+        and not may_stand(past | source.at(place), source.state.cells[place])
+    )

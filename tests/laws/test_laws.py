@@ -33,13 +33,28 @@ def test_random_histories_obey_the_laws(number):
     assert not fault, str(fault)
 
 
-@pytest.mark.parametrize("number", range(1000, 1000 + SEEDS // 2))
-def test_a_cluster_obeys_them_and_a_plain_writer_only_adds(shared_cluster, n, number):
+@pytest.fixture
+def admin_and_writer(shared_cluster, n):
     url, admin = shared_cluster["url"], shared_cluster["token"]
     command = [sys.executable, "-m", "hedgerow", "token", "create", n.prefix.strip("/"), "--access", "write"]
     env = os.environ | {"HEDGEROW_STORE": url, "HEDGEROW_TOKEN": admin}
     writer = subprocess.check_output(command, env=env, text=True).strip()
-    Wanderer(hedgerow.connect(url, admin), number % 2, hedgerow.connect(url, writer)).run(seeds_of(number))
+    return hedgerow.connect(url, admin), hedgerow.connect(url, writer)
+
+
+@pytest.mark.parametrize("number", range(1000, 1000 + SEEDS // 2))
+def test_a_cluster_obeys_them_and_a_plain_writer_only_adds(admin_and_writer, number):
+    admin, writer = admin_and_writer
+    Wanderer(admin, number % 2, writer).run(seeds_of(number))
+
+
+def test_a_plain_writer_brings_nothing_that_a_subset_left_out_by_a_revert_or_past_one(admin_and_writer):
+    witness = Witness(*admin_and_writer)
+    first = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"A"]}))
+    both = witness.import_rows(first, pa.table({"id": ["b"], "payload": [b"B"]}))
+    part = witness.subset(both, ["a"])
+    assert witness.revert(part, witness.remove(both, ["b"])).outcome == both.outcome
+    assert witness.merge(witness.revert(part, both), both, "source").outcome == both.outcome
 
 
 def test_a_row_removed_before_a_subset_refuses_a_merge_in_one_direction(tmp_path):
@@ -58,6 +73,23 @@ def test_a_revert_passes_over_a_replaced_key_whose_row_the_branch_never_had(tmp_
         job = witness.attach(job, "p", pa.table({"id": ["a"], "k": [value]}), replace=True)
     other = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"B"]}))
     assert witness.revert(other, job).outcome == other.outcome
+
+    # It does not pass over one whose row the branch has, or once had.
+    same = witness.import_rows(other, pa.table({"id": ["a"], "payload": [b"A"]}), replace=True)
+    replaced = witness.import_rows(same, pa.table({"id": ["a"], "payload": [b"B"]}), replace=True)
+    for head in same, replaced, witness.remove(same, ["a"]):
+        assert witness.revert(head, job).named == {("a", "p", "k")}
+
+
+def test_a_refused_revert_names_each_row_and_value_that_changed_since(tmp_path):
+    witness = Witness(hedgerow.connect(tmp_path))
+
+    def write(head, value):
+        head = witness.import_rows(head, pa.table({"id": ["a", "b"], "n": [value] * 2}), replace=True)
+        return witness.attach(head, "p", pa.table({"id": ["a", "b"], "k": [value] * 2}), replace=True)
+
+    merge = witness.merge(first := write(witness.root, 1), write(first, 2))
+    assert len(witness.revert(write(merge, 3), merge).named) == 4
 
 
 class Removing:

@@ -8,13 +8,14 @@ import pyarrow as pa
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
 from before_subsets import (
     forgotten,
+    is_kept_out,
     may_be_kept_out,
-    only_forgotten,
     recalled,
     removed_row,
     wholes,
     without_their_keys,
 )
+from missed_undos import is_missed, may_be_missed
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
@@ -45,6 +46,8 @@ class Point:
     acts: dict = field(default_factory=dict)
     recalled: dict = field(default_factory=dict)
     """The cells that the call took from the source of a subset, and started from."""
+    detached: tuple = ()
+    """The producer and keys of a detach without ids."""
 
     def __post_init__(self):
         self.history = {self}.union(*(parent.history for parent in self.parents))
@@ -140,6 +143,22 @@ def vanishes(head, source, place):
     )
 
 
+def one_way(merge):
+    """What it may be refused for, though the merge the other way round is not, since its target is of a subset."""
+    head, source = merge.parents
+    return {p.name for p in source.acts if may_be_kept_out(head, source, p) or may_be_missed(head, source, p)}
+
+
+def is_mirrored(merge, other):
+    """Law 3: the merge the other way round has the same cells, or names each cell that this one names."""
+    if merge:
+        return not other or merge.outcome == other.outcome
+    theirs = set() if other else other.named
+    if any(id is None for id, _, _ in merge.named | theirs):  # A clash of types can be reported alone.
+        return not other
+    return merge.named - one_way(merge) <= theirs
+
+
 class Witness:
     """Each call takes the point that it starts from, and gives a new one.
 
@@ -214,6 +233,7 @@ class Witness:
                 isinstance(point.answer, NotFound) and not meant, "law 1: detach is refused", meant, point
             )
             return point
+        point.detached = () if ids else (producer, keys)
         return self._check_changes(point, dict.fromkeys(meant), "remove", "law 1: detach")
 
     def revert(self, head, undone):
@@ -247,6 +267,7 @@ class Witness:
             named = point.named - self._type_clashes(point, head.state.types, before.types)
             nulls = {p.name for p in changes if p.column in self.mixed and now.get(p) == NULL}
             require(named <= since | nulls, "law 6: a revert is refused", named, point)
+            require(named != point.named or since <= named, "law 6: a conflict omits a cell", since, point)
             return point
         require(not since, "law 6: a revert passes over a later change", since, point)
         self._check_changes(point, wanted, "revert", "law 6")
@@ -283,6 +304,8 @@ class Witness:
                 self._check_settled(point, place, prefer, place.name in settled)
             else:
                 self._check_merged(point, place)
+        lost = [p for p in source.acts if prefer != "source" and is_missed(head, source, p)]
+        require(not lost, "law 6: it returns past an undo that missed it", lost, point)
         require(not any(refusing_reverts(head, source)), "a reverted merge is made again", "", point)
         self._check_counts(point)
         self._check_protection(point, merge)
@@ -319,12 +342,7 @@ class Witness:
         for i, j, k in permutations(range(3)):
             one, other = results[i, j], results[j, i]
             if not any(self._named_reverts(p) for p in (one, other)):
-                agree = one.outcome == other.outcome
-                if only_forgotten(one) or only_forgotten(other):
-                    agree = all(
-                        p or only_forgotten(p) or (not q and p.named <= q.named)
-                        for p, q in ((one, other), (other, one))
-                    )
+                agree = is_mirrored(one, other) and is_mirrored(other, one)
                 require(agree, "law 3: the direction matters", one.outcome, one, other)
             if one:
                 results[i, j, k] = self.merge(one, points[k])
@@ -432,8 +450,12 @@ class Witness:
                 for side, other, value in [(ours, theirs, values[0]), (theirs, ours, values[1])]
             )
             is_lost = vanishes(head, source, place)
-            if may_be_kept_out(head, source, place):
+            heeds_undos = prefer != "source"
+            if may_be_kept_out(head, source, place) or (heeds_undos and may_be_missed(head, source, place)):
                 unexplained.discard(place.name)
+            is_out = is_kept_out(head, source, place) or (heeds_undos and is_missed(head, source, place))
+            if is_out and all(id for id, _, _ in point.named):
+                require(place.name in point.named, "law 6: a conflict omits what would return", place, point)
             if is_lost and not prefer and all(id for id, _, _ in point.named):
                 require(place.name in point.named, "law 3: a conflict omits what would vanish", place, point)
             if prefer:
@@ -540,7 +562,11 @@ class Witness:
         news = [(place, act) for place, acts in point.acts.items() for act in acts - head.at(place)]
         refusals = self._refusals_around(point)
         changed = [str(merge) for merge, (before, after) in refusals.items() if before != after]
+        is_undoing = point.undone and point.changes_something
         if isinstance(answer, Commit):
+            past_an_undo = [p for it in point.parents[1:] for p in it.acts if is_missed(head, it, p)]
+            require(not past_an_undo, "law 5: a plain writer overrules an undo", past_an_undo, point)
+            require(not is_undoing, "law 5: a plain writer's revert removes or restores", "", point)
             require(not changed, "law 5: a plain writer changes what may be merged", changed, point)
             require(head.state.cells.items() <= point.state.cells.items(), "law 5: protection", "", point)
             planted = [
@@ -553,5 +579,6 @@ class Witness:
             only_adds = all(act.old is None and not act.knew and not head.at(place) for place, act in news)
             # A conflict names one revert. If that is another merge's, it does not show whether this one stands.
             is_masked = any(all(both) and undone_merges(both) != {m} for m, both in refusals.items())
-            only_adds &= not (changed or is_masked or point.recalled)
+            only_adds &= not (changed or is_masked or is_undoing)
+            only_adds &= not any(may_be_missed(head, it, p) for it in point.parents[1:] for p in it.acts)
             require(not only_adds, "law 8: a plain writer may add", "", point)

@@ -143,6 +143,19 @@ def test_a_listing_asks_again_a_node_that_was_restarting():
     simulate(0, "a b c", story)
 
 
+def test_asking_a_node_again_completes_a_listing():
+    async def story(world):
+        objects, cut_off = await start(world), world.machines["b"]
+        cut_off.cut_until = world.loop.now + 20
+        slow_down(world.machines["c"], 10**6)
+        listing = asyncio.ensure_future(objects.names(1))
+        await asyncio.sleep(19)
+        assert not listing.done()
+        assert (names := await asyncio.wait_for(listing, 30)) == [NAME] and not isinstance(names, Partial)
+
+    simulate(0, "a b c", story)
+
+
 def test_a_listing_ends_as_partial_if_the_others_stay_down():
     async def story(world):
         objects = await start(world)

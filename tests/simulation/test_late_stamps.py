@@ -125,7 +125,7 @@ def test_but_not_one_that_a_fast_clock_left():
 @pytest.mark.parametrize("seed", range(4))
 def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
     async def story(world):
-        processes, answers = [await world.start(is_home=at == 0) for at in range(3)], {}
+        processes, answers = [await world.start(is_home=at == 0) for at in range(3)], []
         history = await with_main(world, processes[0])
 
         written = asyncio.Event()
@@ -136,7 +136,7 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
             is_last = False
             while not is_last:
                 is_last, asked = written.is_set(), FindCommit("main", await now(reader))
-                answers[asked] = await reader.request(asked)
+                answers.append((asked, await reader.request(asked)))
 
         async def write(process):
             for number in range(3):
@@ -147,8 +147,8 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
             await asyncio.gather(*map(write, processes))
             written.set()
             await asyncio.gather(*polling)
-        assert len(set(answers.values())) > 1
-        for asked, answer in list(answers.items()):
+        assert len({answer for _, answer in answers}) > 2  # One is from between the first write and the last.
+        for asked, answer in answers:
             assert await processes[0].request(asked) == answer
 
     simulate(seed, story)

@@ -4,11 +4,13 @@ import asyncio
 import shutil
 from collections import Counter
 from contextlib import nullcontext
+from functools import partial
 
 import pytest
 from replica_world import simulate, stamp_of_contents
 
 from hedgerow.cluster.replicas import catalog, feed, following, keeper
+from hedgerow.cluster.replicas.messages import GET, GET_MANY
 from hedgerow.errors import Unavailable
 from hedgerow.storage.object_logs.changes import Changes
 from hedgerow.storage.objects import Absent, Lost, object_name
@@ -38,6 +40,19 @@ async def restart(machine, meanwhile=lambda: None):
     meanwhile()
     machine.start()
     await machine.world.until(machine.is_whole)
+
+
+def hold_up_reads(machines):
+    """Until the event is set, no repair can fetch from them, so a loss stays one though the scrub finds it."""
+
+    async def later(handler, body):
+        await goes_on.wait()
+        return await handler(body)
+
+    goes_on = asyncio.Event()
+    for machine in machines:
+        machine.handlers |= {it.name: partial(later, machine.handlers[it.name]) for it in (GET, GET_MANY)}
+    return goes_on
 
 
 def with_and_without(*planted):
@@ -79,13 +94,19 @@ def test_a_copy_of_an_old_epoch_that_goes_while_its_node_is_down_is_never_denied
     async def story(world):
         first, *_ = names = await age(world, 40)
         a = world.machines["a"]
-        await restart(a, lambda: shutil.rmtree(a.disk.objects.epoch_folder(1)))
-        assert scrubs or first not in a.held()
+        await a.crash()
+        shutil.rmtree(a.disk.objects.epoch_folder(1))
+        is_seen = hold_up_reads([world.machines["b"], world.machines["c"]] * scrubs)
+        a.start()
+        await world.until(a.is_whole)
+        assert first not in a.held()
 
         def is_back():
             assert not isinstance(a.disk.explain_miss(first, world.placement.layout), Absent)
             return a.held() == set(names) and a.is_whole()
 
+        assert not is_back()
+        is_seen.set()
         await world.until(is_back)
 
     simulate(0, "a b c", story, SHORT_PATROL + [NO_SCRUB] * (not scrubs))
@@ -99,15 +120,14 @@ def test_nor_is_it_denied_by_a_node_that_was_refilled_from_that_one(scrubs):
         owners = {a.node, b.node, c.node}
         name, _ = [await put(a, at, lambda it: set(world.placement.owners(it)) == owners) for at in (1, 2)]
         await asyncio.sleep(6)
+        is_seen = hold_up_reads([a, c] * scrubs)
         await restart(b, lambda: shutil.rmtree(b.disk.objects.epoch_folder(1)))
         await c.crash()
         await restart(a, lambda: a.lose_disk(to_old=False))
-        try:
+        is_seen.set()
+        with pytest.raises(Unavailable) as raised:
             await d.objects.get(name)
-        except Unavailable as error:
-            assert not isinstance(error, Lost)
-        else:
-            assert scrubs  # It was fetched while its last holder was up.
+        assert not isinstance(raised.value, Lost)
         c.start()
         await world.until(lambda: name in a.held() & b.held())
 

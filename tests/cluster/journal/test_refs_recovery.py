@@ -202,6 +202,21 @@ async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_superviso
 
 
 @with_rig("abc")
+async def test_large_commits_need_no_second_try(rig):
+    """The rig retries them, which would hide a leader that fails every other one. Here four in a row must land."""
+
+    async def series():
+        for _ in range(4):
+            value = os.urandom(4 << 20)
+            assert await rig.refs.commit({}, {"k/large": value})
+        return value
+
+    await rig.serve()
+    rig.acknowledged["k/large"] = await answered(series)
+    await rig.check()
+
+
+@with_rig("abc")
 async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
     await rig.serve()
     await rig.write(5)
@@ -213,7 +228,7 @@ async def test_a_member_with_a_full_disk_holds_up_nobody_and_returns(rig):
             with suppress(ProcessLookupError):
                 resource.prlimit(pid, limit, (size, resource.RLIM_INFINITY))
 
-    await answered(rig.refs.commit, {}, {"ballast": os.urandom(2 << 20)})
+    assert await answered(rig.refs.commit, {}, {"ballast": os.urandom(2 << 20)})
     allow(1 << 20)
     await rig.write(20)
     assert not (await rig.status(full)).is_voter

@@ -181,7 +181,8 @@ def test_a_key_that_can_only_read_is_no_bucket(tmp_path):
         cluster = msgspec.structs.replace(create(tmp_path, "a"), s3=table)
 
         async def failure():
-            handler = Prober(cluster, cluster.nodes[0], None, open_bucket(cluster)).handlers()[REACH.name]
+            me = cluster.nodes[0]
+            handler = Prober(cluster, me, None, open_objects(cluster, me, None)).handlers()[REACH.name]
             return REACH.answer_in(await handler(msgspec.msgpack.encode([]))).bucket
 
         assert asyncio.run(failure()) == ""
