@@ -140,6 +140,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [testing-the-laws](testing-the-laws.md) | The laws of merging are tested with no model. | Stands |
 | [failed-syncs-and-changing-machines-in-the-tests](failed-syncs-and-changing-machines-in-the-tests.md) | Syncs fail, and machines change, under load and on the code as released. | Stands |
 | [collector-simulation](collector-simulation.md) | The collector is tested in a seeded simulator. | Stands |
+| [stricter-witness-on-subsets](stricter-witness-on-subsets.md) | The laws' witness demands each refusal on a subset's branch. | Stands |
 | [benchmark-oracle](benchmark-oracle.md) | Every benchmark value is a function of its row number. | Stands |
 | [bad-day-benchmark](bad-day-benchmark.md) | A mix in which half of the cycles overlap. | Stands |
 | [separate-machines-of-0.5.0](separate-machines-of-0.5.0.md) | 0.5.0 against 0.4.0 on 3, 5 and 15 machines, with every run and the limits. | Record |
