@@ -1,17 +1,20 @@
-# A copy sends the names of withdrawn payloads
+# A copy sent the names of withdrawn payloads (undone)
 
-**Problem.** A removal names its row's content, and a row's keys hang on its payload's name. So a copy repeated the row before its removal, and [sent audio that had been withdrawn](bugs/later_pin_sends_withdrawn_audio.md).
+**Problem.** A removal names its row's content, and a row's keys hang on its payload's name. So a copy repeats the row before its removal, and [sends audio that was withdrawn](bugs/later_pin_sends_withdrawn_audio.md).
 
 **Options.** Keeping back the past of such samples [lost removals](bugs/refusals_of_copies_stopped_ordinary_work.md). Other bytes in the audio's place would give the removal another name.
 
-**Chosen.** A large payload is stored as its key and its places, and all names come from the key. So `ImportNamed` stores a key with no place, for a payload of any size.
-The copy repeats the same commits as before, and the merge rules see no difference. The collector, `check` and backups follow places, and find none.
+**Tried.** All names come from a payload's key, so a request stored a row with a key and no place. A payload went only if the pin or the receiver had it for that id.
+`Draft.hold` kept such rows off all branches but those under `copy/`. That stopped the leaks of audio.
 
-- `_Step.read_rows` is the one way from an earlier commit's payloads to the target. `Payloads` lets one go if the pin, a ref of the target or a twin's history has it for that id.
-- `Draft.hold` keeps such rows off all branches but those under `copy/`. That refuses a revert, and a restore that gives no audio.
-- Reading such a payload is refused. A pin is made only after its digest was read, so no copied pin has one.
+**Why it was undone.** The steps of a copy are commits in the trunk's history, and anyone can fork or pin them. There, [an import was acknowledged without its audio](bugs/import_is_acknowledged_without_its_audio.md).
+And [a bulk merge brought such a row to a protected trunk](bugs/bulk_merge_gives_a_trunk_rows_without_audio.md). A loss is worse than the leak.
 
-**Cost.** A flag in each segment's entry, and one request. Each repeated import asks for its payloads' names twice, which reads small payloads again.
-One with a withdrawn payload also takes a look-up in each ref of the target. The receiver of returning work can no longer restore audio that only the sender had.
+**What another try needs.** This was read from the code, and not built. A count of such rows in the manifest would give one cheap check for refs and landings. But three things remain:
 
-**What it leaves.** The row's other columns and its values travel. A branch that is made from a step of a copy has such rows, and so can the target of a bulk merge from one. Their payloads are refused until the rows are removed.
+- A fork or pin of a commit from `history` must then be refused, or silently lack a row of that commit.
+- A copy repeats a subset as a pin. If a sample is withdrawn on a branch of that subset, the pin must have its row, or the removal cannot be repeated.
+- Rows are compared by name, so an import or a merge must put the real row in the place of an equal one. A rerun may meet that, if the receiver got the audio in between.
+
+**What stays.** The flag `lacks_payloads` in a segment's entry, so that a store which was written meanwhile opens, and refuses such a payload instead of reading it as empty.
+No release wrote one. If a branch of such a store shows the row, `remove` it before you import its audio with `replace=True`.

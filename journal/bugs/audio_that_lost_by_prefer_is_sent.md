@@ -1,11 +1,13 @@
-# Audio that lost a merge was sent
+# Audio that lost a merge is sent (open)
 
-**Found by** a model that tested the changes to `copy`. No release had it.
+**Found by** a model that tested the changes to `copy`. 0.5.0 does not have it.
 
 **It showed** in the receiver's files, after two branches imported one new id with different audio, and a merge with `prefer` replaced one. The copy repeated both imports.
 
-**Cause.** A copy chose by id what may travel, and wrote each earlier row with its audio.
+**Cause.** A copy chooses by id what may travel, and writes each earlier row with its audio.
 
-**Fix.** It chooses by payload, and [sends only the name](../copy-sends-names-of-payloads.md) of one that neither the pin nor the receiver has.
+**Tried.** [Sending only the name](../copy-sends-names-of-payloads.md) of a payload that neither the pin nor the receiver has. That stopped the leak, but lost imports, and was undone.
 
-**Test.** `test_no_audio_travels_that_the_pin_lacks` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+**Way round.** Copy the pin to a new store, and hand that over.
+
+**Test.** The expected failure `test_no_audio_travels_that_the_pin_lacks` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.

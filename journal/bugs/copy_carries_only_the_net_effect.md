@@ -10,7 +10,7 @@
 
 A search against one store then found that a detach before a removal was lost, and that a second twin's removals were made anew. So were the histories of subsets. All are mended.
 
-**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. Sending such rows would mend it, but would put withdrawn data in a store that never had it. A refusal would stop every pin after a reverted import. The command says that a removal stayed behind, and ends with status 1. Its hidden values stay behind too, as seed 1082 of the search shows. The expected failure is `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`.
+**Open.** A sample that was added and removed between two pins is not sent to a store that lacks its id, since a removal names its content. If that store imports it later, on a branch from the earlier pin, the merge keeps it. Sending such rows would mend it, but would put withdrawn audio in a store that never had it. A refusal would stop every pin after a reverted import. The command says that a removal stayed behind, and ends with status 1. Its hidden values stay behind too, as seed 1082 of the search shows. The expected failure is `test_a_withdrawn_sample_conflicts_with_its_import_after_the_copy`.
 
 **Two attempts to send the removal alone.** A revision has no text of its id, only the address of a row that has it, so both imported a row with just the id, and removed that.
 
@@ -20,6 +20,6 @@ A search against one store then found that a detach before a removal was lost, a
 | The stand-in, which takes no change to the engine | They keep the sample, as before. An import of the bare id is refused. | The row has no audio. |
 | The withdrawn row's content, in a patched engine | `Conflict` | The row has no audio. |
 
-So the second mends this bug without the audio, but gives a new wrong answer. It was not kept. A row can now [go without its audio](../copy-sends-names-of-payloads.md), but its id and its other columns, such as a transcript, would still reach a store that never had them.
+So the second mends this bug without the audio, but gives a new wrong answer. It was not kept. It needs that restore to be refused, a request that reads a row's content name, and a `Remove` that takes one.
 
 **Test.** `tests/client/admin/test_copy_keeps_pasts.py`, and `test_a_change_that_was_changed_back_on_a_merged_branch` in `test_copy_as_one_store.py` beside it.

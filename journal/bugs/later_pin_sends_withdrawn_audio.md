@@ -12,7 +12,7 @@
 
 **Open.** With two subsets at first, seed 131 of the search has gained a refusal by this rule, which writes nothing. It is the expected failure of `test_work_still_returns_after_its_first_pin_went_back_unchanged` in `test_copy_keeps_pasts.py`.
 
-**It showed again** in five ways, which the model that fixed it and one that tested that fix found:
+**It still shows** in five ways, which the model that fixed it and one that tested that fix found:
 
 - The lab had merged a pin that the partner made, so its work counted as going back.
 - Audio was replaced before its sample was first sent, or between two subsets.
@@ -20,12 +20,12 @@
 - A redaction from before the first pin was reverted, and that revert was reverted.
 - A column changed its type, so that whole histories were repeated.
 
-**Their cause.** To repeat a row's removal or replacement, a copy first wrote that row, with its audio.
+**Their cause.** To repeat a row's removal or replacement, a copy first writes that row, with its audio.
 Keeping back the whole past of such samples was [undone](refusals_of_copies_stopped_ordinary_work.md).
 
-**Second fix.** Such a row [goes with its payload's name](../copy-sends-names-of-payloads.md).
+So was [sending only the payload's name](../copy-sends-names-of-payloads.md), which lost imports. All five are open.
 
-**Also open.** Work that goes back still has the ids, columns and values of its withdrawn samples, and cannot be told from a release to the partner who made the first pin.
+Work that goes back cannot be told from a release to the partner who made the first pin.
 That is the expected failure `test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample`.
 
-**Tests.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`, and `test_copy_sends_no_withdrawn_audio.py` beside it.
+**Tests.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`, and the expected failures in `test_copy_sends_no_withdrawn_audio.py` beside it.

@@ -1,11 +1,13 @@
-# A second subset sent redacted audio
+# A second subset sends redacted audio (open)
 
-**Found by** a model that tested the changes to `copy`. No release had it.
+**Found by** a model that tested the changes to `copy`. 0.5.0 does not have it.
 
 **It showed** in the receiver's files, after a new sample's audio was replaced, and two pins of that commit were sent. The copy repeated the first import, since the receiver had the id.
 
-**Cause.** A copy chose by id what may travel, and wrote each earlier row with its audio.
+**Cause.** A copy chooses by id what may travel, and writes each earlier row with its audio.
 
-**Fix.** It chooses by payload, and [sends only the name](../copy-sends-names-of-payloads.md) of one that neither the pin nor the receiver has.
+**Tried.** [Sending only the name](../copy-sends-names-of-payloads.md) of a payload that neither the pin nor the receiver has. That stopped the leak, but lost imports, and was undone.
 
-**Test.** `test_a_second_subset_sends_no_redacted_audio` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+**Way round.** Copy the pin to a new store, and hand that over.
+
+**Test.** The expected failure `test_a_second_subset_sends_no_redacted_audio` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.

@@ -1,11 +1,13 @@
-# An undone revert sent audio from before the first pin
+# An undone revert sends audio from before the first pin (open)
 
-**Found by** a model that tested the changes to `copy`. No release had it.
+**Found by** a model that tested the changes to `copy`. 0.5.0 does not have it.
 
 **It showed** in the receiver's files, after an old redaction was reverted, and that revert was reverted. The copy repeated both.
 
-**Cause.** A copy chose by id what may travel, and wrote each earlier row with its audio.
+**Cause.** A copy chooses by id what may travel, and writes each earlier row with its audio.
 
-**Fix.** It chooses by payload, and [sends only the name](../copy-sends-names-of-payloads.md) of one that neither the pin nor the receiver has.
+**Tried.** [Sending only the name](../copy-sends-names-of-payloads.md) of a payload that neither the pin nor the receiver has. That stopped the leak, but lost imports, and was undone.
 
-**Test.** `test_no_audio_travels_from_before_the_first_pin` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+**Way round.** Copy the pin to a new store, and hand that over.
+
+**Test.** The expected failure `test_no_audio_travels_from_before_the_first_pin` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.

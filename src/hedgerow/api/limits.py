@@ -12,8 +12,6 @@ MAX_COLUMNS = 4096
 MAX_NAME_BYTES = 512
 MAX_COLUMN_NAME_BYTES = 200
 MAX_MESSAGE_BYTES = 4096
-COPY_PREFIX = "copy/"
-"""How the names of the refs on which a copy is built begin."""
 
 COMMIT_ID = re.compile(r"[0-9a-f]{50}")
 SHORT_COMMIT_ID = re.compile(r"(?P<start>[0-9a-f]{8,49})(?:\.(?P<position>[0-9a-f]{2}))?")

@@ -9,7 +9,6 @@ import pyarrow as pa
 from blake3 import blake3
 
 from hedgerow import values
-from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64
 from hedgerow.storage.objects import Bytes
 
@@ -105,16 +104,6 @@ def sizes(apart: pa.Array) -> I64:
 
 def parts_named(apart: pa.Array) -> tuple[int, ...]:
     return tuple(sorted({place[0] for each in apart.drop_null().to_pylist() for place in places(each)}))
-
-
-def by_name(rows: pa.Table) -> pa.Table:
-    """The stored form of rows whose "payload" is only a value name: a key of no size, with no place."""
-    names = rows["payload"].to_pylist() if "payload" in rows.column_names else []
-    if not names or any(name is None or len(name) != _NAME_BYTES for name in names):
-        raise InvalidInput(f"each row must have the name of its payload, of {_NAME_BYTES} bytes")
-    at, keys = rows.column_names.index("payload"), [name.ljust(KEY_BYTES, b"\0") for name in names]
-    rows = rows.set_column(at, "payload", values.canonical(pa.nulls(len(rows), pa.binary())))
-    return rows.add_column(at + 1, APART, pa.array(keys, pa.binary()))
 
 
 def has_bare_names(apart: pa.Array) -> bool:

@@ -73,7 +73,7 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token: str = ""
     """For a part, its random bytes and its sender. With its chunks, they give the same object again."""
     lacks_payloads: bool = False
-    """For rows, whether some have only the name of their payload."""
+    """For rows, whether some have only the name of their payload. No request adds such a row."""
 
     @property
     def may_remove(self) -> bool:

@@ -16,10 +16,6 @@ STORED_NAMES: dict[type[messages.Operation], tuple[str, dict[str, str]]] = {
     messages.DeleteBranch: ("DeleteBranch", {"name": "name", "force": "force", "head": "head"}),
     messages.Protect: ("Protect", {"name": "name", "is_protected": "is_protected"}),
     messages.ImportRows: ("ImportRows", {"branch": "branch", "replace": "replace", "are_whole": "are_whole"}),
-    messages.ImportNamed: (
-        "ImportNamed",
-        {"branch": "branch", "replace": "replace", "are_whole": "are_whole"},
-    ),
     messages.Remove: ("Remove", {"branch": "branch"}),
     messages.Detach: (
         "Detach",

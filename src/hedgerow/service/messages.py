@@ -112,12 +112,6 @@ class ImportRows(Operation, frozen=True):
         return self.branch
 
 
-class ImportNamed(ImportRows, frozen=True):
-    """Rows whose "payload" is only a value name, for the past that a copy repeats. No other branch may hold them."""
-
-    cost = Cost("write", DATA_BYTES)
-
-
 class Attach(Operation, frozen=True):
     cost = Cost("write", DATA_BYTES)
     branch: str

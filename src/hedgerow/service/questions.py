@@ -107,10 +107,7 @@ class MadeRemoval(Request[bool], frozen=True):
 
 
 class NamePayloads(Request[None], frozen=True):
-    """Each "id" in the data that has a payload in the commit, with its value "name". No large payload is read.
-
-    "is_stored" is false where the store has only that name.
-    """
+    """Each "id" in the data that has a payload in the commit, with its value "name". No large payload is read."""
 
     cost = Cost("lookup", DATA_BYTES)
     commit: str

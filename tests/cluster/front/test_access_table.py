@@ -17,7 +17,6 @@ from hedgerow.client.uploads import as_part
 from hedgerow.enrich import protocol
 from hedgerow.service import changes, handlers, messages, questions, registry, tokens, uploads  # noqa: F401
 from hedgerow.service.messages import Operation
-from hedgerow.values import value_names
 
 KINDS = {
     "expired": ["--access", "admin", "--expires", "1s"],
@@ -40,8 +39,6 @@ READERS = set(KINDS) - {"expired"}
 IDS = pa.table({"id": ["a"]})
 ROW, VALUE = pa.table({"id": ["a"], "lang": ["en"]}), pa.table({"id": ["a"], "k": [1]})
 NEW_ROW, OTHER_ROW = pa.table({"id": ["new"]}), pa.table({"id": ["a"], "lang": ["xx"]})
-NAMED_ROW = pa.table({"id": ["b"], "lang": ["fr"], "payload": [value_names(pa.array([b"audio"]))[0].as_py()]})
-"""The trunk has it already. Only a copy's branch could gain it."""
 NEW_VALUE, OTHER_VALUE = pa.table({"id": ["b"], "k": [2]}), pa.table({"id": ["a"], "k": [9]})
 
 
@@ -125,7 +122,6 @@ CHANGES = {
         WRITERS,
         NOBODY,
     ),
-    "import by name": (lambda t: op(messages.ImportNamed, t.name), NAMED_ROW, WRITERS, NOBODY),
     "begin an upload": (lambda t: uploads.HoldUpload(t.name, "0" * 16), None, WRITERS, WRITERS),
     "send a part": (lambda t: uploads.PutPart(t.name), as_part([b"chunk"]), WRITERS, WRITERS),
     "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, WRITERS, NOBODY),
@@ -254,7 +250,7 @@ def stores(shared_cluster):
 @pytest.fixture(scope="module")
 def base(root):
     branch = root.create_branch(f"base/{uuid4().hex}")
-    branch.import_rows(pa.table({"id": ["a", "b"], "lang": ["en", "fr"], "payload": [None, b"audio"]}))
+    branch.import_rows(pa.table({"id": ["a", "b"], "lang": ["en", "fr"]}))
     return branch.attach("p", pa.table({"id": ["a"], "k": [1]})).id
 
 

@@ -22,7 +22,6 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.api.limits import COPY_PREFIX
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind, Types
@@ -280,7 +279,7 @@ class Draft:
         is_contested: bool = False,
     ) -> None:
         """Hold these positions. `rivals` claim any of them, and what they replace is stored at `overlaid`, if known."""
-        if segment.lacks_payloads and not self.branch.startswith(COPY_PREFIX):
+        if segment.lacks_payloads:
             raise InvalidInput(
                 f"that would give {self.branch!r} a row whose payload this store never got, since it was withdrawn "
                 "before its pin was copied. Import the row with its payload and replace=True, or restore it in the "
@@ -353,7 +352,6 @@ class Draft:
         plan = await self.finish(action, origin)
         named = len(plan.change.states) + len(plan.change.shadows) + len(plan.premises.states)
         is_kept = not (origin or self.narrowed or self._restores_freely) and named <= _MOST_REPLAYED_SEGMENTS
-        is_kept &= not any(each.lacks_payloads for each in self.written.values())  # `hold` must see a merge.
         is_bulk, change = self.ground is not self.target, plan.change
         named += len(change.seen) + len(plan.premises.absent) + sum(map(len, change.masks.values())) // 256
         if is_bulk or named > MOST_QUEUED_SEGMENTS:

@@ -47,17 +47,6 @@ async def import_rows(
 
 
 @handler
-async def import_named(
-    engine: Engine, permit: Permit, request: messages.ImportNamed, data: pa.Table
-) -> Outcome:
-    size_bytes = await weigh(data)
-    intake = await offload(size_bytes, take_in, engine.store.secret, data, None)
-    named = intake._replace(table=await offload(size_bytes, payloads.by_name, intake.table))
-    intent = intent_of(permit, request, intake.digest)
-    return await perform(engine, intent, [request.branch], lambda it: _write(it, request, named))
-
-
-@handler
 async def import_keyed(
     engine: Engine, permit: Permit, request: ImportKeyed, data: pa.Table
 ) -> Outcome | Lacking:

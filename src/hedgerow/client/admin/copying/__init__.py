@@ -19,7 +19,6 @@ from hedgerow.client.admin.copying import left_behind
 from hedgerow.client.admin.copying.cells import ALL, IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined, own_cells
 from hedgerow.client.admin.copying.ids import known
 from hedgerow.client.admin.copying.later_work import require_no_later_work
-from hedgerow.client.admin.copying.payloads import Payloads
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
 from hedgerow.client.admin.copying.scratch import Scratch
@@ -52,9 +51,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     for side in sides:
         require_no_later_work(side.route, side.corrected, target)
     scratch = Scratch(target, name, snapshot.id)
-    routes = [route, *(side.route for side in sides)] if route else []
-    payloads = Payloads(snapshot, target, {each.twins[twin] for each in routes for twin in each.built_on})
-    job = _Job(Writer(source, pin, snapshot, progress, route, payloads), scratch)
+    job = _Job(Writer(source, pin, snapshot, progress, route), scratch)
     copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
     progress(snapshot.count())
     if route:
@@ -265,12 +262,8 @@ class _Job:
         return both.name
 
     def _matching(self, ref: str) -> Snapshot | None:
-        copied, pin = self._target.snapshot(ref), self._writer.snapshot
-        try:
-            return copied if _match(pin, copied) else None
-        except InvalidInput:  # It may hold a row that went by name, as no pin that can be read does.
-            pin.digest()
-            return None
+        copied = self._target.snapshot(ref)
+        return copied if _match(self._writer.snapshot, copied) else None
 
 
 def _pins(store: Store) -> dict[str, RefInfo]:

@@ -1,7 +1,6 @@
 """Which of some ids a commit has. They are looked up, so the cost is that of the ids and not of the commit."""
 
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -9,13 +8,7 @@ import pyarrow.compute as pc
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.service.messages import Take
-from hedgerow.service.questions import MAX_LOCATED, ListRemoved, Locate, NamePayloads
-
-
-class Payload(NamedTuple):
-    id: str
-    name: bytes
-    is_stored: bool
+from hedgerow.service.questions import MAX_LOCATED, ListRemoved, Locate
 
 
 def held(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
@@ -33,22 +26,11 @@ def known(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
     return pa.concat_arrays([held(snapshot, ids), removed(snapshot, ids)])
 
 
-def payloads_of(snapshot: Snapshot, ids: pa.Array) -> set[Payload]:
-    tables = _answers(snapshot, NamePayloads(snapshot.id), ids)
-    return {
-        Payload(*row)
-        for each in tables
-        for row in zip(*(each[n].to_pylist() for n in Payload._fields), strict=True)
-    }
-
-
 def without(ids: pa.Array, others: pa.Array) -> pa.Array:
     return ids.filter(pc.invert(pc.is_in(ids, others)))
 
 
-def _answers(
-    snapshot: Snapshot, request: Locate | ListRemoved | NamePayloads, ids: pa.Array
-) -> Iterator[pa.Table]:
+def _answers(snapshot: Snapshot, request: Locate | ListRemoved, ids: pa.Array) -> Iterator[pa.Table]:
     for at in range(0, len(ids), MAX_LOCATED):
         yield snapshot.session.fetch(request, pa.table({"id": ids[at : at + MAX_LOCATED]}))
 

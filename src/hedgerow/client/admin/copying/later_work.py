@@ -9,10 +9,8 @@ import pyarrow.compute as pc
 
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.differences import DIFF_SCHEMA, Origin
-from hedgerow.api.limits import COPY_PREFIX
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import Among, Place, joined, places, within
-from hedgerow.client.admin.copying.ids import payloads_of
 from hedgerow.client.admin.copying.route import Route
 from hedgerow.client.admin.copying.writing import STEP, first_made_by
 from hedgerow.client.snapshot import Snapshot
@@ -42,7 +40,7 @@ def require_no_later_work(route: Route, among: pa.Array | None, target: Store) -
 
     earliest = min(commit.time for commit in removals)
     for branch in target.refs():
-        if branch.kind == "pin" or branch.name.startswith(COPY_PREFIX):
+        if branch.kind == "pin" or branch.name.startswith("copy/"):
             continue
         commits = (each for each in target.log(branch.head, since=earliest) if each.parents and each.added)
         own = (each for each in commits if not _was_copied(each, copied))
@@ -150,11 +148,9 @@ def _content(store: Store, commit: str, place: Place) -> str | None:
 def _text(snapshot: Snapshot, id: str, wanted: list[str]) -> str | None:
     """Some columns of a sample as text, in which NaN equals NaN. An absent column equals null."""
     names = snapshot.schema.names
-    columns = ["id", *(name for name in wanted if name in names and name not in ("id", "payload"))]
+    columns = ["id", *(name for name in wanted if name in names and name != "id")]
     try:
         [row] = snapshot.get([id], columns).to_pylist()
     except NotFound:
         return None
-    if "payload" in wanted:  # The store may have only its name.
-        row["payload"] = next((each.name for each in payloads_of(snapshot, pa.array([id]))), None)
     return repr({name: value for name, value in row.items() if value is not None})

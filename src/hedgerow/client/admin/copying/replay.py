@@ -13,7 +13,6 @@ from typing import Literal
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow.api.limits import COPY_PREFIX
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.cells import (
     ALL,
@@ -69,7 +68,7 @@ def _holders(route: Route, target: Store) -> Iterator[Snapshot]:
     """The pin, the twin and the target's own refs."""
     yield from map(route.source.snapshot, (route.pin, route.start))
     yield from map(
-        target.snapshot, {each.head for each in target.refs() if not each.name.startswith(COPY_PREFIX)}
+        target.snapshot, {each.head for each in target.refs() if not each.name.startswith("copy/")}
     )
 
 

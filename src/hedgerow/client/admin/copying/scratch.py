@@ -72,8 +72,8 @@ class Scratch:
 
     def _ref(self, purpose: str) -> str:
         tag = sha256(f"{self._pin} for {purpose}".encode()).hexdigest()[:_TAG_CHARACTERS]
-        room, name = limits.MAX_NAME_BYTES - len(f"{limits.COPY_PREFIX}/{tag}"), self._name
+        room, name = limits.MAX_NAME_BYTES - len(f"copy//{tag}"), self._name
         if len(name.encode()) > room:
             tag = sha256(f"{tag} {name}".encode()).hexdigest()[:_TAG_CHARACTERS]
             name = name.encode()[: room - 1].decode(errors="ignore") + "~"
-        return f"{limits.COPY_PREFIX}{name}/{tag}"
+        return f"copy/{name}/{tag}"

@@ -6,7 +6,7 @@ Every write can be repeated without harm, and its message names its step. So the
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, partial
 from itertools import takewhile
 from typing import Literal
@@ -30,7 +30,6 @@ from hedgerow.client.admin.copying.cells import (
     places,
 )
 from hedgerow.client.admin.copying.ids import known
-from hedgerow.client.admin.copying.payloads import Payloads
 from hedgerow.client.admin.copying.route import COPIED, Route
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading.streams import Source
@@ -60,7 +59,6 @@ class Writer:
     snapshot: Snapshot
     progress: Callable[[int], object]
     route: Route | None
-    payloads: Payloads
     is_sparse: bool = False
     """Whether it leaves out the columns that have no value. A branch of a few samples is then free of others' types."""
 
@@ -251,11 +249,10 @@ def _replay_stage(
     for rows in cells(IS_ROW & ~IS_REMOVED):  # A diff lists them in scan order.
         replaced.append(changed := rows.filter(IS_CHANGED)["id"])
         done = min(max(start - step, 0), len(rows))
-        ids, first = rows["id"][done:], at(step + done)
-        for kind, table in first.read_rows(ids, _row_columns(first.wanted)):
-            ahead = 0 if kind is messages.ImportNamed else pc.index(ids, table["id"][0]).as_py()
-            replace(at(step + done + ahead), imports=kind).add(None, table, changed)
-        step += len(rows)
+        step += done
+        for table in at(step).read(rows["id"][done:], _row_columns(at(step).wanted)):
+            at(step).add(None, table, changed)
+            step += len(table)
     writes = at(step)
     for producer, key, _, ids in _grouped(cells(~IS_ROW & IS_REMOVED)):
         writes.detach(producer, key, ids)
@@ -279,7 +276,6 @@ class _Step:
     done: int
     repeats: str
     """The source's commit, after which its removals are named."""
-    imports: type[messages.ImportRows] = messages.ImportRows
 
     def send(self, kind: type[messages.Operation], *arguments: object, data: pa.Table | None = None) -> None:
         removes = self.repeats and kind in (messages.Remove, messages.Detach, messages.Revert)
@@ -291,18 +287,6 @@ class _Step:
         if len(ids):
             reader = Source(self.wanted.session, self.wanted.id, self.wanted.count())
             yield from reader.answers(messages.Get(self.wanted.id, columns), pa.table({"id": ids}))
-
-    def read_rows(
-        self, ids: pa.ChunkedArray, columns: list[str]
-    ) -> Iterator[tuple[type[messages.ImportRows], pa.Table]]:
-        """The only way to an earlier commit's payloads. Rows that go by name come first: no pin has their order."""
-        names = self.writer.payloads.withheld(self.wanted, ids.combine_chunks())
-        is_named = pc.is_in(ids, pa.array(names, ids.type))
-        for table in self.read(ids.filter(is_named), [each for each in columns if each != "payload"]):
-            own = pa.array(map(names.get, table["id"].to_pylist()), pa.binary())
-            yield messages.ImportNamed, table.append_column("payload", own)
-        for table in self.read(ids.filter(pc.invert(is_named)), columns):
-            yield messages.ImportRows, table
 
     def remove(self, ids: pa.ChunkedArray) -> None:
         """The branch may never have had a row that left the source before the first copy."""
@@ -355,9 +339,8 @@ class _Step:
 
     def set_payloads(self, ids: pa.ChunkedArray) -> None:
         """The rows have no other column then."""
-        columns = [name for name in ("id", "payload") if name in self.wanted.schema.names]
-        for kind, table in self.read_rows(ids, columns):
-            replace(self, imports=kind)._write(None, table, replace=True)
+        for table in self.read(ids, [name for name in ("id", "payload") if name in self.wanted.schema.names]):
+            self._write(None, table, replace=True)
 
     def declare(self) -> None:
         """Empty writes, for the order and the types of columns that may have no values."""
@@ -421,7 +404,7 @@ class _Step:
         if producer:
             self.branch.attach(producer, data, replace=replace, message=self.message)
         else:
-            self.send(self.imports, self.branch.name, replace, True, data=data)
+            self.send(messages.ImportRows, self.branch.name, replace, True, data=data)
 
     def _held(self) -> Snapshot:
         return self.branch.store.snapshot(self.branch.name)
