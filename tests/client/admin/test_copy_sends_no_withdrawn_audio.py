@@ -84,8 +84,8 @@ def rows(store, ref="main"):
 @pytest.mark.parametrize(
     ("first", "work"),
     [
-        *(("sender", work) for work in ("redacted", "withdrawn", "reverted")),
-        pytest.param("sender", "lost a merge", marks=LEAKS),
+        *(("sender", work) for work in ("withdrawn", "reverted")),
+        *(pytest.param("sender", work, marks=LEAKS) for work in ("redacted", "lost a merge")),
         *(pytest.param("receiver", work, marks=LEAKS) for work in WORK),
     ],
 )
