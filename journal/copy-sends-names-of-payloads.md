@@ -8,7 +8,7 @@
 `Draft.hold` kept such rows off all branches but those under `copy/`. That stopped the leaks of audio.
 
 **Why it was undone.** The steps of a copy are commits in the trunk's history, and anyone can fork or pin them. There, [an import was acknowledged without its audio](bugs/import_is_acknowledged_without_its_audio.md).
-And [a bulk merge brought such a row to a protected trunk](bugs/bulk_merge_gives_a_trunk_rows_without_audio.md). A loss is worse than the leak.
+And [a bulk merge brought such a row to a protected trunk](bugs/bulk_merge_gives_a_trunk_rows_without_audio.md). A copy also [left pins that could not be read](bugs/copy_leaves_a_pin_without_audio.md). A loss is worse than the leak.
 
 **What another try needs.** This was read from the code, and not built. A count of such rows in the manifest would give one cheap check for refs and landings. But three things remain:
 

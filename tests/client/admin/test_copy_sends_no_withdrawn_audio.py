@@ -194,3 +194,16 @@ def test_a_store_passes_on_a_removal(tmp_path, audio):
     copy_with_stops(laptop, "next", lab)
     lab.merge("next", "main")
     assert rows(lab) == rows(third)
+
+
+def test_the_pins_that_a_relayed_subset_leaves_have_their_audio(tmp_path):
+    laptop, lab = connect(tmp_path)
+    lab.copy("first", third := hedgerow.connect(tmp_path / "third"))
+    redact(laptop.branch("main"), b"audio")
+    send(laptop, lab)
+    lab.merge("next", "main")
+    lab.branch("main").import_rows(row(b"audio"), replace=True)
+    send(lab, laptop, "part", "id == 'x'")
+    laptop.copy("part", third)
+    shown = {each["payload"] for pin in third.pins() for each in rows(third, pin) if each["id"] == "x"}
+    assert shown == {b"audio", b"redacted"}  # The copy's own pins hold the row as it was.
