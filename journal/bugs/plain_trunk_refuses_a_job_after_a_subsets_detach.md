@@ -6,8 +6,8 @@
 
 **Cause.** The note went to any target that lacked some of the subset's source, and each detach left one.
 
-**Fix.** A note names the subset's source, and goes only to branches that come from a subset of that. A detach that repeats a standing one leaves none. The advice is to undo it on a fork, by the ids that the target lacks.
+**Fix.** A note names the subset's source, and goes only to branches that come from a subset of that. A detach that repeats a standing one leaves none. The advice [changed too](advice_for_a_missed_undo_leads_nowhere.md).
 
 **Cost.** [A revert's gap](revert_on_a_subset_misses_rows_of_other_branches.md) is open on such a trunk.
 
-**Tests.** `test_a_trunk_that_comes_from_no_subset_takes_a_job_and_its_subsets_work_in_either_order` and the next two, in `tests/behaviour/test_undoing_on_a_subset.py`.
+**Tests.** `test_a_trunk_that_comes_from_no_subset_takes_a_job_and_its_subsets_work_in_either_order` and `test_a_detach_that_was_run_twice_ends_with_the_revert_of_the_first`, in `tests/behaviour/test_undoing_on_a_subset.py`.

@@ -165,21 +165,74 @@ def test_a_trunk_that_comes_from_no_subset_takes_a_job_and_its_subsets_work_in_e
     assert column(store, n.trunk, "p/k") == {"a": 10, "b": 2, "c": None, "z": None}
 
 
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_subsets_branch_takes_its_source_after_the_detach_of_another_subset(store, n, is_nested):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    main.attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
+    store.create_branch(n.team, store.pin(n.main, n.part, where="id != 'c'").id)
+    smaller = store.pin(n.team if is_nested else n.main, n.smaller, where="id == 'a'")
+    (job := store.create_branch(n.job, smaller.id)).detach("p", ["k"])
+    job.attach("p", {"id": ["a"], "k": [10]})
+    for source in n.job, n.main:
+        store.merge(source, n.team)
+    assert column(store, n.team, "p/k") == {"a": 10, "b": 2, "c": 3}
+
+
 @UNDOS
+@pytest.mark.parametrize("has_the_rows", [False, True])
 @pytest.mark.parametrize("is_merged_back", [False, True])
-def test_the_advice_keeps_the_values_that_were_computed_again_and_the_sources(store, n, how, is_merged_back):
-    undo(store, how, start(store, n), n.team)
-    store.branch(n.team).attach("p", {"id": ["a"], "k": [10]})
+def test_the_advice_works_and_keeps_the_good_values(store, n, how, has_the_rows, is_merged_back):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    main.attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
+    wrong = main.attach("p", {"id": ROWS["id"], "k": [9, 9, 9]}, replace=True)
+    undo(store, how, wrong, (team := split(store, n)).name)
+    team.attach("p", {"id": ["a"], "k": [10]}, replace=True)
+    main.attach("p", {"id": ["c"], "k": [30]}, replace=True)
+    if has_the_rows:
+        store.create_branch(n.raw).import_rows(ROWS)
+        store.merge(n.raw, n.team)
     if is_merged_back:
         store.merge(n.team, n.main)
-    with pytest.raises(
-        Conflict, match=r"on a fork of the source.* detach only the ids that this branch lacks"
-    ):
+    with pytest.raises(Conflict, match=r"branch from the reverted commit.* the conflict's cells") as refusal:
         store.merge(n.main, n.team)
-    store.create_branch(n.fork, n.main).detach("p", ["k"], ["b", "c"])
+    if how == "revert":
+        store.revert(wrong.id, store.create_branch(n.fork, wrong.id).name)
+    else:
+        store.create_branch(n.fork, n.main).detach("p", ["k"], refusal.value.cells["id"].to_pylist())
     store.merge(n.fork, n.team)
-    assert column(store, n.team, "p/k") == {"a": 10, "b": None, "c": None}
-    assert column(store, n.main, "p/k")["b"] == 2
+    if how == "revert":
+        with pytest.raises(Conflict, match="1 conflict; p/k of 'c' is 3 on that branch, and 30 is offered"):
+            store.merge(n.main, n.team)
+    store.merge(n.main, n.team, "source" if how == "revert" else None)
+    store.merge(n.team, n.main)
+    for branch in n.team, n.main:
+        assert column(store, branch, "p/k") == {"a": 10, "b": 2 if how == "revert" else None, "c": 30}
+
+
+@pytest.mark.parametrize(
+    ("how", "where"),
+    [
+        ("revert", "team"),
+        ("revert", "sibling"),
+        pytest.param(
+            "detach",
+            "team",
+            marks=pytest.mark.xfail(strict=True, reason="a detach notes only the branch's own subsets"),
+        ),
+    ],
+)
+def test_an_undo_of_what_came_with_a_newer_subset_refuses_the_rest(store, n, how, where):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    split(store, n)
+    wrong = main.attach("p", WRONG)
+    store.create_branch(n.sibling, store.pin(n.main, n.newer, where="id == 'a'").id)
+    if where == "sibling":
+        undo(store, how, wrong, n.sibling)
+    store.merge(n.sibling, n.team)
+    if where == "team":
+        undo(store, how, wrong, n.team)
+    with pytest.raises(Conflict, match=MISSED):
+        store.merge(n.main, n.team)
 
 
 def test_a_detach_that_was_run_twice_ends_with_the_revert_of_the_first(store, n):

@@ -106,6 +106,14 @@ def test_a_removed_clip_stays_out_under_any_id(lab, monkeypatch, scanned):
     assert "s/b.wav" in lab.load({}, replace=True)
 
 
+def test_a_removed_clip_stays_out_though_it_comes_with_other_columns(lab):
+    lab.load({"c/t.csv": "id,text\na,x\nb,y\n", "c/s/a.wav": wav(0), "c/s/b.wav": wav(1)}, "c")
+    lab.store.branch("main").remove(["b"])
+    assert set(lab.load({"c/s/new.wav": wav(2)}, "c/s")) == {"a", "new.wav"}
+    assert "b: this clip's row was removed" in lab.complaints()
+    assert lab.load({}, "c/s", replace=True)["b"]["payload"] == wav(1)
+
+
 def test_new_times_move_a_part_within_its_whole_recording_or_are_refused(lab):
     options = {"whole_recordings": True, "replace": True}
     lab.load(

@@ -104,8 +104,8 @@ class Conflicts:
             "keyless": "would be restored without its keys, which the subset that this branch comes from left out; "
             "restore it on the branch that the subset was made from, and make the subset again",
             "missed": "was left out by a subset, so a revert or detach on this branch missed it; "
-            "on a fork of the source, repeat the revert, or detach only the ids that this branch lacks; "
-            "then merge the fork",
+            "for a revert, branch from the reverted commit, revert it there too, and merge that branch first; "
+            "for a detach, detach only the conflict's cells on a fork of the source, and merge the fork",
             "changed": "has changed again since that commit",
         }[first.cause]
         return Conflict(

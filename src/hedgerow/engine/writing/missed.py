@@ -1,7 +1,8 @@
 """Undos that missed what a subset left out, and the merges that would bring it as if nothing was undone.
 
 A branch can store no removal for a row that it lacks. So the undo leaves a note, which travels only to branches that
-come from the same source of a subset. Its key says all that a merge needs to pass over it unread.
+come from the same subset or, for a revert, from any subset of the same branch. Its key says all that a merge needs to
+pass over it unread.
 """
 
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -17,7 +18,7 @@ from hedgerow.engine.cells import lookup, merge_rules, row_revisions, stored_cel
 from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Difference, Version
-from hedgerow.engine.writing import descent, forgotten, revivals
+from hedgerow.engine.writing import descent, forgotten, lineage, revivals
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.revivals import Question, Rows, Values
@@ -43,6 +44,8 @@ class _Undo(NamedTuple):
     """The reverted commit's first parent."""
     column: str = ""
     """The detached key."""
+    subset: str = ""
+    """For a detach, the line of the nearest subset that its branch comes from."""
 
 
 async def note_detach(draft: Draft, producer: str, keys: list[str]) -> None:
@@ -50,7 +53,8 @@ async def note_detach(draft: Draft, producer: str, keys: list[str]) -> None:
     standing = {_undo(name) for name in _STANDING.on(draft.target)}
     for commit, whole in (await forgotten.wholes(draft)).items():
         had = set(keys).intersection(whole.keys_by_producer().get(producer, ()))
-        undos = {_Undo(commit, commit, whole.manifest.last, column=key_column(producer, key)) for key in had}
+        missed = _Undo(commit, commit, whole.manifest.last, subset=(await _subsets(draft))[0])
+        undos = {missed._replace(column=key_column(producer, key)) for key in had}
         if undos - standing and await revivals.has_missed(draft.target, whole):
             for undo in sorted(undos - standing):
                 _note(draft, undo)
@@ -62,15 +66,23 @@ async def note_revert(draft: Draft, commit_id: Pointer, commit: StoredCommit, ma
     was = _STANDING.on(before)
     for name in sorted((was ^ _STANDING.on(after)) & _STANDING.turns(draft.target).keys()):
         draft.reverts |= _STANDING.turned(draft.target, name, name in was)
-    for whole in await forgotten.wholes(draft) if may_miss else ():
-        if await descent.descends(draft.engine, whole, commit):
-            _note(draft, _Undo(whole, commit_id, after.manifest.last, commit.parents[0]))
+    wholes = list(await forgotten.wholes(draft)) if may_miss else []
+    concerned = [whole for whole in wholes if await descent.descends(draft.engine, whole, commit)]
+    if wholes and not concerned and await descent.descends(draft.engine, _head(draft), commit):
+        concerned = wholes  # The commit came with a subset that was merged.
+    for whole in concerned:
+        _note(draft, _Undo(whole, commit_id, after.manifest.last, commit.parents[0]))
 
 
 async def note_merge(draft: Draft, source: Version) -> None:
-    if later := _STANDING.later(source, draft.target):
-        wholes = await forgotten.wholes(draft)
-        draft.reverts |= _STANDING.notes({n: turn for n, turn in later.items() if _undo(n).whole in wholes})
+    if not (later := _STANDING.later(source, draft.target)) or not (wholes := await forgotten.wholes(draft)):
+        return
+    commits, subsets = draft.engine.commits, await _subsets(draft)
+    lines = {(await commits.get(whole)).line for whole in wholes}
+    for name, turn in later.items():
+        undo = _undo(name)
+        if undo.subset in subsets if undo.subset else (await commits.get(undo.whole)).line in lines:
+            draft.reverts |= _STANDING.notes({name: turn})
 
 
 async def check(draft: Draft, source: Version, difference: Difference, policy: Policy) -> None:
@@ -92,6 +104,16 @@ async def check(draft: Draft, source: Version, difference: Difference, policy: P
                 room = draft.conflicts.room
                 listed = (each[:room] for each in clash[2:-1])
                 draft.conflicts.add(len(clash.rows), Clash._make((*clash[:2], *listed, "missed")))
+
+
+def _head(draft: Draft) -> Pointer:
+    return draft.attempt.branch(draft.branch)[0].head
+
+
+async def _subsets(draft: Draft) -> list[str]:
+    """The lines of those that the branch comes from, nearest first."""
+    landmarks = lineage.landmarks(draft.engine, _head(draft))
+    return [each.line async for each in landmarks if lineage.is_subset(each)]
 
 
 def _note(draft: Draft, undo: _Undo) -> None:
