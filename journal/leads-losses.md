@@ -7,3 +7,10 @@
 - **One proposal's error is every proposal's.** By reading: a batch fails only on a read or a commit, with `Unavailable`, which is saved for nobody and tried again.
 - **A backup is refused if a block of its log is damaged, and the store has replaced that block.** By reading: only the block says which op records the backup holds, so nothing can show that the store has them all. The refusal says to keep it, and to use a new folder.
 - **A node that runs on, cut off, while the members are restarted with another bucket** keeps writing to the old one when it returns. By reading: a process compares buckets only as it starts. The move is documented as a stop of every node, and `status` names that one.
+- By reading: in an epoch that is spared after a cold start, the collector's own objects (ledgers and blocks of the log) might get one name under older and newer metadata, and so be freed.
+- By reading: `Keeper._review_losses` sets no limit for stragglers, so one hung disk might hold up that loop.
+
+## Seen once
+
+- Older journals were put back, and all machines started. A job was run again, force-deleted and collected, and the newer journals were put back. `check` then found one object missing.
+  It was taken for the first pack of the deleted branch, which was not confirmed. With one machine down at that start, nothing was missing.

@@ -6,6 +6,8 @@
 
 **Cause.** Arrow reads such a Series through Python's objects.
 
-**Fix.** Polars converts a Series that has such a value, at any depth. Others keep their types, since a column that was written in microseconds refuses nanoseconds. So a later Series with only whole microseconds is refused by a column of nanoseconds: pass the frame.
+**Fix.** A Series that has such a value, at any depth, is refused, and the error says to pass the frame. Others keep their types, since a column that was written in microseconds refuses nanoseconds.
 
-**Tests.** `test_a_series_of_polars_keeps_its_nanoseconds` in `tests/behaviour/test_callers_data.py`.
+**What failed.** Converting such a Series by Polars [made its type depend on its values](polars_times_change_type_between_batches.md).
+
+**Tests.** `test_a_series_of_polars_loses_no_nanoseconds_and_has_one_type` in `tests/behaviour/test_callers_data.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only levels of text were compared with the ids.
 
-**Fix.** A level of integers is refused if its text is the ids in another order. One that has no name and counts from 0 only numbers the rows.
+**Fix.** A level of integers is refused if its text is the ids in another order. One that has no name and has 0, 1, 2 and so on, in any order, only numbers the rows.
 
 **Tests.** `test_series_whose_labels_pair_them_otherwise_are_refused` and `test_ids_that_are_numbers_are_paired_by_position` in `tests/behaviour/test_callers_data.py`.

@@ -201,13 +201,23 @@ def test_a_rolling_result_does_not_land_under_other_ids(store, n, on):
 
 
 @pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])
-def test_a_series_of_polars_keeps_its_nanoseconds(store, n, kind):
+def test_a_series_of_polars_loses_no_nanoseconds_and_has_one_type(store, n, kind):
     fine, whole = (pl.Series("t", [ticks]).cast(kind) for ticks in (1001, 1000))
-    data = {"id": ["a"], "fine": fine, "inner": fine.implode().to_frame().to_struct(), "whole": whole}
-    store.create_branch(n.main).import_rows(data)
+    branch = store.create_branch(n.main)
+    for column in fine, fine.implode().to_frame().to_struct():
+        with pytest.raises(hedgerow.InvalidInput, match=r"nanoseconds.*DataFrame"):
+            branch.import_rows({"id": ["a"], "fine": column})
+    branch.import_rows(pl.DataFrame({"id": ["a"], "fine": fine}))
+    branch.import_rows({"id": ["b"], "whole": whole})
     table = scan(store, n.main)
-    assert table["fine"][0].value == table["inner"][0]["t"][0].value == 1001
+    assert table["fine"][0].value == 1001
     assert table["whole"].type.unit == "us"
+
+
+@pytest.mark.parametrize("ids", ["012", "120"])
+def test_the_row_numbers_of_a_sorted_frame_are_no_ids(store, n, ids):
+    store.create_branch(n.main).import_rows({"id": list(ids), "k": pd.Series([7, 8, 9]).iloc[[2, 0, 1]]})
+    assert scan(store, n.main).sort_by("k")["id"].to_pylist() == [ids[1], ids[2], ids[0]]
 
 
 class Rows(list):

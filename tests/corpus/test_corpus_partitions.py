@@ -150,3 +150,14 @@ def test_a_value_does_not_become_another_to_fit_the_branch(lab, old, path, table
 def test_a_start_of_any_name_in_a_folder_is_refused(lab, folder, name):
     with pytest.raises(InvalidInput, match=r"--type start_\w+=skip"):
         lab.load({f"{folder}/t.csv": f"id,path,{name}\na,r.wav,2\n", f"{folder}/r.wav": wav(0, 4)})
+
+
+def test_a_start_that_is_no_clips_can_be_kept(lab):
+    files = {
+        "start_ts=1700000000/t.csv": "id,path,duration\na,r.wav,4\n",
+        "start_ts=1700000000/r.wav": wav(0, 4),
+    }
+    with pytest.raises(InvalidInput, match="--times ignore"):
+        lab.load(files)
+    lab.load(files, times="ignore")
+    assert lab.store.snapshot("main").get(["a"])["start_ts"].to_pylist() == [1700000000]

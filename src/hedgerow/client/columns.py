@@ -39,13 +39,19 @@ def as_column(column: Any) -> Any:
     ):
         raise InvalidInput(f"a column must be a list, not a {type(column).__name__} of several dimensions")
     if isinstance(column, loaded("polars", "Series")):
-        if column.dtype.is_object():
-            raise InvalidInput(f"the column {column.name!r} holds Python objects, which cannot be stored")
+        require_no_objects(column)
         if isinstance(column.dtype, (loaded("polars", "List"), loaded("polars", "Array"))):
             return column.to_arrow()  # Its cells are Series, which Arrow does not know.
-        if _has_nanoseconds(column):  # Others keep the types that Python's objects give them.
-            return column.to_arrow()
+        if _has_nanoseconds(column):
+            raise InvalidInput(
+                f"the column {column.name!r} has nanoseconds, which a Series in a dict loses; pass a DataFrame"
+            )
     return list(column) if isinstance(column, Iterator) else column
+
+
+def require_no_objects(series: Any) -> None:
+    if series.dtype.is_object():
+        raise InvalidInput(f"the column {series.name!r} holds Python objects, which cannot be stored")
 
 
 def _has_nanoseconds(series: Any) -> bool:
@@ -98,7 +104,7 @@ def _may_be_numbered_ids(level: Any) -> bool:
     return (
         level.dtype.kind in "iu"
         and level.is_unique
-        and (level.name is not None or not _is_same(level, counts))
+        and (level.name is not None or not _is_same(level.sort_values(), counts))
     )
 
 

@@ -9,7 +9,14 @@ from pyarrow import types
 
 from hedgerow import values
 from hedgerow.api import limits
-from hedgerow.client.columns import as_column, is_padded, loaded, require_one_order, with_sorted_sets
+from hedgerow.client.columns import (
+    as_column,
+    is_padded,
+    loaded,
+    require_no_objects,
+    require_one_order,
+    with_sorted_sets,
+)
 from hedgerow.errors import InvalidInput
 
 _NOT_ARROW = TypeError, ValueError, OverflowError, pa.ArrowException
@@ -28,7 +35,7 @@ def as_table(data: Any) -> pa.Table:
             data = with_sorted_sets(data, (column for _, column in frame.items()))
         elif isinstance(data, loaded("polars", "DataFrame")):
             for series in data:
-                as_column(series)
+                require_no_objects(series)
         elif isinstance(data, dict):
             for name, column in data.items() if len(data) > 1 else ():
                 if isinstance(column, Mapping | set | frozenset):

@@ -104,6 +104,8 @@ def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> N
         raise InvalidInput(
             f"{chunk.file}: its {name!r} is only in a folder's name, by which no clip is cut; "
             f"if it is a time, save it in the files, and else use --type {name}=skip"
+            + ", or --times ignore to keep it"
+            * (not parts)
         )
 
 
