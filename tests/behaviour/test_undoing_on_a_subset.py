@@ -301,3 +301,15 @@ def test_the_refusal_is_copied_with_the_undo(tmp_path, n, how):
     with suppress(Conflict):
         lab.merge(n.whole, n.team)
     assert column(lab, n.team, "p/k").get("b") is None
+
+
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="each of two concurrent detaches has its own note")
+def test_the_revert_that_restores_the_values_of_two_detaches_ends_the_refusal(store, n):
+    start(store, n)
+    job = store.create_branch(n.job, n.team)
+    first = store.branch(n.team).detach("p", ["k"])
+    job.detach("p", ["k"])
+    store.merge(n.job, n.team)
+    store.revert(first.id, n.team)
+    assert column(store, n.team, "p/k") == {"a": 1}
+    store.merge(n.main, n.team)

@@ -1,0 +1,9 @@
+# After two detaches on a subset, one revert does not end the refusal (open)
+
+**Found by** a model that tested [the notes of missed undos](plain_trunk_refuses_a_job_after_a_subsets_detach.md). No release has it.
+
+**How it shows.** A subset's branch and its fork each detach a key without ids, and are merged. The revert of one restores the values, but the subset's source is refused until both are reverted.
+
+**Cause.** Each detach leaves its own note, and a revert ends only those of its commit. No fix was tried.
+
+**Test.** The expected failure `test_the_revert_that_restores_the_values_of_two_detaches_ends_the_refusal`, in `tests/behaviour/test_undoing_on_a_subset.py`.
