@@ -16,5 +16,5 @@ And [a bulk merge brought such a row to a protected trunk](bugs/bulk_merge_gives
 - A copy repeats a subset as a pin. If a sample is withdrawn on a branch of that subset, the pin must have its row, or the removal cannot be repeated.
 - Rows are compared by name, so an import or a merge must put the real row in the place of an equal one. A rerun may meet that, if the receiver got the audio in between.
 
-**What stays.** The flag `lacks_payloads` in a segment's entry, so that a store which was written meanwhile opens, and refuses such a payload instead of reading it as empty.
+**What stays.** Nothing in the code or the format, since no release wrote such a row.
 No release wrote one. If a branch of such a store shows the row, `remove` it before you import its audio with `replace=True`.

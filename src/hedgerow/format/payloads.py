@@ -106,10 +106,6 @@ def parts_named(apart: pa.Array) -> tuple[int, ...]:
     return tuple(sorted({place[0] for each in apart.drop_null().to_pylist() for place in places(each)}))
 
 
-def has_bare_names(apart: pa.Array) -> bool:
-    return bool((np.diff(offsets(apart.drop_null())) == KEY_BYTES).any())
-
-
 class Named(NamedTuple):
     """Rows' payloads, wherever they lie."""
 

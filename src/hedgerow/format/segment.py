@@ -72,8 +72,6 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     nonce: bytes = b""
     token: str = ""
     """For a part, its random bytes and its sender. With its chunks, they give the same object again."""
-    lacks_payloads: bool = False
-    """For rows, whether some have only the name of their payload. No request adds such a row."""
 
     @property
     def may_remove(self) -> bool:
@@ -220,12 +218,9 @@ def encode(
     A part's `chunks` precede its pages, and its caller draws the `nonce`.
     """
     holders: tuple[int, ...] = ()
-    lacks_payloads = APART in columns and payloads.has_bare_names(columns[APART])
     if APART in columns:
         keys, holders = tuple(key for key in keys if key != APART), payloads.parts_named(columns[APART])
-        columns = {
-            name: array for name, array in columns.items() if holders or lacks_payloads or name != APART
-        }
+        columns = {name: array for name, array in columns.items() if holders or name != APART}
     # The random bytes give each attempt its own object, so no two writers ever share one.
     parts: list[Bytes] = [_START.pack(_MAGIC, made_at, nonce or os.urandom(NONCE_BYTES)), *chunks]
     first = offset = sum(map(len, parts))
@@ -269,7 +264,6 @@ def encode(
         origin=origin,
         nonce=nonce,
         token=op_id if nonce else "",
-        lacks_payloads=lacks_payloads,
     )
     return Encoded(segment, data, packed)
 

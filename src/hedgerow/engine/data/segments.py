@@ -17,7 +17,7 @@ from hedgerow.engine.data.memo import Memo
 from hedgerow.engine.data.pages import Fetch, Pages, Visit
 from hedgerow.engine.data.rowset import Runs
 from hedgerow.engine.data.segment_log import Log
-from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.errors import Unavailable
 from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, POSITION_MASK, Claims, Mask, grouped, run_starts
 from hedgerow.format.payloads import APART
@@ -169,15 +169,6 @@ class Segments:
             key = packed.stored.tobytes(), packed.lengths.tobytes(), *_encoded(types).items()
         if (pages := self._condensed.get(key)) is None:
             visits = await self._visits(packed)
-            if (
-                "payload" in types
-                and APART not in types
-                and any(visit.segment.lacks_payloads for visit in visits)
-            ):
-                raise InvalidInput(
-                    "this commit is a step of a copy, with a row whose payload was withdrawn and never sent to "
-                    "this store. Read the copied pin, or leave out the column 'payload'"
-                )
             if "payload" in types and any(visit.segment.parts for visit in visits):
                 key, types = None, {**types, APART: pa.binary()}
             slabs, are_small = _slabs(visits, len(types)), bool(key) and _are_small(visits)

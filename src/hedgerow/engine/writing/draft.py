@@ -31,7 +31,7 @@ from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.writing import column_types
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
 from hedgerow.engine.writing.preparing import prepare
-from hedgerow.errors import HedgerowError, InvalidInput
+from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
 from hedgerow.format import segment as segments
 from hedgerow.format.change import Change, Counts, Plan, Premises
@@ -279,12 +279,6 @@ class Draft:
         is_contested: bool = False,
     ) -> None:
         """Hold these positions. `rivals` claim any of them, and what they replace is stored at `overlaid`, if known."""
-        if segment.lacks_payloads:
-            raise InvalidInput(
-                f"that would give {self.branch!r} a row whose payload this store never got, since it was withdrawn "
-                "before its pin was copied. Import the row with its payload and replace=True, or restore it in the "
-                "store that it came from"
-            )
         self._edits.append(
             _Edit(number, segment, positions, True, CONTESTED * (is_contested or len(rivals) > 0))
         )
