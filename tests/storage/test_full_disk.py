@@ -10,6 +10,7 @@ import tempfile
 import pytest
 
 import hedgerow
+from hedgerow.storage.ballast import MOST_BYTES
 
 FILL = """
 import sys, hedgerow
@@ -95,3 +96,15 @@ def test_a_small_store_holds_no_room_and_a_disk_that_has_room_keeps_it(tmp_path)
     store.branch("main").import_rows({"id": ["b"], "payload": [os.urandom(1 << 20)]})
     store.gc()
     assert ballast.stat().st_size >> 10 == 256
+
+
+def test_a_collection_takes_back_the_room_that_was_given_up_once_the_disk_has_it(tmp_path, monkeypatch):
+    store = hedgerow.connect(tmp_path)
+    store.create_branch("main").import_rows({"id": ["a"], "payload": [os.urandom(1 << 20)]})
+    ballast, sizes = tmp_path / "writer/ballast", []
+    for free_bytes in 0, MOST_BYTES, 1 << 30:
+        usage = shutil.disk_usage(tmp_path)._replace(total=2 << 30, free=free_bytes)
+        monkeypatch.setattr(shutil, "disk_usage", lambda _, usage=usage: usage)
+        store.gc()
+        sizes.append(ballast.stat().st_size)
+    assert sizes == [1, 1, MOST_BYTES]

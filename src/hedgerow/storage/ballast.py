@@ -47,6 +47,11 @@ def give_up_if_full(store: Path) -> None:
                 file.truncate(_SPENT_BYTES)
 
 
+def refill_if_spent(store: Path) -> None:
+    with suppress(OSError):
+        _grow(store, 0)
+
+
 def _grow(store: Path, more_bytes: int) -> None:
     """Its bytes are random, since a file system may compress."""
     path, size, wanted = store / _PATH, 0, more_bytes

@@ -96,7 +96,10 @@ class Embedded:
                 except Unavailable:
                     pass  # Reads go on when the disk is full.
             request = msgspec.structs.replace(request, may_seal=False)
-        return await self._ask_engine(request, data)
+        answer = await self._ask_engine(request, data)
+        if isinstance(request, Collect):
+            ballast.refill_if_spent(self._path)
+        return answer
 
     async def _ask_engine(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         async with self._opening:
