@@ -9,6 +9,14 @@
 - **A node that runs on, cut off, while the members are restarted with another bucket** keeps writing to the old one when it returns. By reading: a process compares buckets only as it starts. The move is documented as a stop of every node, and `status` names that one.
 - By reading: in an epoch that is spared after a cold start, the collector's own objects (ledgers and blocks of the log) might get one name under older and newer metadata, and so be freed.
 - By reading: `Keeper._review_losses` sets no limit for stragglers, so one hung disk might hold up that loop.
+- **If an op record of an unswept epoch is deleted by hand, `gc` erases a segment that a branch holds**, since the sweep marks from op records alone. A model that tested disks did that with SQL.
+  By reading, [the loss of op records in 0.3.0 to 0.5.0](bugs/gc_beside_a_round_forgets_op_ids.md) cannot leave that state. Its step was wrong about what had been archived, but right about its revision and its epoch.
+  The round took that revision before it opened that epoch, so a record up to the revision names only objects of earlier epochs. In all three releases, `evict` deleted a step's keys only once `step.epoch - 1 <= swept.epoch`.
+  By then the ledgers had those objects, and a sweep that began earlier ends in `Overtaken`. No epoch is swept twice, and a full collection marks from the refs.
+
+## Not followed up
+
+- On FUSE mounts with `kernel_cache` and caches of 60 s, a load gave two stale reads, and a false error that the refs are older. A model that tested disks saw them. Their cause was not looked for, and no test shows them.
 
 ## Seen once
 

@@ -45,11 +45,42 @@ for mebibytes in 8, 1:  # The second job is too small to earn enough room by its
     call(delete * (not delete_first) + f"print(store.gc().objects > 0, store.check().orphaned, {held >> 20})")
     os.unlink(f"{disk}/other")
 """
+COLLECT_ON_EXT4 = """
+import subprocess, sys
+folder, filler = sys.argv[1:]
+
+def shell(command):
+    return subprocess.run(command, shell=True, cwd=folder).returncode
+
+def call(expression):
+    program = f"import os, hedgerow; store = hedgerow.connect('{folder}/disk/lab', timeout=2); {expression}"
+    subprocess.run(["setpriv", "--bounding-set=-sys_resource", sys.executable, "-c", program], check=True)
+
+# The user 4400 takes root's place as the owner of the reserved blocks.
+make = "mkdir disk && truncate -s 80m image && mkfs.ext4 -q -m 20 image"
+if shell(f"{make} && mount -o loop,resuid=4400,resgid=4400 image disk"):
+    sys.exit(77)
+call("store.create_branch('job').import_rows(dict(id=['a'], payload=[os.urandom(8 << 20)]))")
+call("store.delete_branch('job', force=True)")
+fill = f"setpriv --reuid={filler} dd if=/dev/zero"
+shell(f"({fill} bs=1M; sync -f disk; {fill} bs=1k) > disk/other 2> /dev/null")
+call("print(store.gc().objects > 0)")
+"""
 
 
 def run(program, *arguments):
     command = [sys.executable, "-c", program, *map(str, arguments)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def run_with_own_mounts(program, *arguments):
+    if not shutil.which("unshare") or subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("needs the right to mount")
+    command = ["unshare", "-m", sys.executable, "-c", program, *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode == 77:
+        pytest.skip("needs the right to mount")
+    return done
 
 
 @pytest.mark.parametrize("most_bytes", [30_000, 0], ids=["room for a copy", "no room anywhere"])
@@ -80,13 +111,19 @@ def test_a_store_is_restored_from_a_disk_that_takes_no_new_folder(tmp_path, monk
 
 @pytest.mark.parametrize("delete_first", [True, False])
 def test_garbage_is_freed_each_time_that_another_program_has_filled_the_disk(tmp_path, delete_first):
-    if not shutil.which("unshare") or subprocess.run(["unshare", "-m", "true"]).returncode:
-        pytest.skip("needs the right to mount")
-    command = ["unshare", "-m", sys.executable, "-c", COLLECT, tmp_path, str(delete_first)]
-    done = subprocess.run(command, capture_output=True, text=True)
-    if done.returncode == 77:
-        pytest.skip("needs the right to mount")
+    done = run_with_own_mounts(COLLECT, tmp_path, delete_first)
     assert done.stdout == "True 0 2\nTrue 0 8\n", done.stderr
+
+
+_TO_THE_RESERVE = pytest.mark.xfail(
+    strict=True, reason="the ballast's blocks go to the file system's reserve"
+)
+
+
+@pytest.mark.parametrize("filler", [4401, pytest.param(4400, marks=_TO_THE_RESERVE)], ids=["a user", "root"])
+def test_garbage_is_freed_whoever_has_filled_an_ext4(tmp_path, filler):
+    done = run_with_own_mounts(COLLECT_ON_EXT4, tmp_path, filler)
+    assert done.stdout == "True\n", done.stderr
 
 
 def test_a_small_store_holds_no_room_and_a_disk_that_has_room_keeps_it(tmp_path):

@@ -71,13 +71,14 @@ class Lab(contextlib.ExitStack):
         super().__init__()
         self.root, self.kind, self.disk = root, kind, root / "disk"
         self.disk.mkdir()
+        self.mount_options = "attr_timeout=60"
 
     def host(self, name, boot="1", store="store", mount=None, prefix=()):
         own = self.root / (mount or name + boot)
         if not own.exists():
             (own / "mount").mkdir(parents=True)
             if self.kind == "mounted":
-                subprocess.run(["bindfs", "-o", "attr_timeout=60", self.disk, own / "mount"], check=True)
+                subprocess.run(["bindfs", "-o", self.mount_options, self.disk, own / "mount"], check=True)
                 # Whoever reads a killed host's /proc/PID/cmdline keeps its mapped files open for a moment longer.
                 self.callback(subprocess.run, ["umount", "--lazy", own / "mount"], check=True)
         folder = (own / "mount" if self.kind == "mounted" else self.disk) / store
@@ -451,3 +452,21 @@ def test_a_reader_needs_no_right_to_write(tmp_path, kind, ending):
 def test_the_index_of_a_local_folder_stays_in_it(tmp_path):
     hedgerow.connect(tmp_path).create_branch("main")
     assert hedgerow.storage.mounts.working_folder(tmp_path) == tmp_path
+
+
+@pytest.mark.parametrize(
+    "name_seconds",
+    [
+        0,
+        pytest.param(600, marks=pytest.mark.xfail(strict=True, reason="the mount remembers the deleted WAL")),
+    ],
+)
+def test_a_killed_writers_host_writes_again_after_another_host_has_closed_the_refs(mounted, name_seconds):
+    mounted.mount_options += f",entry_timeout={name_seconds}"
+    ash = mounted.founder("ash")
+    ash("setattr(sqlite, 'IDLE_SECONDS', 600)")
+    ash.crash_while_writing("a")
+    elm = mounted.host("elm")
+    assert elm("add('b')") == "1"
+    elm.exit()
+    assert mounted.host("ash")("add('c', timeout=3), ids()") == "(1, ['a', 'b', 'c'])"
