@@ -17,6 +17,7 @@ After the later corrections, which put a bar and a look for lost segments on the
 
 A folder now [syncs twice for each commit](a-folder-without-sqlites-locks.md), which is the likely cause. It was not profiled.
 Five local nodes at 33 cycles a second had a merge p99 of 41 ms, in one run of 15 s that compared every cell.
+Errands and the stricter look for lost segments showed no cost, in four alternate runs of 8 s on 200,000 rows. The medians before and after were 116 and 115 in a folder, and 332 and 328 on three nodes, with no wrong answer.
 
 ## More zones
 
