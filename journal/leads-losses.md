@@ -14,10 +14,6 @@
   The round took that revision before it opened that epoch, so a record up to the revision names only objects of earlier epochs. In all three releases, `evict` deleted a step's keys only once `step.epoch - 1 <= swept.epoch`.
   By then the ledgers had those objects, and a sweep that began earlier ends in `Overtaken`. No epoch is swept twice, and a full collection marks from the refs.
 
-## Not followed up
-
-- On FUSE mounts with `kernel_cache` and caches of 60 s, a load gave two stale reads, and a false error that the refs are older. A model that tested disks saw them. Their cause was not looked for, and no test shows them.
-
 ## Seen once
 
 - Older journals were put back, and all machines started. A job was run again, force-deleted and collected, and the newer journals were put back. `check` then found one object missing.

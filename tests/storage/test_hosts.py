@@ -470,3 +470,28 @@ def test_a_killed_writers_host_writes_again_after_another_host_has_closed_the_re
     assert elm("add('b')") == "1"
     elm.exit()
     assert mounted.host("ash")("add('c', timeout=3), ids()") == "(1, ['a', 'b', 'c'])"
+
+
+KEEPS_PAGES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mount's old pages of refs.sqlite are trusted"
+)
+
+
+@pytest.mark.parametrize("option", ["", pytest.param(",kernel_cache", marks=KEEPS_PAGES)])
+@pytest.mark.parametrize("then", ["reads", "writes"])
+def test_a_host_that_has_cached_the_refs_misses_no_write_of_another(mounted, option, then):
+    mounted.mount_options += option
+    ash, elm = mounted.founder("ash"), mounted.host("elm")
+    ash("add('a'), sqlite._disconnect_all()")
+    refs = mounted.root / "ash1/mount/store/refs.sqlite"
+    cached = refs.read_bytes()
+    if elm("add('b'), sqlite._disconnect_all()") != "(1, None)":
+        pytest.fail("the other host's write was not acknowledged")
+    if option and refs.read_bytes() != cached:
+        pytest.skip("the kernel has dropped the pages by itself")
+    if then == "reads":
+        assert ash("ids()") == "['a', 'b']"
+    else:
+        added = ash("add('c')")
+        ash.exit()
+        assert (added, mounted.host("oak")("ids()")) == ("1", "['a', 'b', 'c']")
