@@ -1,4 +1,4 @@
-# A mount that keeps its pages loses another host's writes (open)
+# A mount that keeps its pages loses another host's writes
 
 **Found by** a model that tested shared folders, as two stale reads and an error that the refs are older, on `bindfs` with `kernel_cache` and caches of 60 s. A second model forced the order, and found the loss. 0.5.0 has it too. Earlier releases and NFS were not tried.
 
@@ -17,11 +17,8 @@ After the loss, other hosts either get that `WrongStore` too, or go on without `
 `sqlite_copy._read` drops the cached pages of the WAL and its index, but not of the main file, and `Database` drops none. So the first host builds its transaction on old pages, and its checkpoint overwrites the other's.
 Dropping the main file's pages by hand, just before the read, gave right answers.
 
-**Likeliest fix.** On a shared file system, call `posix_fadvise(POSIX_FADV_DONTNEED)` on the main file in three places: in `Database`, before `_join`; in `_read`; and in `SqliteCopy._is_current`, before it asks for the revision.
-In a scratch copy, that made both cases of the test pass. It was tried no further, and came too late to be reviewed. What is left to look at:
+**Fix.** A writer on a shared file system drops its cached pages of the main file and the WAL as it takes its turn. A reader of a copy drops the main file's too. Other FUSE mounts do as much at every `open`.
 
-- A writer trusts its cached WAL and index too, after a killed writer has left them.
-- The call spares pages that are mapped or dirty.
-- A reader would fetch the main file's pages again at each call, unless they are dropped only when its times change.
+**Cost.** Those pages are fetched again at each turn, and by such a reader at each call. It was not measured. The call spares pages that are mapped or dirty.
 
-**Test.** `test_a_host_that_has_cached_the_refs_misses_no_write_of_another`, in `tests/storage/test_hosts.py`. Its two cases with `kernel_cache` are expected to fail, and are skipped if the kernel has evicted the pages. The two without it pass.
+**Test.** `test_a_host_that_has_cached_the_refs_misses_no_write_of_another`, in `tests/storage/test_hosts.py`. Its two cases with `kernel_cache` failed before.

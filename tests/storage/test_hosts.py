@@ -472,12 +472,7 @@ def test_a_killed_writers_host_writes_again_after_another_host_has_closed_the_re
     assert mounted.host("ash")("add('c', timeout=3), ids()") == "(1, ['a', 'b', 'c'])"
 
 
-KEEPS_PAGES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the mount's old pages of refs.sqlite are trusted"
-)
-
-
-@pytest.mark.parametrize("option", ["", pytest.param(",kernel_cache", marks=KEEPS_PAGES)])
+@pytest.mark.parametrize("option", ["", ",kernel_cache"])
 @pytest.mark.parametrize("then", ["reads", "writes"])
 def test_a_host_that_has_cached_the_refs_misses_no_write_of_another(mounted, option, then):
     mounted.mount_options += option

@@ -14,7 +14,7 @@ from pathlib import Path
 from hedgerow.errors import Unavailable
 from hedgerow.storage import rights
 from hedgerow.storage import sqlite_layout as layout
-from hedgerow.storage.mounts import refresh
+from hedgerow.storage.mounts import forget_pages, refresh
 from hedgerow.storage.sqlite_layout import WAL_HEADER_BYTES, Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -88,6 +88,7 @@ class SqliteCopy:
             return wal == self._wal
         if _stamp(self._path) != self._stamp:  # Another database may have had as many commits.
             return False
+        _read(self._path, 0)  # So SQLite gets no old page.
         try:
             with closing(sqlite3.connect(self._unlocked_uri, uri=True)) as main:
                 version = main.execute(self._version_query).fetchall()
@@ -148,8 +149,7 @@ def _read(path: Path, count: int = -1) -> bytes:
         return b""
     try:
         with path.open("rb") as file:
-            if path.name.endswith(("-wal", "-shm")):  # Their times may not show a change.
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            forget_pages(file.fileno())
             return file.read(count)
     except FileNotFoundError:
         if path.name in os.listdir(path.parent):
