@@ -17,4 +17,4 @@
 ## Seen once
 
 - Older journals were put back, and all machines started. A job was run again, force-deleted and collected, and the newer journals were put back. `check` then found one object missing.
-  It was taken for the first pack of the deleted branch, which was not confirmed. With one machine down at that start, nothing was missing.
+  A second model repeated it. The object is the empty first commit of the branch that was deleted by force, which the older metadata knew, and so rightly freed. The lost write itself reads back.

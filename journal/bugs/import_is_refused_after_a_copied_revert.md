@@ -1,0 +1,11 @@
+# After `copy`, a reverted import counts as a withdrawal (open)
+
+**Found by** a model that tested the fixes to withdrawn clips. 0.5.0 does not have it.
+
+**How it showed.** The lab copies a pin, reverts the merge of some clips, and copies another. An import of those clips in the receiver reports them as removed, with status 1. `--replace` stores them under their mistaken ids. If the second pin is a subset, that is refused too, as it is for any removed clip with keys on a subset's branch, though the message advises it.
+
+**Cause.** By reading: a copy writes the revert as a plain removal, which `Held._withdrawals` takes for a withdrawal. It shows since imports [keep a removed clip out](withdrawn_clip_returns_by_a_plain_import_of_its_folder.md), also on a subset's branch.
+
+**Fix.** None was tried. Those fixes stay, since a withdrawn clip that returns in silence is worse than this report. A copy's removal would have to say that it repeats a revert.
+
+**Test.** An expected failure in `tests/corpus/test_corpus_after_a_copy.py`.
