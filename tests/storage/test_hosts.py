@@ -5,6 +5,7 @@ again through a mount for each host. Those share no locks, pages or file sizes, 
 """
 
 import contextlib
+import mmap
 import os
 import shutil
 import signal
@@ -490,3 +491,18 @@ def test_a_host_that_has_cached_the_refs_misses_no_write_of_another(mounted, opt
         added = ash("add('c')")
         ash.exit()
         assert (added, mounted.host("oak")("ids()")) == ("1", "['a', 'b', 'c']")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages that are in use cannot be dropped")
+def test_nor_does_one_where_another_program_holds_those_pages(mounted):
+    mounted.mount_options += ",kernel_cache"
+    ash, elm = mounted.founder("ash"), mounted.host("elm")
+    ash("add('a'), sqlite._disconnect_all()")
+    refs = mounted.root / "ash1/mount/store/refs.sqlite"
+    with refs.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        cached = pages[:]
+        if elm("add('b'), sqlite._disconnect_all()") != "(1, None)":
+            pytest.fail("the other host's write was not acknowledged")
+        if refs.read_bytes() != cached:
+            pytest.skip("the kernel has dropped the pages by itself")
+        assert ash("ids()") == "['a', 'b']"
