@@ -23,7 +23,7 @@ The feed is now the catalog itself, in the order of its rows. So it names no cop
 | A spare takes a copy after it has saved its cursors, and is rolled back | A spare saves a cursor only as far as every other node has followed that feed. So a start reads again whatever some owner lacked. |
 | The node's own disk is old, or lost power | Its cursors are as old as its objects. |
 | A put into an old epoch | The writer makes sure of a durable note, `objects/changed/EPOCH`, before it answers. That is one `stat` a write, and one sync an epoch. |
-| Only the objects, or only the catalog, are old or foreign | The keeper leaves a receipt among the notes. If it is not the catalog's, all is listed again. |
+| Only the objects, or only the catalog, are old or foreign | The keeper leaves a receipt among the notes, and a new one whenever it has seen a deletion. Unless the catalog's own is there, all is listed again. |
 | Files were deleted or cut while it was down | The first scan patrols the newest 1,024 epochs, and goes on for as long as it finds changes. Later scans take the next 1,024. Any loss starts a new catalog. |
 | The catalog is damaged | Names and cursors have checksums. Whoever finds a bad one removes the file. |
 

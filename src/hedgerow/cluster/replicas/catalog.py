@@ -59,6 +59,7 @@ class Catalog:
         self._cache = Cache[Names](CACHED_BYTES)
         self._patrol_before = self._measure_before = NO_EPOCH
         self._measure_at = 0.0
+        self._has_seen_deletions = False
         for folder in disk.notes, disk.objects.path:
             folder.mkdir(parents=True, exist_ok=True)
         disk.adopt_earlier_logs()
@@ -87,7 +88,7 @@ class Catalog:
         self._disk.sync_wanted()  # The feeds will not offer those again.
         self.summary.followed = dict(followed)
         self.summary.scans += 1
-        self._file.save()
+        self._save()
         self._file.check_saved()
 
     def names(self, epoch: int) -> Names:
@@ -115,7 +116,7 @@ class Catalog:
         """Remove copies that were handed over. Their going is then neither a loss nor a deletion."""
         if names:
             self._forget(epoch, pack(names))
-            self._file.save(durably=True)
+            self._save(durably=True)
             self._disk.objects.remove(names)
 
     def offer_again(self, name: str) -> None:
@@ -130,15 +131,17 @@ class Catalog:
             if len(unknown := without(group, self.names(epoch))):
                 self._list(epoch)
                 if names := unpack(without(unknown, self.names(epoch))):
-                    lacking += filterfalse(self._disk.deleted(epoch).__contains__, names)
+                    deleted = self._disk.deleted(epoch)
+                    self._has_seen_deletions |= not deleted.isdisjoint(names)
+                    lacking += filterfalse(deleted.__contains__, names)
         return lacking
 
     def _resume(self, layout: str) -> CatalogFile | None:
         """The last keeper's catalog, unless either it or the objects have been replaced without the other."""
         with suppress(sqlite3.Error):
             file = CatalogFile(self._disk.catalog)
-            ours = {f"{file.summary.id}-{file.summary.takings - behind}" for behind in (0, 1)}
-            if file.summary.layout == layout and set() < self._changes.receipts() <= ours:
+            before, ours, after = (_receipt(file.summary, ahead) for ahead in (-1, 0, 1))
+            if file.summary.layout == layout and {ours} <= self._changes.receipts() <= {before, ours, after}:
                 return file
             file.close()
         return None
@@ -153,15 +156,25 @@ class Catalog:
         return file
 
     def _take_notes(self, epochs: list[int]) -> None:
+        """In this order, the saved catalog's receipt is with the objects at every moment."""
         self.summary.takings += 1
+        self._changes.leave(receipt := _receipt(self.summary))
         self._file.save(durably=True)
-        self._changes.take(epochs, f"{self.summary.id}-{self.summary.takings}")
+        self._changes.take(epochs, receipt)
+        self._has_seen_deletions = False
+
+    def _save(self, *, durably: bool = False) -> None:
+        """Nothing else in the catalog shows that objects from before a deletion are not its own."""
+        if self._has_seen_deletions:
+            self._take_notes([])
+        else:
+            self._file.save(durably=durably)
 
     def _visit_watched(self) -> None:
         for count, epoch in enumerate(reversed(self._file.epochs("is_watched")), 1):
             self._visit(epoch)
             if count % 256 == 0:  # One long transaction would make a log as large as the file.
-                self._file.save()
+                self._save()
 
     def _patrol(self) -> None:
         """Look at the next epochs, from the newest back. It goes on for as long as it finds changes."""
@@ -196,6 +209,7 @@ class Catalog:
             gone = [name for name in unpack(without(known, listed)) if not self._disk.objects.holds(name)]
             if lost := set(gone) - self._disk.deleted(epoch):
                 raise CopiesLost(f"{len(lost)} copies are gone from the disk, such as {min(lost)}")
+            self._has_seen_deletions = True
             self._forget(epoch, pack(gone))
         self._add(epoch, new)
 
@@ -258,6 +272,10 @@ class Catalog:
             return None
         parts = [(each.st_ino, each.st_ctime_ns, each.st_size) for each in found]
         return msgspec.msgpack.encode(parts) if found else _NO_FOLDER
+
+
+def _receipt(summary: Summary, ahead: int = 0) -> str:
+    return f"{summary.id}-{summary.takings + ahead}"
 
 
 class CatalogThread:

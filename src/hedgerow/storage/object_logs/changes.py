@@ -37,13 +37,16 @@ class Changes:
     def epochs(self) -> list[int]:
         return sorted(int(path.name, 16) for path in own_files.files(self._folder, EPOCH))
 
-    def take(self, epochs: Iterable[int], receipt: str) -> None:
-        """Remove these notes. The receipt says which catalog, in which state, now answers for them."""
+    def leave(self, receipt: str) -> None:
+        """A receipt says which catalog, in which state, may answer for these objects."""
         self._make_folder()
-        earlier = own_files.files(self._folder, _RECEIPT)
         (self._folder / f"taken-{receipt}").touch()
-        for path in earlier:
-            path.unlink()
+        sync_folder(self._folder)
+
+    def take(self, epochs: Iterable[int], receipt: str) -> None:
+        """Remove these notes, for which only the catalog of this receipt now answers."""
+        for earlier in self.receipts() - {receipt}:
+            (self._folder / f"taken-{earlier}").unlink()
         sync_folder(self._folder)
         for epoch in epochs:
             (self._folder / epoch_prefix(epoch)).unlink(missing_ok=True)
