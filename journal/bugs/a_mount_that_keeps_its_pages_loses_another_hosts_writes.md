@@ -19,6 +19,6 @@ Dropping the main file's pages by hand, just before the read, gave right answers
 
 **Fix.** A writer on a shared file system drops its cached pages of the main file and the WAL as it takes its turn. A reader of a copy drops the main file's too. Other FUSE mounts do as much at every `open`.
 
-**Cost.** Those pages are fetched again at each turn, and by such a reader at each call. It was not measured. The call spares pages that are in use, so [a narrower loss stays open](backup_keeps_old_pages_and_a_write_is_lost.md).
+**Cost.** Those pages are fetched again at each turn, and by such a reader at each call. It was not measured. The call spares pages that are in use, which left [a narrower loss](backup_keeps_old_pages_and_a_write_is_lost.md).
 
 **Test.** `test_a_host_that_has_cached_the_refs_misses_no_write_of_another`, in `tests/storage/test_hosts.py`. Its two cases with `kernel_cache` failed before.

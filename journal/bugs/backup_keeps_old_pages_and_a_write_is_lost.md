@@ -1,4 +1,4 @@
-# Pages in use on a mount with `kernel_cache` still lose a write (open)
+# Pages in use on a mount with `kernel_cache` lost a write
 
 **Found by** a model that tested [the dropping of cached pages](a_mount_that_keeps_its_pages_loses_another_hosts_writes.md). 0.5.0 has it too.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `POSIX_FADV_DONTNEED` silently spares pages that are mapped, in use or being fetched.
 
-**Fix.** None yet, and the README warns of that option. Comparing the file with a read by `O_DIRECT` may show old pages, and was not tried.
+**Fix.** On a shared file system, a reader of a copy reads with `O_DIRECT`. To see whether its copy is current it compares the file's first pages, up to the clock's, where it had asked SQLite.
+The first process of a turn compares the cached main file and WAL with such a read. It writes the server's bytes over what differs, since a write reaches pages that are in use. It refuses if they still differ.
 
-**Test.** An expected failure at the end of `tests/storage/test_hosts.py` holds the pages by mapping them, and reads. The erasing write and the late answer have no test.
+**Weighed.** A refusal alone would stop a host's writes for as long as a backup runs.
+
+**Cost.** Each turn begins by fetching the refs twice. A reader with old pages in use and no room in `TMPDIR` is refused. A file system that rejects or ignores `O_DIRECT` is read as before. Only `bindfs` was tried.
+
+**Tests.** Those at the end of `tests/storage/test_hosts.py` hold the pages in a mapping and in a socket. The late answer has no test, but the script that showed it passes. `tests/storage/test_cached_pages.py` has sizes around a page and a piece.

@@ -9,6 +9,7 @@ import mmap
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -493,16 +494,54 @@ def test_a_host_that_has_cached_the_refs_misses_no_write_of_another(mounted, opt
         assert (added, mounted.host("oak")("ids()")) == ("1", "['a', 'b', 'c']")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pages that are in use cannot be dropped")
-def test_nor_does_one_where_another_program_holds_those_pages(mounted):
-    mounted.mount_options += ",kernel_cache"
-    ash, elm = mounted.founder("ash"), mounted.host("elm")
-    ash("add('a'), sqlite._disconnect_all()")
-    refs = mounted.root / "ash1/mount/store/refs.sqlite"
-    with refs.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
-        cached = pages[:]
-        if elm("add('b'), sqlite._disconnect_all()") != "(1, None)":
-            pytest.fail("the other host's write was not acknowledged")
-        if refs.read_bytes() != cached:
-            pytest.skip("the kernel has dropped the pages by itself")
+@contextlib.contextmanager
+def mapped(path):
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+        yield pages[:]
+
+
+@contextlib.contextmanager
+def sent(path):
+    """To a receiver that has yet to read it."""
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        with path.open("rb") as file:
+            sender.sendfile(file, count=min(path.stat().st_size, 1 << 16))
+        yield path.read_bytes()
+
+
+def hold_old_pages(lab, hold, first="None"):
+    """Leaves ash with a copy of the refs, and pages of them, from before another host's write."""
+    lab.mount_options += ",kernel_cache"
+    ash, elm = lab.founder("ash"), lab.host("elm")
+    ash(first)
+    assert ash("add('a'), sqlite._disconnect_all(), ids()") == "(1, None, ['a'])"
+    refs = lab.root / "ash1/mount/store/refs.sqlite"
+    cached = lab.enter_context(hold(refs))
+    assert elm("add('b'), sqlite._disconnect_all()") == "(1, None)"
+    if refs.read_bytes() != cached:
+        pytest.skip("the kernel has dropped the pages by itself")
+    return ash
+
+
+@pytest.mark.parametrize("hold", [mapped, sent])
+@pytest.mark.parametrize("then", ["reads", "writes"])
+def test_nor_does_one_where_another_program_holds_those_pages(mounted, hold, then):
+    ash = hold_old_pages(mounted, hold)
+    if then == "reads":
         assert ash("ids()") == "['a', 'b']"
+    else:
+        added = ash("add('c', timeout=0)")
+        ash.exit()
+        assert (added, mounted.host("oak")("ids()")) == ("1", "['a', 'b', 'c']")
+
+
+def test_nor_does_one_whose_file_times_show_no_change(mounted):
+    ash = hold_old_pages(mounted, mapped, "setattr(hedgerow.storage.sqlite_copy, '_stamp', lambda path: ())")
+    assert ash("ids()") == "['a', 'b']"
+
+
+def test_a_reader_with_no_room_for_a_copy_does_not_answer_from_old_pages(mounted):
+    ash = hold_old_pages(mounted, mapped)
+    ash("setattr(hedgerow.storage.sqlite_copy.tempfile, 'TemporaryDirectory', lambda prefix: os.stat(''))")
+    assert "has old pages" in ash("store(0).snapshot('main')")

@@ -45,8 +45,10 @@ class Writer:
 @pytest.mark.parametrize("version", [0, 1], ids=["by the WAL", "by its index"])
 @pytest.mark.parametrize("seed", range(4))
 def test_a_copy_is_a_state_that_the_database_had_during_the_call(tmp_path, monkeypatch, seed, version):
-    chance, read = random.Random(seed), sqlite_copy._read
+    chance = random.Random(seed)
     writer = Writer(tmp_path / "db", chance, version)
+    copy, answered = sqlite_copy.SqliteCopy(writer.path, "PRAGMA page_count"), 0
+    read = copy._read
 
     def read_in_two_steps(path, count=-1):
         before = read(path, count)
@@ -55,8 +57,7 @@ def test_a_copy_is_a_state_that_the_database_had_during_the_call(tmp_path, monke
         cut = chance.randrange(len(before) + 1) // 4096 * 4096
         return before[:cut] + read(path, count)[cut:]
 
-    monkeypatch.setattr(sqlite_copy, "_read", read_in_two_steps)
-    copy, answered = sqlite_copy.SqliteCopy(writer.path, "SELECT max(stamp) FROM rows"), 0
+    monkeypatch.setattr(copy, "_read", read_in_two_steps)
     for _ in range(150):
         oldest = len(writer.states) - 1
         try:
@@ -74,7 +75,7 @@ def test_another_database_with_as_many_commits_is_not_taken_for_the_same(tmp_pat
         with closing(sqlite3.connect(tmp_path / name)) as db:
             db.execute(f"CREATE TABLE rows AS SELECT 1 AS stamp, '{name}' AS name")
         os.utime(tmp_path / name, (age, age))
-    copy = sqlite_copy.SqliteCopy(tmp_path / "old", "SELECT stamp FROM rows")
+    copy = sqlite_copy.SqliteCopy(tmp_path / "old", "SELECT 1")
     assert copy.current().execute("SELECT name FROM rows").fetchall() == [("old",)]
     put(tmp_path / "new", tmp_path / "old")
     assert copy.current().execute("SELECT name FROM rows").fetchall() == [("new",)]

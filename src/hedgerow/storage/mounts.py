@@ -34,11 +34,6 @@ def may_write(*paths: Path) -> bool:
     return all(os.access(path, os.W_OK) or not os.path.exists(path) for path in paths)
 
 
-def forget_pages(descriptor: int) -> None:
-    """A file's times may not show another host's change, and some mounts keep its pages even if they do."""
-    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def refresh(*paths: Path) -> None:
     """Have Linux ask the file server about these again. It trusts a size or a name for up to a minute."""
     if _statx:

@@ -31,7 +31,7 @@ T = TypeVar("T")
 IDLE_SECONDS = 0.5
 _QUICK_KEYS = 512
 
-_REVISION = "SELECT revision FROM clock"
+_CLOCK_PAGE = "SELECT rootpage FROM sqlite_master WHERE name = 'clock'"
 _SCHEMA = """
     PRAGMA journal_mode = WAL;
     BEGIN IMMEDIATE;
@@ -48,7 +48,7 @@ class SqliteRefs:
         self._database: Database | None = None
         self._commits: Batcher[str, int | None] = Batcher(self._commit_all)
         self._lock = HostLock(path.parent)
-        self._copy = SqliteCopy(path, _REVISION)
+        self._copy = SqliteCopy(path, _CLOCK_PAGE, self._lock.is_local)
         self._is_busy = False
         self._has_existed = self._is_fenced = self._is_replaced = False
         _all.add(self)

@@ -12,9 +12,9 @@ from contextlib import closing
 from pathlib import Path
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import rights
+from hedgerow.storage import cached_pages, rights
 from hedgerow.storage import sqlite_layout as layout
-from hedgerow.storage.mounts import forget_pages, refresh
+from hedgerow.storage.mounts import refresh
 from hedgerow.storage.sqlite_layout import WAL_HEADER_BYTES, Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -22,19 +22,20 @@ _ATTEMPTS = 10
 
 
 class SqliteCopy:
-    def __init__(self, path: Path, version_query: str) -> None:
-        """The answer to `version_query` must change with every commit."""
+    def __init__(self, path: Path, head_query: str, is_local: bool = False) -> None:
+        """`head_query` gives the number of a page. Every commit must change that one, or one before it."""
         self._path, self._wal_path, self._index_path = layout.files_of(path)
         self._unlocked_uri = f"{self._path.absolute().as_uri()}?immutable=1"
-        self._version_query = version_query
+        self._head_query = head_query
+        self._is_local = is_local
         self._db: sqlite3.Connection | None = None
-        self._wal = b""
+        self._wal = self._head = b""
         self._counted_by: Index | None = None
         self._stamp: tuple[int, ...] = ()
 
     def current(self) -> sqlite3.Connection:
         """A database in memory, with every commit that was acknowledged before this call, and only commits."""
-        if self._db and self._is_current(self._db):
+        if self._db and self._is_current():
             return self._db
         self.close()
         self._stamp = _stamp(self._path)
@@ -47,10 +48,15 @@ class SqliteCopy:
         except (OSError, sqlite3.OperationalError):  # With no room for those, the main file may do alone.
             if len(self._wal) > WAL_HEADER_BYTES:
                 raise
+            self._require_current_pages()
             db = _in_memory(self._unlocked_uri)
             if self._read_whole()[:2] != (main, self._wal):
                 db.close()
                 raise
+        self._head = b""
+        if len(self._wal) <= WAL_HEADER_BYTES:
+            for (last_page,) in db.execute(self._head_query).fetchall():
+                self._head = main[: last_page * db.execute("PRAGMA page_size").fetchone()[0]]
         self._db = db
         return db
 
@@ -80,34 +86,34 @@ class SqliteCopy:
             self._db.close()
         self._db, self._wal, self._counted_by = None, b"", None
 
-    def _is_current(self, db: sqlite3.Connection) -> bool:
+    def _is_current(self) -> bool:
         if self._counted_by:
             return (self._index(), self._wal_header()) == (self._counted_by, self._wal[:WAL_HEADER_BYTES])
-        wal = _read(self._wal_path)
+        wal = self._read(self._wal_path)
         if len(wal) > WAL_HEADER_BYTES:
             return wal == self._wal
         if _stamp(self._path) != self._stamp:  # Another database may have had as many commits.
             return False
-        _read(self._path, 0)  # So SQLite gets no old page.
-        try:
-            with closing(sqlite3.connect(self._unlocked_uri, uri=True)) as main:
-                version = main.execute(self._version_query).fetchall()
-            return version == db.execute(self._version_query).fetchall()
-        except sqlite3.Error:
-            return False
+        return bool(self._head) and self._read(self._path, len(self._head)) == self._head
+
+    def _require_current_pages(self) -> None:
+        """SQLite reads through the cache."""
+        with self._path.open("rb") as file:
+            if not (self._is_local or cached_pages.are_current(file.fileno())):
+                raise Unavailable(f"this host has old pages of {self._path} in use, and no room for a copy")
 
     def _read_whole(self) -> tuple[bytes, bytes, Index | None]:
         """The main file, the part of the WAL that has committed, and the index that says so."""
         for _ in range(_ATTEMPTS):
             header, earlier = self._wal_header(), self._index()
-            main, index, wal = _read(self._path), self._index(), _read(self._wal_path)
+            main, index, wal = self._read(self._path), self._index(), self._read(self._wal_path)
             if not header == wal[:WAL_HEADER_BYTES] == self._wal_header():
                 continue
             if not header:  # With no WAL before or after, a writer may still have come and gone.
-                if main == _read(self._path) and not self._wal_header():
+                if main == self._read(self._path) and not self._wal_header():
                     return main, b"", None
             elif not layout.is_fenced(main):  # The index may lag.
-                if not layout.is_fenced(_read(self._path, layout.MAIN_HEADER_BYTES)):
+                if not layout.is_fenced(self._read(self._path, layout.MAIN_HEADER_BYTES)):
                     return main, wal, None
             elif index is None:  # The next process to open it will take the whole WAL.
                 if earlier is None and self._index() is None:
@@ -117,10 +123,25 @@ class SqliteCopy:
         raise Unavailable(f"{self._path} changes too fast to be read from here")
 
     def _wal_header(self) -> bytes:
-        return _read(self._wal_path, WAL_HEADER_BYTES)
+        return self._read(self._wal_path, WAL_HEADER_BYTES)
 
     def _index(self) -> Index | None:
-        return Index.parse(_read(self._index_path, layout.INDEX_HEADER_BYTES))
+        return Index.parse(self._read(self._index_path, layout.INDEX_HEADER_BYTES))
+
+    def _read(self, path: Path, count: int = -1) -> bytes:
+        """What the file server has now. A file that is absent reads as empty."""
+        refresh(path.parent, path)
+        # A failed look-up may be remembered, where a listing is not.
+        if path.name not in os.listdir(path.parent):
+            return b""
+        try:
+            with path.open("rb") as file:
+                cached_pages.forget(file.fileno())
+                return file.read(count) if self._is_local else cached_pages.read_past(file.fileno(), count)
+        except FileNotFoundError:
+            if path.name in os.listdir(path.parent):
+                raise
+            return b""
 
 
 def _in_memory(uri: str) -> sqlite3.Connection:
@@ -138,20 +159,3 @@ def _stamp(path: Path) -> tuple[int, ...]:
     except FileNotFoundError:
         return ()
     return found.st_dev, found.st_ino, found.st_mtime_ns, found.st_ctime_ns
-
-
-def _read(path: Path, count: int = -1) -> bytes:
-    """What the file server has now. A file that is absent reads as empty."""
-    refresh(path.parent, path)
-    if path.name not in os.listdir(
-        path.parent
-    ):  # A failed look-up may be remembered, where a listing is not.
-        return b""
-    try:
-        with path.open("rb") as file:
-            forget_pages(file.fileno())
-            return file.read(count)
-    except FileNotFoundError:
-        if path.name in os.listdir(path.parent):
-            raise
-        return b""

@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import byte_locks, rights
+from hedgerow.storage import byte_locks, cached_pages, rights
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.byte_locks import Range
-from hedgerow.storage.mounts import forget_pages, refresh
+from hedgerow.storage.mounts import refresh
 from hedgerow.storage.sqlite_layout import Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -119,13 +119,15 @@ class Database:
 
     def _join(self, prepare: Callable[[sqlite3.Connection], None]) -> None:
         main, wal, index = self._paths
-        for path in () if self._is_local else (main, wal):  # Another host may have written since.
-            with suppress(FileNotFoundError):
-                forget_pages(self._open(path))
         is_in_use = False
         with suppress(FileNotFoundError):
             if is_in_use := bool(byte_locks.held(descriptor := self._open(index), layout.INDEX_USERS)):
                 self._share(descriptor, layout.INDEX_USERS)
+        for path in () if self._is_local else (main, wal):  # Another host may have written since.
+            with suppress(FileNotFoundError):
+                cached_pages.forget(descriptor := self._open(path))
+                if not is_in_use:  # Otherwise a process of this host has done it, and may be writing.
+                    cached_pages.renew(descriptor, path)
         if wal.exists():
             if not is_in_use:  # SQLite is about to recover, from a cache that may hold what the disk refused.
                 _write_again(self._open(wal))

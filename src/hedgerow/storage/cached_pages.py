@@ -1,0 +1,77 @@
+"""Keeps this host's cached pages of a file from hiding another host's writes.
+
+A file's times may not show such a write, and some mounts keep its pages even if they do. Nor is it enough to ask Linux
+to drop them: it silently spares those that are mapped, in a socket or being fetched. `O_DIRECT` goes past them.
+"""
+
+import errno
+import fcntl
+import mmap
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from hedgerow.errors import Unavailable
+
+_PIECE_BYTES = 1 << 20
+
+
+def forget(descriptor: int) -> None:
+    """Drop those that nothing uses."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def read_past(descriptor: int, count: int = -1) -> bytes:
+    """What the server has, to the end unless there is a count."""
+    return b"".join(_pieces(descriptor)) if count < 0 else _read_directly(descriptor, 0, count)
+
+
+def are_current(descriptor: int) -> bool:
+    return not any(_outdated(descriptor))
+
+
+def renew(descriptor: int, path: Path) -> None:
+    """Write the server's own bytes over the old pages, since a write reaches every page. Nobody else may be writing."""
+    has_written = False
+    for start, piece in _outdated(descriptor):
+        os.pwrite(descriptor, piece, start)
+        has_written = True
+    if has_written:
+        os.fsync(descriptor)
+        if not are_current(descriptor):
+            raise Unavailable(f"this host's cache of {path} differs from the file. Mount the folder again")
+
+
+def _outdated(descriptor: int) -> Iterator[tuple[int, bytes]]:
+    """Where the cache differs, and what the server has there. A piece that changes meanwhile proves nothing."""
+    for number, piece in enumerate(_pieces(descriptor)):
+        cached = os.pread(descriptor, _PIECE_BYTES, start := number * _PIECE_BYTES)
+        if cached != piece == _read_directly(descriptor, start, _PIECE_BYTES):
+            yield start, piece
+
+
+def _pieces(descriptor: int) -> Iterator[bytes]:
+    start = 0
+    while len(piece := _read_directly(descriptor, start, _PIECE_BYTES)) == _PIECE_BYTES:
+        yield piece
+        start += _PIECE_BYTES
+    yield piece
+
+
+def _read_directly(descriptor: int, start: int, count: int) -> bytes:
+    """The flag is set late, since a FUSE server may pass on those of `open` to files that it reads unaligned."""
+    flags, done = fcntl.fcntl(descriptor, fcntl.F_GETFL), 0
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        pages = memoryview(mmap.mmap(-1, count + -count % mmap.PAGESIZE))
+        while done < count and not done % mmap.PAGESIZE:
+            if not (more := os.preadv(descriptor, [pages[done:]], start + done)):
+                break
+            done += more
+        return bytes(pages[: min(done, count)])
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+    return os.pread(descriptor, count, start)  # The file system has no such reads.
