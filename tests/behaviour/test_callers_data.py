@@ -1,7 +1,5 @@
 """What the caller gave is what is stored or asked, whatever it shares memory with."""
 
-from contextlib import suppress
-
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -190,14 +188,58 @@ def test_ids_that_are_numbers_are_paired_by_position(store, n, k):
     assert sorted(zip(*scan(store, n.main).to_pydict().values(), strict=True)) == [("0", 8), ("1", 7)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its labels have nothing to be compared with")
-@pytest.mark.parametrize("on", [None, "t"])
-def test_a_rolling_result_does_not_land_under_other_ids(store, n, on):
-    frame = FRAME.assign(speaker=list("xyx"), t=[10, 20, 30])
-    k = frame.groupby("speaker").rolling(1, on=on)["k"].sum()
-    with suppress(hedgerow.InvalidInput):
-        store.create_branch(n.main).import_rows({"id": frame["id"] if on else list("abc"), "k": k})
-        assert all(row in FRAME.to_dict("records") for row in scan(store, n.main).to_pylist())
+TALK = FRAME.assign(speaker=list("xyx"), lang=list("eee"), t=[10, 20, 30])
+BY_SPEAKER = TALK.sort_values("speaker", ignore_index=True)
+
+
+def rolled(frame, by="speaker", on=None):
+    return frame.groupby(by).rolling(1, on=on)["k"].sum()
+
+
+@pytest.mark.parametrize(
+    ("ids", "k"),
+    [
+        (list("abc"), rolled(TALK)),
+        (list("abc"), rolled(TALK, ["lang", "speaker"])),
+        (list("abc"), rolled(TALK, np.array(list("xyx")))),
+        (list("abc"), rolled(TALK.assign(speaker=list("zyx")))),
+        (list("abc"), rolled(TALK.set_index("t"))),
+        (list("abc"), rolled(TALK.set_axis([0, 0, 1]))),
+        (list("abc"), rolled(BY_SPEAKER.sort_values("t"))),
+        (list("abc"), TALK.groupby("speaker")["k"].expanding().max()),
+        (["x-a", "y-b", "x-c"], rolled(TALK)),
+        (["e-a", "e-b", "e-c"], rolled(TALK, ["lang", "speaker"])),
+        (TALK["id"], rolled(TALK, on="t")),
+    ],
+)
+def test_a_rolling_result_does_not_land_under_other_ids(store, n, ids, k):
+    main = store.create_branch(n.main)
+    with pytest.raises(hedgerow.InvalidInput, match=r"'k' is in the order of its groups.*to_numpy"):
+        main.import_rows({"id": ids, "k": k})
+    assert main.import_rows({"id": ids, "k": k.to_numpy()}).added == 3
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        {"id": BY_SPEAKER["id"], "k": rolled(BY_SPEAKER)},
+        {"id": list("acb"), "t": BY_SPEAKER["t"], "k": rolled(BY_SPEAKER)},
+        {"id": ["x-a", "x-c", "y-b"], "k": rolled(TALK, on="t")},
+        {"id": ["spk01/a", "spk01/c", "spk02/b"], "k": rolled(TALK.assign(speaker=[1, 2, 1]))},
+        {"id": list("021"), "k": rolled(TALK)},
+        {"id": list("abc"), "k": rolled(TALK, "lang")},
+        {"id": list("abc"), "k": TALK.set_index(["speaker", "t"])["k"]},
+        {"id": list("abc"), "k": TALK.set_index("t", append=True)["k"]},
+        {"id": list("acb"), "k": BY_SPEAKER.set_index(["speaker", "lang"])["k"]},
+        {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:]], keys=["train", "test"])["k"]},
+        {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:].reset_index()], keys=["train", "test"])["k"]},
+        dict(BY_SPEAKER.set_index(["speaker", "t"])),
+    ],
+)
+def test_groups_that_the_ids_follow_are_paired_by_position(store, n, data):
+    store.create_branch(n.main).import_rows(data)
+    stored = scan(store, n.main).to_pydict()
+    assert dict(zip(stored["id"], stored["k"], strict=True)) == dict(zip(data["id"], data["k"], strict=True))
 
 
 @pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])

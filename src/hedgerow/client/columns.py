@@ -1,5 +1,6 @@
 """What a caller's column may be: cells in one dimension, in an order that is the same in every process."""
 
+import re
 import sys
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
@@ -97,6 +98,48 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
     for (one, ours), (other, theirs) in combinations(labels.items(), 2):
         if not _has_one_order(ours, theirs):
             raise _two_orders(f"{one!r} and {other!r} have different indexes")
+    grouped = {name: index for name, index in labels.items() if name != "id" and _may_be_regrouped(index)}
+    others = [index for name, index in labels.items() if name not in grouped]
+    for name, index in grouped.items() if "id" in columns else ():
+        if not any(_shares_labels(index, other) for other in others) and not _spell(table["id"], index):
+            raise InvalidInput(
+                f"{name!r} is in the order of its groups, and nothing shows that the ids are; if they are, use"
+                " .to_numpy(), and if not, put it in the ids' frame first, as groupby(...).transform(...) does"
+            )
+
+
+def _may_be_regrouped(index: Any) -> bool:
+    """Whether it is like that of `groupby(...).rolling(...)`: runs of groups, and then the rows' labels or times."""
+    last = index.get_level_values(-1)
+    if index.nlevels == 1 or index.empty or (last.dtype.kind in "OU" and not last.is_unique):
+        return False
+    if set(index.names) == {None} and (last.is_monotonic_increasing or not last.is_unique):
+        return False  # as `concat` makes it with keys
+    starts = np.zeros(len(index) - 1, bool)
+    for depth, codes in enumerate(index.codes[:-1], 1):
+        starts |= np.diff(codes) != 0
+        is_grouping = not starts.all() or (depth == 1 and index.names[0] is not None)
+        groups = index.droplevel(list(range(depth, index.nlevels))).unique()
+        if is_grouping and 1 < len(groups) == starts.sum() + 1:
+            return True
+    return False
+
+
+def _shares_labels(ours: Any, theirs: Any) -> bool:
+    pairs = product(_levels(ours), _levels(theirs))
+    return _is_same(ours, theirs) or any(one.is_unique and _is_same(one, other) for one, other in pairs)
+
+
+def _spell(ids: pa.ChunkedArray, index: Any) -> bool:
+    """Whether the ids are the rows' labels, or each names the group that it stands beside."""
+    texts = list(map(str, ids.to_pylist()))
+    return any(texts == list(map(str, level)) for level in _levels(index)) or all(
+        _words(*labels[:-1]) <= _words(text) for text, labels in zip(texts, index, strict=True)
+    )
+
+
+def _words(*labels: object) -> set[str]:
+    return {word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", " ".join(map(str, labels)))}
 
 
 def _may_be_numbered_ids(level: Any) -> bool:
