@@ -44,6 +44,8 @@ LOADERS = {
     "paired": lambda batches: DataLoader(batches, 2, collate_fn=itemgetter(0)),
     "measured": lambda batches: len(batches) and DataLoader(batches, 2, collate_fn=itemgetter(0)),
     "combined": lambda batches: CombinedLoader([DataLoader(batches, None), range(4)], "min_size"),
+    "cycled": lambda batches: [DataLoader(batches, None), range(2)],
+    "chained": lambda batches: DataLoader(batches + Pairs(BATCHES // 3 * [{"n": -1}]), None),
 }
 
 
@@ -67,7 +69,7 @@ class Model(lightning.LightningModule):
         return DataLoader([0])
 
     def training_step(self, batch):
-        batch = batch[0] if self.loader == "combined" else batch
+        batch = batch[0] if self.loader in ("combined", "cycled") else batch
         self.seen.append((self.current_epoch, int(batch["n"])))
         self.place = self.current_epoch, self.done() + self.stride
         return self.weight.sum()
@@ -149,14 +151,44 @@ OPTIONS = [{}, {"estimates": True}, {"max_steps": 1000}]
     ids=str,
 )
 def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, options):
-    assert resumed(pin, tmp_path, before, after, stop, **options).seen == rest(pin, after, *stop)
+    model = resumed(pin, tmp_path, before, after, stop, **options)
+    assert model.seen == rest(pin, after, *stop)
+    cut = {stop[0]} if after < before and isinstance(stop[1], int) else set()  # See the last test.
+    assert set(model.validated) >= {epoch for epoch, _ in model.seen} - cut
 
 
-@pytest.mark.parametrize("options", [*OPTIONS, {"reloads": 0}, {"loader": "workers"}], ids=str)
-@pytest.mark.parametrize(("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 6))], ids=str)
+def test_so_it_is_with_workers(pin, tmp_path):
+    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader="workers").seen == rest(pin, 3, 1, 3)
+
+
+@pytest.mark.parametrize("after", [1, 2])
+def test_no_reload_is_needed_where_nothing_is_lost(pin, tmp_path, after):
+    model = resumed(pin, tmp_path, 2, after, (0, 4), reloads=0)
+    assert len(model.seen) == (EPOCHS * BATCHES - 4) // after
+
+
+SHAPES = [*OPTIONS, {"reloads": 0}, {"limit": 100}] + [
+    {"loader": loader} for loader in ("workers", "wrapped", "paired", "cycled")
+]
+
+
+@pytest.mark.parametrize("options", [*SHAPES, {"limit": 0.75}], ids=str)
+@pytest.mark.parametrize(
+    ("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 4)), (1, 3, (1, 6))], ids=str
+)
 def test_more_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, stop, options):
     with pytest.raises(hedgerow.InvalidInput, match=f"resume on {before}, or from the end of an epoch"):
         resumed(pin, tmp_path, before, after, stop, **options)
+
+
+@pytest.mark.parametrize("options", SHAPES, ids=str)
+def test_fewer_ranks_after_an_epochs_last_step_are_refused(pin, tmp_path, options):
+    with pytest.raises(hedgerow.InvalidInput, match=r"last of an epoch's \d steps.*from the end of an epoch"):
+        resumed(pin, tmp_path, 2, 1, (0, BATCHES), **options)
+
+
+def test_more_ranks_fill_an_epoch_that_its_limit_ends(pin, tmp_path):
+    assert resumed(pin, tmp_path, 1, 2, (0, 2), limit=4).seen[:2] == rest(pin, 2, 0, 2)[:2]
 
 
 @pytest.mark.parametrize("reloads", [0, 1])
@@ -164,7 +196,7 @@ def test_more_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, st
     ("options", "done"),
     [({"limit": limit}, done) for limit in (0.5, 3) for done in (4, 6)]
     + [({"loader": loader}, done) for loader in ("wrapped", "paired", "measured") for done in (4, BATCHES)]
-    + [({"loader": "combined"}, 8), ({"lag": 2}, 8)],
+    + [({"loader": "combined"}, 8), ({"loader": "cycled"}, 8), ({"loader": "chained"}, 8), ({"lag": 2}, 8)],
     ids=str,
 )
 def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch, options, done, reloads):
@@ -185,15 +217,10 @@ def test_a_lightning_with_other_private_names_gets_the_length(pin):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint does not name its ranks")
-@pytest.mark.parametrize(
-    ("before", "after", "done", "options"),
-    [(2, 1, BATCHES, {}), (1, 2, 4, {"limit": 100}), (1, 2, 4, {"loader": "wrapped"})],
-    ids=["last step", "limited", "wrapped"],
-)
-def test_other_ranks_lose_no_batch_or_are_refused(pin, tmp_path, before, after, done, options):
+def test_more_ranks_lose_no_batch_of_a_chain_or_are_refused(pin, tmp_path):
     with suppress(hedgerow.InvalidInput):
-        model = resumed(pin, tmp_path, before, after, (0, done), **options)
-        assert len(model.seen) == (EPOCHS * BATCHES - done) // model.stride
+        seen = resumed(pin, tmp_path, 1, 2, (0, 6), loader="chained").seen
+        assert [each for each in seen if each[1] >= 0] == rest(pin, 2, 0, 6)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's count never reaches the length")

@@ -13,7 +13,7 @@ from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns
-from hedgerow.torch.lightning import restored_steps
+from hedgerow.torch.lightning import refuse_more_ranks
 from hedgerow.torch.passes import Resumable
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
@@ -110,9 +110,11 @@ class Batches(Resumable):
         caller = self._caller()
         rank, ranks = self._place(caller)
         self._require_a_step(Epoch(self._plan, 0), ranks)
-        self._refuse_an_early_end(ranks)
         own, workers = range(rank, self._stop(self._plan.regular, 0, ranks), ranks), caller.loader.workers
-        return self._length([len(own[worker::workers]) for worker in range(workers)])
+        length = self._length([len(own[worker::workers]) for worker in range(workers)])
+        if 0 < (done := self._cursor.point.start) < self._plan.regular:
+            refuse_more_ranks(done, ranks, length)
+        return length
 
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         rank, ranks = self._place(caller)
@@ -141,18 +143,6 @@ class Batches(Resumable):
             raise InvalidInput(f"Accelerate would cut these batches again: {LEAVE_OUT}")
         rank, ranks = self._shard or (caller.rank, caller.ranks)
         return int(rank), int(ranks)
-
-    def _refuse_an_early_end(self, ranks: int) -> None:
-        """Lightning's checkpoint does not say how many ranks wrote it, but each of its steps took a batch for each."""
-        done = self._cursor.point.start
-        if not done or done >= self._plan.regular or not (steps := restored_steps(self)):
-            return
-        before, odd = divmod(done, steps)
-        if before < ranks and not odd:
-            raise InvalidInput(
-                f"Lightning resumes at step {steps} and seek at batch {done}, as after a run on {before} ranks."
-                f" On {ranks} it could end this epoch early: resume on {before}, or from the end of an epoch"
-            )
 
     def _require_a_step(self, planned: Epoch, ranks: int) -> None:
         if self._even and self._plan.regular < ranks and 0 < (count := planned.count()) < ranks:

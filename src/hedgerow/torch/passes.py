@@ -14,6 +14,7 @@ from hedgerow.client.reading.failing import StaysFailed
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import Caller, caller, calling_loader
+from hedgerow.torch.lightning import refuse_a_short_next_epoch
 
 _MOST_WORKERS = 1024
 
@@ -153,6 +154,7 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
 
         Lightning ends an epoch at that length, and each worker has a last batch of its own.
         """
+        refuse_a_short_next_epoch()
         loader = self._caller().loader
         size = loader.batch_size
         return size * sum(count // size if loader.drop_last else -(-count // size) for count in items)
