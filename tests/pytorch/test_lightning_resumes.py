@@ -39,6 +39,7 @@ class Pairs(IterableDataset):
 
 LOADERS = {
     "plain": lambda batches: DataLoader(batches, None),
+    "bare": lambda batches: batches,
     "workers": lambda batches: DataLoader(batches, None, num_workers=2),
     "wrapped": lambda batches: DataLoader(Pairs(batches), None),
     "paired": lambda batches: DataLoader(batches, 2, collate_fn=itemgetter(0)),
@@ -157,8 +158,9 @@ def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, opti
     assert set(model.validated) >= {epoch for epoch, _ in model.seen} - cut
 
 
-def test_so_it_is_with_workers(pin, tmp_path):
-    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader="workers").seen == rest(pin, 3, 1, 3)
+@pytest.mark.parametrize("loader", ["workers", "bare"])
+def test_so_it_is_with_workers_or_no_loader(pin, tmp_path, loader):
+    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
 
 
 @pytest.mark.parametrize("after", [1, 2])
@@ -168,7 +170,7 @@ def test_no_reload_is_needed_where_nothing_is_lost(pin, tmp_path, after):
 
 
 SHAPES = [*OPTIONS, {"reloads": 0}, {"limit": 100}] + [
-    {"loader": loader} for loader in ("workers", "wrapped", "paired", "cycled")
+    {"loader": loader} for loader in ("workers", "wrapped", "paired", "cycled", "bare")
 ]
 
 

@@ -1,10 +1,11 @@
-"""Refuses a resume in which Lightning would end an epoch early.
+"""Keeps a resume under Lightning from skipping or repeating rows.
 
 It restores its count of steps, and ends the epoch when that reaches the loader's length. On other ranks the length is
 another. It tells a dataset nothing, but its loop is among the callers of `len`.
 """
 
 import inspect
+import sys
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -22,6 +23,12 @@ class _Resume(NamedTuple):
     limit: float
     epoch_steps: int | None
     """Those of all the loaders together, within the limit, once Lightning knows them."""
+
+
+def is_a_trial() -> bool:
+    """Whether Lightning has called the `__iter__` that asks, only to see that there is one."""
+    frame = sys._getframe(1).f_back
+    return frame is not None and frame.f_code.co_name == "_check_dataloader_iterable"
 
 
 def refuse_a_short_next_epoch() -> None:

@@ -14,7 +14,7 @@ from hedgerow.client.reading.failing import StaysFailed
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.callers import Caller, caller, calling_loader
-from hedgerow.torch.lightning import refuse_a_short_next_epoch
+from hedgerow.torch.lightning import is_a_trial, refuse_a_short_next_epoch
 
 _MOST_WORKERS = 1024
 
@@ -134,6 +134,8 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
         return self._spawner or caller()
 
     def __iter__(self) -> Iterator[Any]:
+        if is_a_trial():
+            return iter(())  # A pass would use up its start.
         info, found = torch.utils.data.get_worker_info(), self._caller()
         loader = found.loader._replace(workers=info.num_workers if info else 1)
         with self._cursor.begin() as (epoch, start, _):
