@@ -74,13 +74,25 @@ def test_a_query_may_give_what_arrow_has_no_type_for(tmp_path, value, kind, text
     assert list(map(json.loads, done.output.splitlines())) == [{"id": id, 'a "b': text} for id in "ba"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python has no such time")
-def test_a_query_may_give_the_end_of_a_day_in_a_list(tmp_path):
+@pytest.mark.parametrize(
+    ("value", "shown"),
+    [
+        ("[t, null]", ["24:00:00", None]),
+        ("array_value([t])", [["24:00:00"]]),
+        ("(1, t)", {"element1": 1, "element2": "24:00:00"}),
+        ("{'TIME': t, 'a \"TIME)': 1.5::float, 'n': null}", {"TIME": "24:00:00", 'a "TIME)': 1.5, "n": None}),
+        ("{'e': 'TIME)'::enum('TIME)'), 't': [t]}", {"e": "TIME)", "t": ["24:00:00"]}),
+        ("union_value(u := t)", "24:00:00"),
+        ("['01:00:00.123456789'::time_ns]", ["01:00:00.123456789"]),
+    ],
+)
+def test_a_time_inside_another_value_is_exact_too(tmp_path, value, shown):
     hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
+    query = f"select {value} v from (select '24:00:00'::time t)"
 
-    done = CliRunner().invoke(main, ["sql", "main", "select ['24:00:00'::time] t", "--store", str(tmp_path)])
+    done = CliRunner().invoke(main, ["sql", "main", query, "--json", "--store", str(tmp_path)])
 
-    assert "24:00:00" in done.output
+    assert json.loads(done.output) == {"v": shown}
 
 
 def test_a_query_may_give_an_infinite_date(tmp_path):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 _ROWS_A_TABLE = 10_000
 _NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone", "variant"}
 _NESTED = {"list", "array", "struct", "tuple", "map", "union"}
+_QUOTED_OR_TIME = re.compile(r"""(?P<quoted>"[^"]*"|'[^']*')|\bTIME(_NS)?(?=[,)\[]|$)""")
 
 
 @click.command()
@@ -66,15 +68,20 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
 
 def _exact(result: DuckDBPyRelation) -> DuckDBPyRelation:
     """With text for the columns whose values DuckDB would change on their way to Arrow."""
-    # Python has no time of 24:00:00. A nested column keeps its shape.
-    as_text = [_is_lossy(kind) or kind.id in ("time", "time_ns") for kind in result.types]
-    if not any(as_text):
+    casts = list(map(_cast, result.types))
+    if not any(casts):
         return result
     names = (name.replace('"', '""') for name in result.columns)
-    columns = enumerate(zip(names, as_text, strict=True), 1)
-    return result.project(
-        ", ".join(f'#{at}{"::text" * is_lossy} as "{name}"' for at, (name, is_lossy) in columns)
-    )
+    columns = enumerate(zip(names, casts, strict=True), 1)
+    return result.project(", ".join(f'#{at}{cast} as "{name}"' for at, (name, cast) in columns))
+
+
+def _cast(kind: DuckDBPyType) -> str:
+    """Python has no time of 24:00:00, so a time becomes text too, and a column around it keeps its shape."""
+    if _is_lossy(kind):
+        return "::text"
+    shape = _QUOTED_OR_TIME.sub(lambda found: found["quoted"] or "TEXT", str(kind))
+    return f"::{shape}" if shape != str(kind) else ""
 
 
 def _is_lossy(kind: DuckDBPyType) -> bool:
