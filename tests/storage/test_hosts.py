@@ -456,13 +456,7 @@ def test_the_index_of_a_local_folder_stays_in_it(tmp_path):
     assert hedgerow.storage.mounts.working_folder(tmp_path) == tmp_path
 
 
-@pytest.mark.parametrize(
-    "name_seconds",
-    [
-        0,
-        pytest.param(600, marks=pytest.mark.xfail(strict=True, reason="the mount remembers the deleted WAL")),
-    ],
-)
+@pytest.mark.parametrize("name_seconds", [0, 600])
 def test_a_killed_writers_host_writes_again_after_another_host_has_closed_the_refs(mounted, name_seconds):
     mounted.mount_options += f",entry_timeout={name_seconds}"
     ash = mounted.founder("ash")

@@ -5,6 +5,7 @@ import hashlib
 import os
 import stat
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -40,6 +41,13 @@ def refresh(*paths: Path) -> None:
         answer = ctypes.create_string_buffer(_STATX_BYTES)
         for path in paths:
             _statx(_AT_FDCWD, os.fsencode(path), _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, answer)
+
+
+def forget_names(*paths: Path) -> None:
+    """Have Linux look these up again, as it does before it makes a name. No link to a folder is ever made."""
+    for path in paths:
+        with suppress(OSError):
+            os.link(path.parent, path)
 
 
 def working_folder(folder: Path) -> Path:

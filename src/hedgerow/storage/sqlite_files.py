@@ -17,7 +17,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.storage import byte_locks, cached_pages, rights
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.byte_locks import Range
-from hedgerow.storage.mounts import refresh
+from hedgerow.storage.mounts import forget_names, refresh
 from hedgerow.storage.sqlite_layout import Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -49,6 +49,8 @@ class Database:
         self._is_local = is_local
         self._published: bytes | None = None
         self._has_failed_checkpoint = False
+        if not is_local:  # Another host may have deleted, made or replaced them.
+            forget_names(*self._paths)
         refresh(path.parent, *self._paths)
         with ExitStack() as undo:
             undo.callback(self.close)
