@@ -11,7 +11,15 @@ Readers who poll could starve a writer, so a queue that has lost twice to seals 
 
 **Cost.** Each such question writes the ref. A write that it meets makes one more pack. A time up to 2 s ahead of the store's clock is waited for.
 
-**Open.** A reader with no right to write to a folder, or on a shared file system, where another host may keep the turn for hours, does not seal. Nor does one on a full disk. It waits until the time is 2 s past, and a writer that pauses for longer in its swap can still land before it.
-Refusing would fail every `log(since=)` of such a reader. A store that only releases before 0.6.0 have written is not sealed either, since they would not heed it.
+**Readers who cannot seal.** Those are readers with no right to write to a folder, on a full disk, or on a shared file system, where another host may keep the turn for hours. They wait until the time is 2 s past, which a paused writer outlasted.
+So a writer now locks a range of the folder, named for the branch and the time, from before it reads the clock until its commit has landed. Such a reader waits for the locks up to its time, and raises `Unavailable` with the process id if one stays.
+That costs four system calls a commit, and a paused writer holds up those questions about its branch.
 
-**Tests.** `tests/client/test_the_past_stays.py` and `tests/simulation/test_late_stamps.py`, where the reader who cannot seal is an expected failure.
+**Open.**
+
+- Most shared file systems show that lock only on its host. A file for each commit would show everywhere, but a host that went down would leave it, and stop all such questions.
+- A writer that is killed in its sync leaves a commit that such a reader does not see, and that the next to open the folder recovers. Refusing would last until someone writes.
+- A writer whose clock is over 2 s slow leaves the same records as [a reader whose clock was fast](reader_with_a_fast_clock_dates_all_later_commits.md), and the two need opposite answers. Refusing the times between would let one such reader spoil a year of them.
+- A store that only releases before 0.6.0 have written is not sealed, since they would not heed it.
+
+**Tests.** `tests/client/test_the_past_stays.py`, `tests/simulation/test_late_stamps.py` and `tests/behaviour/test_wrong_clocks.py`. Each has one expected failure: the killed writer, the other host and the slow clock.

@@ -159,7 +159,7 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
     [
         MOST_LATE_SECONDS / 2,
         pytest.param(
-            30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it can only wait")
+            30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is on another host")
         ),
     ],
 )

@@ -25,7 +25,8 @@ from hedgerow.format.records import Ref, decode, encode, ref_in
 async def sealed_head(engine: Engine, name: str, time: datetime, may_write: bool) -> Pointer:
     """The head, once all that may yet land on it must be later than `time`, or than now if that is sooner.
 
-    A reader that may not write can only wait until a writer that is not paused would have stamped its commit anew.
+    A reader that may not write waits for the commits that it can see under way. For those of other hosts, it can only
+    wait until a writer that is not paused would have stamped them anew.
     """
     limits.check_name("the name", name)
     if 0 < (ahead := (time - await engine.now()).total_seconds()) <= CLOCKS_AGREE.total_seconds():
@@ -46,9 +47,8 @@ async def sealed_head(engine: Engine, name: str, time: datetime, may_write: bool
             return ref.head
         seals.add(ref.sealed)
         if not may_write:
-            if (left := MOST_LATE_SECONDS - (now - time).total_seconds()) <= 0:
-                return ref.head
-            await asyncio.sleep(left)
+            await asyncio.sleep(max(0, MOST_LATE_SECONDS - (now - time).total_seconds()))
+            await engine.landings.outlast(name, time)
             return (await directory.get(engine, name) or ref).head
         if posted and posted != outlasted:  # Or readers would keep a writer from ever landing.
             await outlast(engine.refs, decode(posted.value, type=Notice), lambda: True)
