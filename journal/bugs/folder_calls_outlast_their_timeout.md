@@ -10,5 +10,6 @@
 - To end it only while a system call has lasted some seconds takes a slow sync of a large object for a hang. It also misses the calls that the event loop makes itself, and faults on the mapped index.
 - A try that is left behind still reads the caller's Arrow buffers, which the caller may by then have changed. It must be cancelled, and its threads cannot be.
 - To wait for a lock only until the deadline would make `timeout=0` fail beside any healthy writer. One transaction also serves callers with different deadlines.
+- To give up at once when the lock's holder is stopped would make a large import store its data again at every retry.
 
-**Test.** `tests/client/test_hung_folder.py`, an expected failure.
+**Test.** `tests/client/test_hung_folder.py`, with an expected failure for each.

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -116,13 +117,15 @@ def test_garbage_is_freed_each_time_that_another_program_has_filled_the_disk(tmp
 
 
 _TO_THE_RESERVE = pytest.mark.xfail(
-    strict=True, reason="the ballast's blocks go to the file system's reserve"
+    strict=True, raises=AssertionError, reason="the ballast's blocks go to the file system's reserve"
 )
 
 
 @pytest.mark.parametrize("filler", [4401, pytest.param(4400, marks=_TO_THE_RESERVE)], ids=["a user", "root"])
 def test_garbage_is_freed_whoever_has_filled_an_ext4(tmp_path, filler):
     done = run_with_own_mounts(COLLECT_ON_EXT4, tmp_path, filler)
+    if done.returncode and not re.search("Unavailable: .*(full|No space)", done.stderr):
+        pytest.fail(done.stderr)
     assert done.stdout == "True\n", done.stderr
 
 
