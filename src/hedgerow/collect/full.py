@@ -146,6 +146,7 @@ class _Collection:
         await self._mark_again(start.epoch)
         packs = await self._decide()
         await survivors.record(self._engine, self._mark.packs, start.epoch)
+        await sparing.forget_ended(self._engine)
         missed = misses(self._objects)
         segments = await self._delete(start.epoch)
         unfreed = None if misses(self._objects) == missed else b""

@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import suppress
 
-from hedgerow.collect import epochs, keys
+from hedgerow.collect import epochs, keys, sparing
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.log_pages import encode_block
 from hedgerow.engine.data.segment_log import BLOCK
@@ -78,6 +78,7 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
             if numbers and (listed := await _without(engine, part, numbers)):
                 changes[key] = inline = encode(LogPart(part.first, listed))
                 if isinstance(part.entries, str):
+                    await sparing.spare_replaced(engine, [part.entries])
                     changes[records.RETIRED + part.entries] = b""
                     may_return = len(inline) <= _RETURNED_BYTES - returned_bytes
                     if not (may_return and returned_bytes):
@@ -170,6 +171,7 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
         elif parts:
             erased = await _erased_in_small_parts(engine, first, log_key(last))
             if listed := await _without(engine, block, erased):
+                await sparing.spare_replaced(engine, [held])
                 changes[records.RETIRED + held] = b""
         if listed:
             fence, published = await _store_block(engine, first, listed[: last + 1 - first])

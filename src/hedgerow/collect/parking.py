@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.collect import deletion, epochs, keys
+from hedgerow.collect import deletion, epochs, keys, sparing
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.merge_records import joined, stored
@@ -78,7 +78,7 @@ class Parker:
         if (waiting or tabled) and (await epochs.oldest_open(self._refs)).epoch >= parked.epoch:
             await self._delete_tables(parked.replaced)
             await _in_batches(self._evict, tabled)
-            if waiting:
+            if waiting and not await sparing.Look.if_due(self._engine):  # It says which tables to spare.
                 with suppress(keys.Overtaken):  # They wait for the next round, and the table is swept.
                     await self._publish(waiting, revision, guard)
 
@@ -118,6 +118,9 @@ class Parker:
                     if value or taken < len(stack):  # In the oldest table, a tombstone has nothing to hide.
                         await writer.add(key, value)
             replaced = tuple(table.root for table in stack[:taken])
+            for root in replaced:
+                old = [name async for names in self._tables.objects(root) for name in names]
+                await sparing.spare_replaced(self._engine, old)
             await epochs.open_next(
                 self._refs,
                 beside=lambda epoch: {keys.PARKED: encode(Parked(revision, epoch, replaced))},

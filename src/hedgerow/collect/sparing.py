@@ -1,13 +1,15 @@
 """Sparing what was unpublished at a cold start.
 
 The refs may have been put back meanwhile to just before their last writes, which no mark shows yet. Those writes then
-look like a crashed writer's, and their objects are all that the newer refs need to bring them back.
+look like a crashed writer's, and their objects are all that the newer refs need to bring them back. The newer refs
+also name tables of refs and blocks of the log, which the collector may replace meanwhile.
 
 No clock says which writes came before the start. A folder's process knows which packs are its own, and whether it has
 looked. A cluster notes which of its members' processes were running at the last look.
 """
 
 import asyncio
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -21,6 +23,7 @@ from hedgerow.collect import epochs, keys, ledger
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
+from hedgerow.engine.sorted_tables import Node
 from hedgerow.errors import HedgerowError, Unavailable
 from hedgerow.format import pack, segment
 from hedgerow.format.published import Ledger
@@ -39,6 +42,8 @@ from hedgerow.storage.refs import Entry, Refs
 from hedgerow.util.tasks import map_limited
 
 SPARED = "collector/spared"
+REPLACED = SPARED + "/"
+"""For each replaced object of the collector's own that newer refs may name, the time from which it is garbage."""
 GIVEN_UP = "collector/given-up"
 """The starts of the hashes of the objects that were there at the last `accept-refs`."""
 SPARED_SECONDS = 7 * 86400
@@ -70,32 +75,75 @@ class Spared(msgspec.Struct, frozen=True, array_like=True):
     """The objects in `until` whose epochs closed without publishing them."""
     ahead: int = 0
     """The first epoch to open after the last look that spared whole ones. All that it publishes is new work."""
+    own_epoch: int = 0
+    own_until: float = 0
+    """The collector's own objects up to that epoch are kept until this time, if they are replaced."""
 
 
-async def spared(engine: Engine) -> Callable[[str], bool]:
+async def spared(engine: Engine, start: str = "") -> Callable[[str], bool]:
+    """A test for the names that have this start."""
     record, _ = await keys.load(engine.refs, SPARED, Spared())
-    now = (await engine.now()).timestamp() if record.until else 0
+    now = (await engine.now()).timestamp() if record.until or record.own_until else 0
     names = {name for name, until in record.until.items() if until > now}
+    if record.own_until > now:
+        names.update(name for name, _, until in await _replaced(engine.refs, start) if until > now)
     return lambda name: name in names or prefix_of(name) in names
+
+
+async def spare_replaced(engine: Engine, names: Sequence[str]) -> None:
+    """Call it before the refs stop naming these objects of the collector's own."""
+    record, _ = await keys.load(engine.refs, SPARED, Spared())
+    old = [name for name in names if epoch_of(name) <= record.own_epoch or prefix_of(name) in record.until]
+    if old and record.own_until > (await engine.now()).timestamp():
+        await keys.write_paced(engine.refs, ((REPLACED + name, encode(record.own_until)) for name in old))
+
+
+async def forget_ended(engine: Engine) -> None:
+    """A full collection calls it before it deletes. Only that can tell which of these objects were replaced."""
+    await map_limited(
+        lambda guard: engine.refs.commit(guard, dict.fromkeys(guard)), await _ended(engine), keys.LANES
+    )
+
+
+async def _ended(engine: Engine) -> list[dict[str, int]]:
+    replaced = await _replaced(engine.refs)
+    now = (await engine.now()).timestamp() if replaced else 0
+    return [{REPLACED + name: revision} for name, revision, until in replaced if until <= now]
+
+
+async def _replaced(refs: Refs, start: str = "") -> list[tuple[str, int, float]]:
+    """Names, revisions and times. The time is up for those from before the last `accept-refs`."""
+    found = await keys.suffixes(refs, REPLACED + start)
+    (given_up,) = await refs.get(GIVEN_UP) if found else [None]
+    since = given_up.revision if given_up else 0
+    return [
+        (start + rest, entry.revision, decode(entry.value, type=float) if entry.revision > since else 0)
+        for rest, entry in found.items()
+    ]
 
 
 async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
     """Those that cannot belong to a lost write."""
-    is_spared = await spared(engine)
+    prefixes = set(map(prefix_of, names))
+    start = prefixes.pop() if len(prefixes) == 1 else ""
+    is_spared = await spared(engine, start)
     if not (doubtful := set(filter(is_spared, names))):
         return list(names)
     record, _ = await keys.load(engine.refs, SPARED, Spared())
     swept = await _last_swept(engine.refs)
     later = sorted(epoch for epoch in set(map(epoch_of, doubtful)) if 0 < record.ahead <= epoch <= swept)
+    replaced = {name for name, _, _ in await _replaced(engine.refs, start)} if later else set()
     async for published in ledger.read(engine, later):
-        doubtful -= published.names() - record.until.keys()
+        doubtful -= published.names() - record.until.keys() - replaced
     return [name for name in names if name not in doubtful]
 
 
 async def has_ended(engine: Engine, entry: Entry, since: float) -> bool:
     """Whether the time is up for anything that was spared at this moment."""
-    until = decode(entry.value, type=Spared).until
-    ends = [end for end in until.values() if end - SPARED_SECONDS <= since < end]
+    record = decode(entry.value, type=Spared)
+    if record.own_until and await _ended(engine):
+        return True
+    ends = [end for end in record.until.values() if end - SPARED_SECONDS <= since < end]
     return bool(ends) and min(ends) <= (await engine.now()).timestamp()
 
 
@@ -153,16 +201,17 @@ class Look:
         return cls(engine, noted, revision)
 
     async def spare(self, unpublished: list[str], first_epoch: int) -> None:
-        """A lost write leaves a pack, or only a segment if its pack rode in the lost refs.
+        """A lost write leaves a pack, or only a segment if its pack rode in the lost refs. A lost round may leave
+        an object of the collector's own.
 
         Without such a sign, none of these is spared. If the listing stays partial, the unswept epochs are, whole.
         """
         engine = self._engine
         now = (await engine.now()).timestamp()
         until = {name: end for name, end in self._last.until.items() if end > now}
-        ahead = self._last.ahead
+        ahead, kept = self._last.ahead, list[str]()
+        current = (await epochs.current(engine.refs)).epoch
         if self._stays_partial(unpublished):
-            current = (await epochs.current(engine.refs)).epoch
             unswept, ahead = range(first_epoch, current + _LOST_EPOCHS), current + 1
             kept = [*map(epoch_prefix, unswept), *map(prefix_of, unpublished)]
             until |= dict.fromkeys(kept, now + SPARED_SECONDS)
@@ -173,8 +222,10 @@ class Look:
                 ahead = (await epochs.current(engine.refs)).epoch + 1
             until = dict.fromkeys(kept, now + SPARED_SECONDS) | until
         garbage = [name for name in self._last.garbage if name in until]
-        record = encode(replace(self._last, until=until, garbage=garbage, ahead=ahead))
-        await keys.swap(engine.refs, {SPARED: self._revision}, {SPARED: record})
+        record = replace(self._last, until=until, garbage=garbage, ahead=ahead)
+        if kept or engine.commits.packs.may_ride:  # A merge whose pack rode leaves no sign.
+            record = replace(record, own_epoch=current, own_until=now + SPARED_SECONDS)
+        await keys.swap(engine.refs, {SPARED: self._revision}, {SPARED: encode(record)})
         if not engine.commits.packs.may_ride:
             _have_looked.add(engine.commits.packs)
 
@@ -208,6 +259,12 @@ async def _is_sign(engine: Engine, name: str) -> bool:
         return packs.may_ride
     with suppress(DecodeError, HedgerowError):  # It is another kind of object.
         return bool(pack.decode(name, data).commits) and not packs.is_own(name)
+    with suppress(DecodeError, zlib.error):
+        return bool(decode(zlib.decompress(data), type=Node))
+    with suppress(DecodeError):
+        return bool(decode(data, type=list[segment.Segment | None]))
+    with suppress(DecodeError):
+        return bool(decode(data, type=Ledger))
     return False
 
 

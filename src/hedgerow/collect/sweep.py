@@ -88,6 +88,8 @@ async def _unpublished(engine: Engine, swept: Swept, packs: Names, written: set[
         names.update(listing := await engine.objects.names(epoch))
         is_partial |= isinstance(listing, Partial)
     names.difference_update(*map(packs.of, later), [name async for name in roots(engine.refs)])
+    names.difference_update(await keys.suffixes(engine.refs, keys.PUBLISHED))
+    names.difference_update(await directory.objects(engine, lambda epoch: epoch > swept.epoch))
     async for number, segment in logparts.entries(engine, swept.log):
         if segment and number in written:
             names.discard(segment.object)

@@ -1,0 +1,201 @@
+"""Older refs replace tables of refs and blocks of the log, which the newer refs need when they are put back."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+from history import History, collect
+from test_cold_starts import run_on
+from world import EAGER_PARKING, NO_RIDING, simulate
+
+from hedgerow.collect import check, epochs, full, logparts, sparing
+from hedgerow.collect.parking import Parker
+from hedgerow.collect.routine import Collector
+from hedgerow.engine.operations import directory
+from hedgerow.format import records
+from hedgerow.service import messages
+from hedgerow.storage.objects import Absent
+from hedgerow.storage.refs import Life
+
+
+async def rounds(process, count=6):
+    for _ in range(count):
+        await Collector(process.engine).round()
+        await Parker(process.engine).round()
+
+
+async def upkeep(process):
+    return {*await directory.objects(process.engine), *await logparts.objects(process.engine)}
+
+
+async def fill(world, settled=6):
+    history = History(world, [process := await world.start()])
+    for name in "main", "job":
+        await history.branch(name)
+    for number in range(8):
+        for name in "main", "job":
+            await history.add(name, {f"{name}{number}": number})
+    for number in range(3):
+        await history.pin(f"pin{number}", "main")
+    await rounds(process, settled)
+    return history, process
+
+
+async def start_cold(world, refs, is_folder=False):
+    world.refs.entries = dict(refs)
+    await asyncio.sleep(10)
+    process = await world.start()
+    process.engine.commits.packs.may_ride = not is_folder
+    run_on(process, Life(1), Life(2), Life(3))
+    return process
+
+
+async def replace_tables(history, process):
+    for number in range(8):
+        await history.pin(f"later{number}", "main", on=process)
+    await rounds(process)
+
+
+async def replace_blocks(history, process):
+    await history.delete("job", on=process)
+    await collect(process)
+    await rounds(process)
+
+
+async def verify(world, newer):
+    """The job's own objects may be gone, as it was deleted by force."""
+    world.refs.entries = newer
+    process = await world.start()
+    assert await upkeep(process) <= world.objects.stored.keys()
+    assert [each async for each in logparts.entries(process.engine, 1)]
+    for ref in await process.request(messages.ListRefs("", False)):
+        if ref.name != "job":
+            found = await process.request(messages.Get(ref.head, ["x"]), pa.table({"id": ["main7"]}))
+            assert found["x"].to_pylist() == [7]
+
+
+@pytest.mark.parametrize("use", [replace_tables, replace_blocks])
+@pytest.mark.parametrize(
+    ("is_folder", "lost"),
+    [
+        (False, "rows"),
+        (False, "pin"),
+        (True, "rows"),
+        pytest.param(
+            True,
+            "pin",
+            marks=pytest.mark.xfail(
+                strict=True, raises=Absent, reason="no object tells a folder of the loss"
+            ),
+        ),
+    ],
+)
+def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost):
+    async def story(world):
+        history, process = await fill(world)
+        older, needed = dict(world.refs.entries), await upkeep(process)
+        await (history.add("main", {"lost": 0}) if lost == "rows" else history.pin("lost", "main"))
+        newer, process = world.refs.entries, await start_cold(world, older, is_folder)
+        await use(history, process)
+        await collect(process)
+        for name in needed:
+            world.objects.get(name)
+        assert needed - await upkeep(process)
+        assert not (await check.check(process.engine)).orphaned
+        await verify(world, newer)
+
+    simulate(0, story, EAGER_PARKING + NO_RIDING * is_folder)
+
+
+@pytest.mark.parametrize("most_named", [4096, 0])
+@pytest.mark.parametrize("lost", ["rows", "nothing else"])
+def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost):
+    """The older refs make it again, under the same name, and then replace it."""
+
+    async def story(world):
+        history, process = await fill(world, settled=0)
+        await collect(process)
+        older = dict(world.refs.entries)
+        await epochs.open_next(process.engine.refs)
+        await logparts.move_out(process.engine, 16)
+        made = await upkeep(process)
+        if lost == "rows":
+            await history.add("main", {"lost": 0})
+        newer, process = world.refs.entries, await start_cold(world, older)
+        await Collector(process.engine).round()
+        assert made and made <= await upkeep(process)
+        await replace_blocks(history, process)
+        assert not made & await upkeep(process)
+        await verify(world, newer)
+
+    simulate(0, story, [(sparing, "_MOST_NAMED", most_named)])
+
+
+def test_a_table_that_only_the_newer_refs_had_made_is_kept():
+    async def story(world):
+        _, process = await fill(world, settled=1)
+        await Collector(process.engine).round()
+        older = dict(world.refs.entries)
+        await Parker(process.engine).round()
+        assert await directory.objects(process.engine)
+        newer, process = world.refs.entries, await start_cold(world, older)
+        await collect(process)
+        await verify(world, newer)
+
+    simulate(0, story, EAGER_PARKING)
+
+
+def test_no_table_is_replaced_before_the_look():
+    async def story(world):
+        history, process = await fill(world)
+        for number in range(8):
+            await history.pin(f"later{number}", "main")
+        await rounds(process, 1)
+        await Collector(process.engine).round()
+        older = dict(world.refs.entries)
+        await history.add("main", {"lost": 0})
+        newer, process = world.refs.entries, await start_cold(world, older)
+        await Parker(process.engine).round()
+        await rounds(process)
+        await verify(world, newer)
+
+    simulate(0, story, EAGER_PARKING)
+
+
+@pytest.mark.parametrize("ending", ["a week", "accept-refs"])
+def test_they_are_freed_in_the_end(ending):
+    async def story(world):
+        history, process = await fill(world)
+        needed, process = await upkeep(process), await start_cold(world, world.refs.entries)
+        await replace_tables(history, process)
+        await replace_blocks(history, process)
+        replaced = needed - await upkeep(process)
+        assert replaced and replaced <= world.objects.stored.keys()
+        if ending == "a week":
+            await asyncio.sleep(5000)
+            await full.collect_if_due(process.engine)
+        else:
+            await process.request(messages.AcceptRefs())
+            await collect(process)
+        assert not replaced & world.objects.stored.keys()
+        assert not world.refs.under(sparing.SPARED + "/")
+        checked = await check.check(process.engine)
+        assert not (checked.findings or checked.orphaned)
+
+    simulate(0, story, [*EAGER_PARKING, (sparing, "SPARED_SECONDS", 5000)])
+
+
+def test_a_store_that_was_started_cold_keeps_none_that_it_made_later():
+    async def story(world):
+        await world.start()
+        process = await start_cold(world, world.refs.entries)
+        await rounds(process, 2)
+        history, _ = await fill(world)
+        needed = await upkeep(process)
+        await replace_tables(history, process)
+        await replace_blocks(history, process)
+        replaced = needed - await upkeep(process)
+        assert replaced and not replaced & world.objects.stored.keys()
+        assert not world.refs.under(records.RETIRED)
+
+    simulate(0, story, EAGER_PARKING)
