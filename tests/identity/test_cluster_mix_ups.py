@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import psutil
@@ -22,6 +23,7 @@ from hedgerow.cluster.settings.config import Cluster
 from hedgerow.format import records
 from hedgerow.metadata.files import Files
 from hedgerow.metadata.key_map import KeyMap
+from hedgerow.service.messages import GetEpoch
 from hedgerow.storage.object_logs import LoggedObjects
 
 sys.path.append(str(Path(__file__).parents[1] / "storage"))
@@ -82,7 +84,7 @@ class Lab:
     def assert_refuses(self, reason):
         with pytest.raises(hedgerow.WrongStore, match=reason):
             self.up()
-        with pytest.raises(hedgerow.Unavailable, match=reason):
+        with patch.object(GetEpoch, "least_timeout", 0), pytest.raises(hedgerow.Unavailable, match=reason):
             self.connect(timeout=0.5).gc()
         self.down()
 

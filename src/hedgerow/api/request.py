@@ -17,6 +17,8 @@ class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=Tru
     """`T`, for decoding."""
     cost: ClassVar[Cost]
     """Each request declares its own."""
+    least_timeout: ClassVar[float] = 0
+    """A client retries it for this many seconds, even if its own timeout is shorter."""
 
     @property
     def own_cost(self) -> Cost:

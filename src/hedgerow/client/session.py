@@ -114,7 +114,8 @@ class Session:
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
         is_given_up = giving_up.watch()
-        deadline, bars = (began := time.monotonic()) + self.timeout, 0
+        timeout = max(self.timeout, request.least_timeout)
+        deadline, bars = (began := time.monotonic()) + timeout, 0
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:
             try:
@@ -133,11 +134,11 @@ class Session:
                     doubted.add(request.op_id)
                     _in_doubt.add(self._call_key(request))
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
-                    deadline = max(deadline, error.moved_at + self.timeout)
+                    deadline = max(deadline, error.moved_at + timeout)
                 if is_given_up() and time.monotonic() - began >= _GIVEN_UP_SECONDS:
                     raise Unavailable(f"given up: {error}", getattr(request, "op_id", None)) from None
                 if (left := deadline - time.monotonic()) <= pause:
-                    message = f"no answer within {self.timeout:g} s: {error}"
+                    message = f"no answer within {timeout:g} s: {error}"
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
             except HedgerowError as error:  # A refusal that is recorded comes as an answer.
                 if doubted and not isinstance(error, OpIdReused):

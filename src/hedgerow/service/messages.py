@@ -380,15 +380,22 @@ class Status(Request[dict[str, Any]], frozen=True):
     cost = Cost("heartbeat", NAMES_BYTES)
 
 
+OUTAGE_SECONDS = 60
+"""`gc` and `check` outlast an outage of this length."""
+_OUTAGE_TIMEOUT = OUTAGE_SECONDS + 15  # The nodes need a moment more to elect a leader.
+
+
 class GetEpoch(Request[int], frozen=True):
     answer = int
     cost = Cost("ref", NAMES_BYTES)
+    least_timeout = _OUTAGE_TIMEOUT
 
 
 class Collect(Request[Collected | Failure | None], frozen=True):
     """Wants a full collection that starts after this epoch has begun. The answer is None while it runs."""
 
     answer = Collected | Failure | None
+    least_timeout = _OUTAGE_TIMEOUT
     cost = Cost("heartbeat", NAMES_BYTES)
     after: int
 
@@ -415,5 +422,6 @@ class Check(Request[Checked | Failure | None], frozen=True):
     """The answer is None while the check of this name runs."""
 
     answer = Checked | Failure | None
+    least_timeout = _OUTAGE_TIMEOUT
     cost = Cost("heartbeat", NAMES_BYTES)
     name: str

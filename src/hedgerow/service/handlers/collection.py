@@ -24,7 +24,6 @@ _POLL_SECONDS = 0.5
 _KEPT_SECONDS = 60
 _TRIES = 4
 _NAMED_OP_IDS = 20
-_OUTAGE_SECONDS = 60
 _LONGEST_PAUSE_SECONDS = 5
 
 _jobs: dict[tuple[int, object], tuple[asyncio.Task[Any], list[Unavailable]]] = {}
@@ -91,14 +90,14 @@ async def _poll(
 
 
 async def _persist(work: Callable[[], Coroutine[Any, Any, T]], outages: list[Unavailable]) -> T | Failure:
-    """An outage is borne for as long as a client bears it by default. An object that is gone will hardly come back."""
+    """An outage is borne for a while. An object that is gone will hardly come back."""
     now = asyncio.get_running_loop().time
     tries, deadline = 0, math.inf
     while True:
         try:
             return await work()
         except Unavailable as error:
-            tries, deadline = tries + 1, min(deadline, now() + _OUTAGE_SECONDS)
+            tries, deadline = tries + 1, min(deadline, now() + messages.OUTAGE_SECONDS)
             if tries >= _TRIES and (isinstance(error, Lost) or now() >= deadline):
                 return Failure.of(error)
             if not isinstance(error, Lost):
