@@ -6,11 +6,12 @@
 
 **Cause.** obstore parses every listed key as a path, and fails the whole page on an empty, `.` or `..` part. Foreign keys were filtered only afterwards.
 
-**Fix.** The store's names are hex, and `/` and `.` sort before `0`. So the listings of an epoch and of the marks start at `0`. The listing of the epochs takes no offset,
-so if it meets such a key, the store goes from folder to folder instead. That costs up to a call for each epoch, until the key is removed.
-If an epoch's listing meets such a part deeper down, as in `PREFIX/00000002/old//README`, it is made again with a delimiter.
+**Fix.** The store's names are hex, and `/` and `.` sort before `0`. So the listings of an epoch and of the marks start at `0`.
+A listing that still meets such a key is made again without obstore (`storage/s3_listing.py`): one signed request for each page, through aiohttp.
 
-**Open.** Two such keys at different levels still fail both kinds of listing. obstore has no raw listing, no upper bound and no page size,
-and its signed addresses take no query. A query in the endpoint, to give one listing both an offset and a delimiter, is dropped from the request. The cure would be a second S3 client.
+**What failed.** Falling back on obstore's other kind of listing, with or without a delimiter. Two such keys at different levels fail both. obstore has no raw listing, no upper bound and no page size,
+and its signed addresses take no query. A query in the endpoint, to give one listing both an offset and a delimiter, is dropped from the request.
 
-**Tests.** `tests/storage/test_s3_foreign_keys.py`, whose last case is the expected failure.
+**Cost.** Such a folder is listed twice, until the key is removed. The signature is our own code, and was tried only against Garage.
+
+**Tests.** `tests/storage/test_s3_foreign_keys.py`, and `test_the_listing_for_foreign_keys_...` in `test_s3_objects.py` and `test_s3_calls.py`.

@@ -98,6 +98,16 @@ def test_a_proxy_that_the_cluster_file_names_is_used(connect, bucket, other):
     assert not bucket.heard
 
 
+def test_the_listing_for_foreign_keys_takes_that_proxy_and_no_other(connect, bucket, other, monkeypatch):
+    for name in "no_proxy", "NO_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("http_proxy", other.url)
+    for proxy, heard in (None, 0), (other.url, 1):
+        with pytest.raises(OSError, match="a listing failed"):  # An empty answer is no empty list.
+            asyncio.run(connect(proxy=proxy)._raw.entries())
+        assert (len(bucket.heard), len(other.heard)) == (1, heard)
+
+
 def test_an_upload_outlasts_the_silence_that_ends_a_read(connect, bucket, monkeypatch):
     monkeypatch.setattr(s3, "SILENT_SECONDS", 0.1)
     monkeypatch.setattr(s3, "RETRY_SECONDS", 0)

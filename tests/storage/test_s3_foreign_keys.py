@@ -7,7 +7,6 @@ from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
-from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import object_name
 
 s3 = pytest.importorskip("hedgerow.storage.s3")
@@ -52,19 +51,13 @@ class Listings(BaseHTTPRequestHandler):
         ["p/marks//README"],
         ["p/00000002/old//README", "p/00000002/old/../README", "p/marks/old//README"],
         ["p/00000002/old//README"],
-        pytest.param(
-            ["p/00000002/old//README", "p/00000002//README"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=Unavailable,
-                reason="obstore fails each kind of listing on one of them",
-            ),
-        ),
+        ["p/00000002/old//README", "p/00000002//README"],
+        ["p//README", "p/00000002/old//README", "p/00000002/../README"],
+        ["p/marks/old//README", "p/marks/./README"],
     ],
     ids=" ".join,
 )
-def test_all_of_the_store_is_listed(foreign, tmp_path, monkeypatch):
-    monkeypatch.setattr(s3, "_PAGE_KEYS", 3)
+def test_all_of_the_store_is_listed(foreign, tmp_path):
     (keys := tmp_path / "s3.toml").write_text('access_key_id = "a"\nsecret_access_key = "b"')
 
     async def run(objects):

@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 import random
 import socket
 
@@ -63,6 +64,21 @@ def test_listing_and_deleting_go_past_a_thousand_keys(table):
         assert await objects.epochs() == [17]
         assert await objects.names(2) == []
         assert await objects.get(kept) == b"kept"
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("prefix", "count"), [("", 3), ("/many/", 1100), ("a b/ü+%41~#[1]&=?", 3)])
+def test_the_listing_for_foreign_keys_finds_what_the_usual_one_does(table, prefix, count):
+    objects = bucket(table, prefix=prefix)
+    stored = {object_name(2, data): data for data in (b"%d" % number for number in range(count))}
+
+    async def run():
+        await map_limited(lambda item: objects.put(*item), stored.items())
+        assert await objects._raw.entries("00000002") == (sorted(stored), [])
+        assert "00000002" in (await objects._raw.entries())[1]
+        with pytest.raises(OSError, match="403"):
+            await dataclasses.replace(objects._raw, secret="wrong").entries()
 
     asyncio.run(run())
 

@@ -35,6 +35,7 @@ from hedgerow.storage.objects import (
     passes,
     prefix_of,
 )
+from hedgerow.storage.s3_listing import RawListing
 from hedgerow.storage.silence import Vigil, probe
 from hedgerow.util.tasks import map_limited
 
@@ -61,7 +62,6 @@ _HEDGES = 1, 4, 16, 64
 _MARKS = "marks"
 _FIRST = "0"
 """The store's names are hex. A foreign key that goes on with "/" or "." sorts before, and would fail the listing."""
-_PAGE_KEYS = 1000
 _MOST_TRIED_BYTES = 8 << 20
 
 
@@ -92,8 +92,9 @@ class S3Objects(Lagging):
             options["proxy_url"] = proxy
         try:
             keys = msgspec.toml.decode(credentials.read_bytes(), type=_Credentials)
+            trusted = ca.read_bytes() if ca else b""
             if ca:
-                options["root_certificate"] = ca.read_bytes()
+                options["root_certificate"] = trusted
         except OSError as error:
             raise InvalidInput(f"cannot read {error.filename}: {error.strerror}") from None
         except ValueError:  # The parser's message could quote the secret.
@@ -105,6 +106,17 @@ class S3Objects(Lagging):
             "secret_access_key": keys.secret_access_key,
             "expires_at": None,
         }
+        self._raw = RawListing(
+            endpoint,
+            bucket,
+            prefix,
+            region,
+            keys.access_key_id,
+            keys.secret_access_key,
+            trusted,
+            proxy,
+            SILENT_SECONDS,
+        )
         self._label = f"bucket {bucket} at {endpoint}"
         self._vigil = Vigil(self._label, partial(probe, self))
         self._took: defaultdict[float, deque[float]] = defaultdict(lambda: deque([0], _USUAL_OF))
@@ -169,15 +181,9 @@ class S3Objects(Lagging):
     async def epochs(self) -> list[int]:
         async with self._calling():
             try:
-                folders = set((await self._store.list_with_delimiter_async())["common_prefixes"])
-            except InvalidPathError:  # That listing takes no offset, so go from folder to folder.
-                folders, offset = set(), _FIRST
-                while page := await anext(
-                    aiter(self._store.list(offset=offset, chunk_size=_PAGE_KEYS)), None
-                ):
-                    folders.update(item["path"].partition("/")[0] for item in page if "/" in item["path"])
-                    last = page[-1]["path"]
-                    offset = max(last, f"{last.partition('/')[0]}/g") if "/" in last else last
+                folders = (await self._store.list_with_delimiter_async())["common_prefixes"]
+            except InvalidPathError:
+                _, folders = await self._raw.entries()
         return sorted(int(folder, 16) for folder in folders if EPOCH.fullmatch(folder))
 
     async def names(self, epoch: int) -> list[str]:
@@ -279,9 +285,8 @@ class S3Objects(Lagging):
             try:
                 pages = self._store.list(folder, offset=f"{folder}/{_FIRST}")
                 return [item["path"] async for page in pages for item in page]
-            except InvalidPathError:  # This listing does not look into a foreign folder.
-                listed = await self._store.list_with_delimiter_async(folder)
-                return [item["path"] for item in listed["objects"]]
+            except InvalidPathError:
+                return [f"{folder}/{name}" for name in (await self._raw.entries(folder))[0]]
 
     async def _delete(self, doomed: list[str]) -> None:
         async def delete_one(key: str) -> None:
