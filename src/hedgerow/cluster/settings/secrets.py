@@ -33,14 +33,8 @@ class Secrets:
         self.admin_token_path = self.folder / "admin.token"
         self.founding_permit_path = self.folder / "new-cluster"
         """Present until the cluster first serves. Without it, empty disks never make a new cluster."""
-        try:
-            self.peer_secret = (self.folder / "peer.secret").read_text().strip()
-            self.admin_token = self.admin_token_path.read_text().strip()
-        except OSError as error:
-            raise InvalidInput(
-                f"cannot read {error.filename} ({error.strerror}): "
-                "copy the secrets folder that `hedgerow cluster init` made"
-            ) from None
+        self.peer_secret = _read_secret(self.folder / "peer.secret")
+        self.admin_token = _read_secret(self.admin_token_path)
 
     @property
     def cluster_id(self) -> str:
@@ -124,6 +118,20 @@ def write_private(path: Path, content: bytes) -> None:
         finally:
             Path(file.name).unlink(missing_ok=True)
     sync_folder(path.parent)
+
+
+def _read_secret(path: Path) -> str:
+    try:
+        secret = path.read_text().strip()
+    except OSError as error:
+        raise InvalidInput(
+            f"cannot read {path} ({error.strerror}): copy the secrets folder that `hedgerow cluster init` made"
+        ) from None
+    if not secret:
+        raise InvalidInput(
+            f"{path} is empty, which would let anyone in: give every node the same random text"
+        )
+    return secret
 
 
 def _general_name(host: str) -> x509.GeneralName:
