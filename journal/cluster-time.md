@@ -13,7 +13,7 @@
 
 Only the last was built. The front stamps the proposal, so the lander needs no clock. The price is that a commit's time is when it joined the
 queue, not when it left. A front uses its wall clock while that is within 1 s of the median, so healthy clusters have no error from round trips.
-With two answers of three it takes the earlier, since an early stamp is raised to the parent's and does not spread.
+With two answers of three that differ, it took the earlier. It now [refuses](bugs/restarted_node_takes_one_slow_clock.md).
 
 **Measured** on three local nodes. Under libfaketime, each node in turn was three hours ahead for about 13 s, while one-row cycles ran through all three.
 

@@ -41,10 +41,12 @@ async def error_of(world, clock):
     [
         (HOURS, 0, 0),
         (-HOURS, 0, 0),
-        (HOURS, 0, DEAD),
-        (HOURS, 0, SILENT),
+        (0, 0, DEAD),
+        (0, 0, SILENT),
         (HOURS, HOURS, 0, 0, 0),
-        (HOURS, HOURS, 0, DEAD, DEAD),
+        (HOURS, -HOURS, 0, 0, 0),
+        (-HOURS, 0, 0, 0, DEAD),
+        (HOURS, 0, 0, 0, SILENT),
     ],
 )
 def test_wrong_clocks_are_outvoted(own, errors):
@@ -52,6 +54,34 @@ def test_wrong_clocks_are_outvoted(own, errors):
         with patch.object(time, "time", lambda: START + world.loop.now + own):
             for order in dict.fromkeys(permutations(errors)):
                 assert abs(await error_of(world, clock_of(world, order))) < 0.1
+
+    simulate(0, story)
+
+
+@pytest.mark.parametrize("error", [HOURS, -HOURS, -30])
+@pytest.mark.parametrize("absent", [DEAD, SILENT])
+@pytest.mark.parametrize("minority", [1, 2])
+def test_a_new_front_gives_no_time_until_it_can_tell_which_clock_is_right(error, absent, minority):
+    async def story(world):
+        for order in dict.fromkeys(permutations([error] * minority + [0] + [absent] * minority)):
+            clock = clock_of(world, errors := list(order))
+            keeping = asyncio.create_task(clock.keep_forever())
+            for _ in range(3):
+                with pytest.raises(Unavailable, match="clocks of the nodes that answer differ"):
+                    await clock.now()
+                await asyncio.sleep(30)
+            errors[:] = [0 if each == absent else each for each in errors]
+            await asyncio.sleep(3)
+            assert abs(await error_of(world, clock)) < 0.1
+            keeping.cancel()
+
+    simulate(0, story)
+
+
+def test_clocks_that_agree_with_their_median_are_never_refused():
+    async def story(world):
+        for order in permutations([-0.95, 0, 0.95, DEAD, SILENT]):
+            assert abs(await error_of(world, clock_of(world, order))) < 1
 
     simulate(0, story)
 
@@ -116,7 +146,7 @@ def test_a_front_needs_a_majority_once_and_then_waits_for_nobody():
         clock = clock_of(world, errors)
         with pytest.raises(Unavailable):
             await clock.now()
-        errors[1] = 0
+        errors[:2] = 0, 0
         keeping = asyncio.create_task(clock.keep_forever())
         await clock.now()
         errors[1:] = SILENT, SILENT

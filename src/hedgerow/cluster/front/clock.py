@@ -21,6 +21,8 @@ from hedgerow.util.tasks import abandon, spawn
 
 TOLERANCE_SECONDS = 1.0
 """Clocks that are this close agree. An answer that took longer says too little, and is dropped."""
+_MOST_DOUBT_SECONDS = 2 * TOLERANCE_SECONDS
+"""Two clocks that agree with the median can be this far apart."""
 _POLL_SECONDS = 10.0
 _TRUSTED_SECONDS = 60.0
 _TIME = Method[None, float]("home", "time")
@@ -42,6 +44,15 @@ class Clock:
         return cls([partial(_TIME.call, peers, node, None) for node in cluster.nodes if node.refs])
 
     async def now(self) -> datetime:
+        now = await self._earliest()
+        if self._doubt > _MOST_DOUBT_SECONDS:
+            raise Unavailable(
+                f"the clocks of the nodes that answer differ by {self._doubt:.0f} s, and too few agree."
+                " Correct the wrong clock, or start the nodes that are down"
+            )
+        return now
+
+    async def _earliest(self) -> datetime:
         """It waits for the voters only at the start, or after this process or its monotonic clock has leapt."""
         if self._offset is None or abs(time.monotonic() - self._polled_at) > _TRUSTED_SECONDS:
             await self._poll_once()
@@ -52,7 +63,7 @@ class Clock:
 
     async def now_against(self, end: datetime) -> datetime:
         """The time, if it is sure on which side of `end` it lies."""
-        now = await self.now()
+        now = await self._earliest()
         if self._doubt > TOLERANCE_SECONDS and 0 <= (end - now).total_seconds() < self._doubt:
             raise Unavailable("too few nodes agree on the time to tell whether the token has expired")
         return now
@@ -71,8 +82,8 @@ class Clock:
     async def _poll(self) -> None:
         """The right time lies between what a majority have reached, and what a majority have not passed.
 
-        If voters are absent, that may be a range. Within it a front keeps the time that it had, or else takes the
-        earliest, since a stamp that is too early does not spread.
+        If voters are absent, that may be a range. Within it a front keeps the time that it had, or else knows no
+        more than the range.
         """
         offsets: list[float] = []
         majority = len(self._voters) // 2 + 1
