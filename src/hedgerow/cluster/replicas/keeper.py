@@ -24,7 +24,7 @@ from hedgerow.cluster.replicas.messages import (
 from hedgerow.cluster.replicas.names import unpack
 from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.reading import Reader
-from hedgerow.cluster.replicas.stragglers import Patience
+from hedgerow.cluster.replicas.stragglers import Patience, Stragglers
 from hedgerow.cluster.settings.config import Cluster, Node
 from hedgerow.errors import Unavailable
 from hedgerow.storage.objects import Absent, Damaged, Lost, epoch_of
@@ -91,6 +91,7 @@ class Keeper:
         """The objects that have no intact copy, whether published or not."""
         self._reader = Reader(placement, me, disk, peers)
         self._patience = Patience()
+        self._stragglers = Stragglers(placement, peers)
         self._follower = Follower(placement, me, disk, peers, catalog, followed)
 
     async def run(self) -> None:
@@ -177,7 +178,7 @@ class Keeper:
                 if condition != "missing" or await self._is_unpublished(name):
                     self._disk.losses.forget(name)
         if names := self._disk.losses.names():  # Only their owners would fetch them.
-            glances = (await GLANCE.each(self._peers, self._placement.nodes, names)).values()
+            glances = (await self._stragglers.each(GLANCE, self._placement.nodes, names)).values()
             for position, name in enumerate(names):
                 if any(it.conditions[position] == "good" for it in glances):
                     with suppress(Unavailable):
