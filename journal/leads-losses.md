@@ -16,4 +16,4 @@
 ## Seen once
 
 - Older journals were put back, and all machines started. A job was run again, force-deleted and collected, and the newer journals were put back. `check` then found one object missing.
-  A second model repeated it. The object is the empty first commit of the branch that was deleted by force, which the older metadata knew, and so rightly freed. The lost write itself reads back.
+  A second model repeated it. The object is the empty first commit of the branch that was deleted by force, which the older metadata knew, and so rightly freed. The lost write itself reads back. With over 512 writes, [a block of the log went too](bugs/older_metadata_after_a_gc_loses_every_pin.md).

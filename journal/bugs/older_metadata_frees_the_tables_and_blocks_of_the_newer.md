@@ -1,4 +1,4 @@
-# Older metadata freed the tables and blocks that the newer needs (open for a folder that lost no rows)
+# Older metadata freed the tables and blocks that the newer needs
 
 **Found by** a model that read the collector, and repeated in the simulator.
 
@@ -15,10 +15,11 @@ Parking waits for the look. A table, block or ledger that the metadata does not 
 
 **Cost.** For a week after a cluster's cold start, or after a folder's look found a sign, the replaced tables and blocks stay: at most one more copy of both for each look. `accept-refs` and `gc` free them sooner.
 
-**Open.** A folder's look does this only if it finds a sign, and a lost pin, branch or delete leaves none. Every opening is a look, so sparing at each would make `gc` of a full folder need room for a second log, with no way to give that up.
+A folder's look does this only if it finds a sign, and a lost pin, branch or delete leaves none. That case rests on [what every store keeps](older_metadata_after_a_gc_loses_every_pin.md), within its limits.
+Every opening is a look, so sparing at each would make `gc` of a full folder need room for a second log.
 
 | not built | why |
 | --- | --- |
 | Listing all tables and blocks in the look's record | The record would grow with the log, until it could not be written. |
 
-**Test.** `tests/simulation/test_upkeep_of_newer_refs.py`. The folder that lost a pin is an expected failure.
+**Test.** `tests/simulation/test_upkeep_of_newer_refs.py`.

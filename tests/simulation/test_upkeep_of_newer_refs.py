@@ -8,14 +8,16 @@ from history import History, collect
 from test_cold_starts import run_on
 from world import EAGER_PARKING, NO_RIDING, simulate
 
-from hedgerow.collect import check, epochs, full, logparts, sparing
+from hedgerow.collect import check, epochs, full, logparts, replaced, sparing
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.routine import Collector
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
 from hedgerow.service import messages
-from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import Life
+
+ONLY_SPARING = [(replaced, "keeping", lambda *_: {})]
+"""As if so much was replaced that none of it is kept for its own sake."""
 
 
 async def rounds(process, count=6):
@@ -75,21 +77,8 @@ async def verify(world, newer):
 
 
 @pytest.mark.parametrize("use", [replace_tables, replace_blocks])
-@pytest.mark.parametrize(
-    ("is_folder", "lost"),
-    [
-        (False, "rows"),
-        (False, "pin"),
-        (True, "rows"),
-        pytest.param(
-            True,
-            "pin",
-            marks=pytest.mark.xfail(
-                strict=True, raises=Absent, reason="no object tells a folder of the loss"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lost", ["rows", "pin"])
+@pytest.mark.parametrize("is_folder", [False, True])
 def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost):
     async def story(world):
         history, process = await fill(world)
@@ -104,7 +93,8 @@ def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost):
         assert not (await check.check(process.engine)).orphaned
         await verify(world, newer)
 
-    simulate(0, story, EAGER_PARKING + NO_RIDING * is_folder)
+    has_no_sign = is_folder and lost == "pin"
+    simulate(0, story, EAGER_PARKING + NO_RIDING * is_folder + ONLY_SPARING * (not has_no_sign))
 
 
 @pytest.mark.parametrize("most_named", [4096, 0])
@@ -128,7 +118,7 @@ def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost):
         assert not made & await upkeep(process)
         await verify(world, newer)
 
-    simulate(0, story, [(sparing, "_MOST_NAMED", most_named)])
+    simulate(0, story, [*ONLY_SPARING, (sparing, "_MOST_NAMED", most_named)])
 
 
 def test_a_table_that_only_the_newer_refs_had_made_is_kept():
@@ -142,7 +132,7 @@ def test_a_table_that_only_the_newer_refs_had_made_is_kept():
         await collect(process)
         await verify(world, newer)
 
-    simulate(0, story, EAGER_PARKING)
+    simulate(0, story, EAGER_PARKING + ONLY_SPARING)
 
 
 def test_no_table_is_replaced_before_the_look():
@@ -159,7 +149,7 @@ def test_no_table_is_replaced_before_the_look():
         await rounds(process)
         await verify(world, newer)
 
-    simulate(0, story, EAGER_PARKING)
+    simulate(0, story, EAGER_PARKING + ONLY_SPARING)
 
 
 @pytest.mark.parametrize("ending", ["a week", "accept-refs"])
@@ -169,20 +159,20 @@ def test_they_are_freed_in_the_end(ending):
         needed, process = await upkeep(process), await start_cold(world, world.refs.entries)
         await replace_tables(history, process)
         await replace_blocks(history, process)
-        replaced = needed - await upkeep(process)
-        assert replaced and replaced <= world.objects.stored.keys()
+        old = needed - await upkeep(process)
+        assert old and old <= world.objects.stored.keys()
         if ending == "a week":
             await asyncio.sleep(5000)
             await full.collect_if_due(process.engine)
         else:
             await process.request(messages.AcceptRefs())
             await collect(process)
-        assert not replaced & world.objects.stored.keys()
+        assert not old & world.objects.stored.keys()
         assert not world.refs.under(sparing.SPARED + "/")
         checked = await check.check(process.engine)
         assert not (checked.findings or checked.orphaned)
 
-    simulate(0, story, [*EAGER_PARKING, (sparing, "SPARED_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, *ONLY_SPARING, (sparing, "SPARED_SECONDS", 5000)])
 
 
 def test_a_store_that_was_started_cold_keeps_none_that_it_made_later():
@@ -194,8 +184,8 @@ def test_a_store_that_was_started_cold_keeps_none_that_it_made_later():
         needed = await upkeep(process)
         await replace_tables(history, process)
         await replace_blocks(history, process)
-        replaced = needed - await upkeep(process)
-        assert replaced and not replaced & world.objects.stored.keys()
+        old = needed - await upkeep(process)
+        assert old and not old & world.objects.stored.keys()
         assert not world.refs.under(records.RETIRED)
 
-    simulate(0, story, EAGER_PARKING)
+    simulate(0, story, EAGER_PARKING + ONLY_SPARING)

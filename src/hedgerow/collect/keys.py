@@ -31,6 +31,8 @@ WITHHELD = "collector/withheld"
 """Empty. Some garbage has been kept for a backup since the last full collection began."""
 UNCHANGED = "collector/unchanged"
 """Empty. A restore writes it, and a round deletes it before it archives the record of a later operation."""
+REPLACED = "collector/replaced/"
+"""For each table's object or block that is kept for older refs, when it was replaced."""
 PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 

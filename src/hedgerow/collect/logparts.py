@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import suppress
 
-from hedgerow.collect import epochs, keys, sparing
+from hedgerow.collect import epochs, keys, replaced, sparing
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.log_pages import encode_block
 from hedgerow.engine.data.segment_log import BLOCK
@@ -79,7 +79,10 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                 changes[key] = inline = encode(LogPart(part.first, listed))
                 if isinstance(part.entries, str):
                     await sparing.spare_replaced(engine, [part.entries])
-                    changes[records.RETIRED + part.entries] = b""
+                    changes |= {
+                        records.RETIRED + part.entries: b"",
+                        **replaced.keeping(engine, [part.entries]),
+                    }
                     may_return = len(inline) <= _RETURNED_BYTES - returned_bytes
                     if not (may_return and returned_bytes):
                         with suppress(*[Unavailable] if may_return else []):
@@ -95,6 +98,8 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                     break
         if not changes or await engine.refs.commit(guards, changes | {keys.LOG_MOVED: encode(moved)}):
             start = key + "\0"
+            if returned_bytes:  # There is no room to keep old blocks.
+                await replaced.release(engine, most=0)
 
 
 async def move_out(engine: Engine, before: int) -> None:
@@ -172,7 +177,7 @@ async def _move_blocks(engine: Engine, blocks: range, revision: int) -> None:
             erased = await _erased_in_small_parts(engine, first, log_key(last))
             if listed := await _without(engine, block, erased):
                 await sparing.spare_replaced(engine, [held])
-                changes[records.RETIRED + held] = b""
+                changes.update({records.RETIRED + held: b"", **replaced.keeping(engine, [held])})
         if listed:
             fence, published = await _store_block(engine, first, listed[: last + 1 - first])
             guards.update(fence)

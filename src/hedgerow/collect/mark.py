@@ -15,7 +15,7 @@ from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import Ref, decode
 from hedgerow.format.segment import Segment
 from hedgerow.storage.copies import verify_copies
-from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.objects import Lost, epoch_of
 from hedgerow.util.tasks import map_limited
 
 _PACKS_AT_ONCE = 16
@@ -92,6 +92,30 @@ async def heads(engine: Engine) -> set[str]:
         async for page in keys.pages(directory.Listing(engine), records.REF)
         for _, entry in page
     }
+
+
+async def lost_upkeep(engine: Engine) -> str:
+    """Which of the objects that every read may need is lost, if any."""
+    what = "a table of their parked refs"
+    try:
+        for name in await _unlisted(engine, await directory.objects(engine)):
+            await engine.objects.get(name)
+        what = "a block of their log"
+        for name in await _unlisted(engine, await logparts.objects(engine)):
+            await engine.objects.get(name)
+    except Lost as error:
+        return f"{what} ({error})"
+    return ""
+
+
+async def _unlisted(engine: Engine, names: list[str]) -> list[str]:
+    left = set(names)
+
+    async def cross_off(epoch: int) -> None:
+        left.difference_update(await engine.objects.names(epoch))
+
+    await map_limited(cross_off, sorted(set(map(epoch_of, names))), keys.LANES)
+    return sorted(left)
 
 
 async def upkeep(engine: Engine, swept: int) -> AsyncIterator[str]:

@@ -13,7 +13,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hedgerow.collect import deletion, epochs, keys, sparing
+from hedgerow.collect import deletion, epochs, keys, replaced, sparing
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.merge_records import joined, stored
@@ -117,13 +117,15 @@ class Parker:
                 for key, value in run:
                     if value or taken < len(stack):  # In the oldest table, a tombstone has nothing to hide.
                         await writer.add(key, value)
-            replaced = tuple(table.root for table in stack[:taken])
-            for root in replaced:
+            roots = tuple(table.root for table in stack[:taken])
+            for root in roots:
                 old = [name async for names in self._tables.objects(root) for name in names]
                 await sparing.spare_replaced(self._engine, old)
+                if len(old) <= replaced.MOST_KEPT:
+                    await keys.write_paced(self._refs, replaced.keeping(self._engine, old).items())
             await epochs.open_next(
                 self._refs,
-                beside=lambda epoch: {keys.PARKED: encode(Parked(revision, epoch, replaced))},
+                beside=lambda epoch: {keys.PARKED: encode(Parked(revision, epoch, roots))},
                 parked=(await writer.finish(), *stack[taken:]),
                 guards={keys.PARKED: guard, **fence.guard()},
             )

@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from hedgerow.collect import deletion, epochs, full, holds, keys, ledger, logparts
+from hedgerow.collect import deletion, epochs, full, holds, keys, ledger, logparts, replaced
 from hedgerow.collect.archive import Archiver, move_packs
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.sweep import Swept, sweep
@@ -133,7 +133,7 @@ class Collector:
         strays = spawn(self._delete_strays(swept.epoch))
         moves = archiver.evict(), logparts.move_out(engine, swept.log), move_packs(engine, newest.epoch)
         chores = [strays, *map(spawn, moves), spawn(self._settle_merges())]
-        chores.append(spawn(holds.release_lapsed(refs)))
+        chores += spawn(holds.release_lapsed(refs)), spawn(replaced.release(engine))
         await asyncio.gather(*chores, return_exceptions=True)  # A lagging index must not stop the moves.
         await finish(chores)
         freed += strays.result()

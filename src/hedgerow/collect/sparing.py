@@ -19,7 +19,7 @@ import msgspec
 from msgspec import DecodeError
 from msgspec.structs import replace
 
-from hedgerow.collect import epochs, keys, ledger
+from hedgerow.collect import epochs, keys, ledger, replaced
 from hedgerow.engine import identity
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.packs import Packs
@@ -87,6 +87,7 @@ async def spared(engine: Engine, start: str = "") -> Callable[[str], bool]:
     names = {name for name, until in record.until.items() if until > now}
     if record.own_until > now:
         names.update(name for name, _, until in await _replaced(engine.refs, start) if until > now)
+    names |= await replaced.kept(engine, start)
     return lambda name: name in names or prefix_of(name) in names
 
 
@@ -106,9 +107,9 @@ async def forget_ended(engine: Engine) -> None:
 
 
 async def _ended(engine: Engine) -> list[dict[str, int]]:
-    replaced = await _replaced(engine.refs)
-    now = (await engine.now()).timestamp() if replaced else 0
-    return [{REPLACED + name: revision} for name, revision, until in replaced if until <= now]
+    found = await _replaced(engine.refs)
+    now = (await engine.now()).timestamp() if found else 0
+    return [{REPLACED + name: revision} for name, revision, until in found if until <= now]
 
 
 async def _replaced(refs: Refs, start: str = "") -> list[tuple[str, int, float]]:
@@ -123,7 +124,7 @@ async def _replaced(refs: Refs, start: str = "") -> list[tuple[str, int, float]]
 
 
 async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
-    """Those that cannot belong to a lost write."""
+    """Those that neither a lost write nor other refs of this store may need."""
     prefixes = set(map(prefix_of, names))
     start = prefixes.pop() if len(prefixes) == 1 else ""
     is_spared = await spared(engine, start)
@@ -132,9 +133,13 @@ async def not_spared(engine: Engine, names: Sequence[str]) -> list[str]:
     record, _ = await keys.load(engine.refs, SPARED, Spared())
     swept = await _last_swept(engine.refs)
     later = sorted(epoch for epoch in set(map(epoch_of, doubtful)) if 0 < record.ahead <= epoch <= swept)
-    replaced = {name for name, _, _ in await _replaced(engine.refs, start)} if later else set()
+    own = (
+        {name for name, _, _ in await _replaced(engine.refs, start)} | await replaced.kept(engine, start)
+        if later
+        else set()
+    )
     async for published in ledger.read(engine, later):
-        doubtful -= published.names() - record.until.keys() - replaced
+        doubtful -= published.names() - record.until.keys() - own
     return [name for name in names if name not in doubtful]
 
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 from xxhash import xxh3_128_digest
 
-from hedgerow.collect import epochs, keys, sparing
+from hedgerow.collect import epochs, keys, replaced, sparing
 from hedgerow.collect.ledger import Names
 from hedgerow.engine.core import Engine
 from hedgerow.errors import Unavailable
@@ -57,6 +57,7 @@ async def record(engine: Engine, marked: Names, before: int) -> None:
         survivors = Survivors([name])
     if last.objects:
         await sparing.spare_replaced(engine, last.objects)
+        changes |= replaced.keeping(engine, last.objects)
     changes |= {KEY: encode(survivors), **{records.RETIRED + name: b"" for name in last.objects}}
     with suppress(keys.Overtaken):
         await keys.swap(engine.refs, guards | {KEY: revision}, changes)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
-from hedgerow.collect import check, deletion, epochs, full, sparing
+from hedgerow.collect import check, deletion, epochs, full, mark, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.cells.index_check import Unanswered
 from hedgerow.engine.core import Engine
@@ -47,8 +47,14 @@ async def collect(engine: Engine, request: messages.Collect) -> Collected | Fail
 
 @handler
 async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
+    kept = await deletion.why_kept(engine)
     if request.only_asks:
-        return await deletion.why_kept(engine)
+        return kept
+    if kept and (lost := await mark.lost_upkeep(engine)):
+        raise WrongStore(
+            f"these refs cannot be accepted, since the objects lack {lost}. Newer refs may have replaced it. "
+            "Nothing was deleted: put newer refs back, or restore a backup"
+        )
     given_up = await sparing.giving_up(engine.refs, engine.objects)
     found = await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, beside=given_up)
     # Whoever decides about a mix-up has not decided about these.

@@ -1,0 +1,115 @@
+"""Older refs are put back, whose tables of refs or blocks of the log have been replaced since."""
+
+import asyncio
+
+import pytest
+from history import collect
+from test_cold_starts import run_on
+from test_upkeep_of_newer_refs import fill, replace_blocks, replace_tables, rounds, upkeep, verify
+from world import EAGER_PARKING, simulate
+
+from hedgerow.collect import check, deletion, epochs, keys, parking, replaced
+from hedgerow.engine import identity
+from hedgerow.errors import Unavailable, WrongStore
+from hedgerow.service import messages
+from hedgerow.storage.refs import Life
+
+USES = pytest.mark.parametrize("use", [replace_tables, replace_blocks])
+
+
+async def begin(world):
+    """A store that has run since it was founded, so nothing is spared."""
+    history, process = await fill(world)
+    run_on(process, Life(1, is_first=True))
+    return history, process, await upkeep(process)
+
+
+async def go_back(world, use):
+    history, process, needed = await begin(world)
+    older = dict(world.refs.entries)
+    await use(history, process)
+    await collect(process)
+    assert needed - await upkeep(process)
+    assert not (await check.check(process.engine)).orphaned
+    await identity.stamp(process.engine.refs, process.engine.objects, process.engine.store)
+    newer, world.refs.entries = world.refs.entries, older
+    return await world.start(), newer
+
+
+@USES
+def test_they_are_accepted_and_all_that_they_hold_reads(use):
+    async def story(world):
+        process, _ = await go_back(world, use)
+        assert await process.request(messages.AcceptRefs())
+        await collect(await world.start())
+        await verify(world, world.refs.entries)
+
+    simulate(0, story, EAGER_PARKING)
+
+
+@pytest.mark.parametrize(("use", "cause"), [(replace_tables, "a table"), (replace_blocks, "a block")])
+def test_those_that_are_too_old_are_refused_and_the_newer_still_serve(use, cause):
+    async def story(world):
+        process, newer = await go_back(world, use)
+        before = dict(world.refs.entries), dict(world.objects.stored), world.objects.marks()
+        with pytest.raises(WrongStore, match=f"cannot be accepted, since the objects lack {cause}"):
+            await process.request(messages.AcceptRefs())
+        assert (world.refs.entries, world.objects.stored, world.objects.marks()) == before
+        assert await deletion.why_kept(process.engine)
+        await verify(world, newer)
+
+    simulate(0, story, [*EAGER_PARKING * (use is replace_tables), (replaced, "MOST_KEPT", 0)])
+
+
+@USES
+@pytest.mark.parametrize("ending", ["time", "number"])
+def test_routine_rounds_free_them_in_the_end(use, ending, monkeypatch):
+    async def story(world):
+        history, process, needed = await begin(world)
+        await use(history, process)
+        old = needed - await upkeep(process)
+        assert old and old <= world.objects.stored.keys()
+        if ending == "time":
+            await asyncio.sleep(5000)
+        else:
+            monkeypatch.setattr(replaced, "MOST_KEPT", 0)
+        await rounds(process, 3)
+        assert not old & world.objects.stored.keys() and not world.refs.under(keys.REPLACED)
+        await verify(world, world.refs.entries)
+
+    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+
+
+def test_a_table_whose_replacement_failed_stays(monkeypatch):
+    open_next = epochs.open_next
+
+    async def overtaken(*arguments, **options):
+        if "parked" in options:
+            raise keys.Overtaken
+        return await open_next(*arguments, **options)
+
+    async def story(world):
+        history, process, needed = await begin(world)
+        monkeypatch.setattr(parking.epochs, "open_next", overtaken)
+        await replace_tables(history, process)
+        assert await replaced.kept(process.engine) & needed
+        await asyncio.sleep(5000)
+        await rounds(process)
+        await verify(world, world.refs.entries)
+
+    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+
+
+def test_a_collection_without_room_frees_the_old_blocks():
+    def refuse(*_):
+        raise Unavailable("the disk is full")
+
+    async def story(world):
+        history, process, needed = await begin(world)
+        await history.delete("job")
+        process.before_call = lambda method, *_: asyncio.sleep(0, method == "put" and refuse())
+        await collect(process)
+        old = needed - await upkeep(process)
+        assert old and not old & world.objects.stored.keys()
+
+    simulate(0, story)
