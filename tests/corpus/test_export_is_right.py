@@ -342,3 +342,45 @@ def test_an_empty_draft_that_cannot_be_deleted_does_not_spoil_it(clips, monkeypa
         assert export(clips, "nemo").added == 3
     report = import_corpus(clips.store, clips.out, "back")
     assert report.added >= 3 and not report.problems
+
+
+def transcribed(lab, columns):
+    lab.store.create_branch("main").import_rows({"id": ["a", "b"], "payload": [wav()] * 2} | columns)
+
+
+@pytest.mark.parametrize("format", ["lhotse", "nemo"])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"text": ["Hello.", ""], "sentence": ["", "Good day."]},
+        {"text": ["Hello.", " "], "text_tn": [None, "Good day."]},
+        {"text": ["Hello.", ""], "normalized_text": ["hello", "good day"]},
+        {"src_text": ["Hello.", None], "tgt_text": ["Hallo.", "Guten Tag."]},
+        {"sentence": ["Hello.", None], "TGT_TEXT": ["Hallo.", "Guten Tag."]},
+    ],
+)
+def test_a_transcript_that_is_unclear_for_some_rows_stops_a_manifest(lab, format, columns):
+    transcribed(lab, columns)
+    first, second = columns
+    with pytest.raises(InvalidInput, match=f"'{first}' or '{second}'.*--text-column"):
+        export(lab, format)
+    assert not lab.out.exists()
+    assert export(lab, format, text_column=first).added == 2
+
+
+@pytest.mark.parametrize(
+    ("columns", "expected"),
+    [
+        ({"text": ["Hello.", None], "sentence": [None, "Good day."]}, ["Hello.", "Good day."]),
+        ({"text": ["Hello.", None], "tgt_text": [None, "Good day."]}, ["Hello.", "Good day."]),
+        ({"src_text": ["Hello.", None], "tgt_text": ["Hello.", "Good day."]}, ["Hello.", "Good day."]),
+        ({"src_text": ["Hello.", "Good day."], "tgt_text": ["Hallo.", None]}, ["Hello.", "Good day."]),
+        ({"text": ["Hello.", None], "normalized_text": ["hello", "good day"]}, ["Hello.", "good day"]),
+        ({"text": ["Hello.", ""], "normalized_text": ["hello", ""], "title": ["A show"] * 2}, ["Hello.", ""]),
+    ],
+)
+def test_corpora_that_name_their_transcripts_differently_share_a_manifest(lab, columns, expected):
+    transcribed(lab, columns)
+    export(lab, "nemo")
+    lines = (lab.out / "manifest.jsonl").read_text().splitlines()
+    assert [json.loads(line)["text"] for line in lines] == expected

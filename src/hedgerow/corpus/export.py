@@ -3,32 +3,26 @@
 from __future__ import annotations
 
 import os
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from hedgerow import Snapshot
-from hedgerow.api.column_names import is_key_column
 from hedgerow.corpus import sound
 from hedgerow.corpus.manifests import PLACE_COLUMNS
 from hedgerow.corpus.model import Problem, Report, Tally
-from hedgerow.corpus.names import TEXT_COLUMNS, is_named_text, is_text_column
 from hedgerow.corpus.output import Output, require_empty
 from hedgerow.corpus.supervisions import SAID_COLUMNS
+from hedgerow.corpus.text_columns import transcript_columns
 from hedgerow.corpus.writers import WRITERS
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where
 
 SLICE_ROWS = 1024
 _PAYLOADS_TRIED = 1000
-# Two words, or two letters of a script that has no spaces. Not JSON.
-_WORDS = r"^[^{]*\pL[\pP\pM]* +[\pP<]*\pL|^[^{]*[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}\p{Lao}\p{Khmer}]{2}"
 
 
 def export_snapshot(
@@ -67,7 +61,7 @@ def export_snapshot(
     report.columns = {field.name: str(field.type) for field in reader.schema}
     texts = [text_column] if text_column else []
     if text_column is None and format in ("lhotse", "nemo"):
-        texts = _transcripts(snapshot, reader.schema, where, report)
+        texts = transcript_columns(snapshot, reader.schema, where, report)
     tally = Tally(report, on_problem, on_progress)
 
     def slices() -> Iterator[pa.RecordBatch]:
@@ -91,38 +85,3 @@ def _has_audio(snapshot: Snapshot, where: Where | None) -> bool:
     batches = snapshot.scan(["payload"], where=where) if "payload" in snapshot.schema.names else ()
     payloads = (payload for batch in batches for payload in batch["payload"].drop_null())
     return any(sound.suffix_of(payload.as_py()) for payload in islice(payloads, _PAYLOADS_TRIED))
-
-
-def _transcripts(snapshot: Snapshot, schema: pa.Schema, where: Where | None, report: Report) -> list[str]:
-    """The columns that hold transcripts, best first. Raises if samples without one have words in another."""
-    names = [field.name for field in schema if field.type == pa.string()]
-    usual = [name for wanted in TEXT_COLUMNS for name in names if name.lower() == wanted]
-    others = [
-        name for name in names if name not in usual and (is_named_text(name) or not is_text_column(name))
-    ]
-    filled, worded, beside = Counter[str](), Counter[str](), set()
-    for batch in snapshot.scan(usual + others, where=where) if others else ():
-        bare = np.ones(len(batch), bool)
-        for name in usual:
-            bare &= batch[name].is_null().to_numpy(zero_copy_only=False)
-        for name in others:
-            values = batch[name].filter(bare).drop_null()
-            filled[name] += len(values)
-            worded[name] += pc.match_substring_regex(values, _WORDS).true_count
-            if len(values) < len(batch) - batch[name].null_count:
-                beside.add(name)  # of a transcript, so it may be something else
-    others = [name for name in others if filled[name]]
-    named = list(filter(is_named_text, others))
-    wordy = [name for name in others if 2 * worded[name] > filled[name]]
-    if len(named) == 1 and named[0] in set(wordy) - beside and not is_key_column(named[0]):
-        report.notes.append(f"the transcript is {named[0]!r}; to choose another, use --text-column")
-        return usual + named
-    if doubtful := named or wordy:
-        doubtful = usual[:1] + doubtful
-        raise InvalidInput(
-            f"the transcript may be {' or '.join(map(repr, doubtful)):.500}; "
-            "name it with --text-column, or use --text-column '' if there is none"
-        )
-    if not usual:
-        report.notes.append("the samples have no transcript; if a column holds it, use --text-column")
-    return usual
