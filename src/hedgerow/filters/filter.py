@@ -1,5 +1,6 @@
 """`Filter`: a condition on rows, and its evaluation."""
 
+import pickle
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -37,6 +38,13 @@ class Filter:
         if not steps.decode(encoded).equals(self.expression):
             raise InvalidInput("where is not a filter that a store evaluates: a function has unusual options")
         return encoded
+
+    def identity(self) -> bytes:
+        """The same in each process that says the same."""
+        try:
+            return steps.in_order(self.encode())
+        except InvalidInput:
+            return pickle.dumps(self.expression)
 
     @cached_property
     def ids(self) -> pa.Array | None:

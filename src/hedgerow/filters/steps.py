@@ -136,6 +136,24 @@ def decode(encoded: bytes) -> pc.Expression:
     return expression
 
 
+def in_order(encoded: bytes) -> bytes:
+    """The same for filters that differ only in how they list values, as a set does from one process to the next."""
+    try:
+        decode(encoded)  # It bounds the values.
+    except InvalidInput:
+        return encoded
+    return msgspec.msgpack.encode(
+        [_sorted(it) if isinstance(it, Among) else it for it in _STEPS.decode(encoded)]
+    )
+
+
+def _sorted(step: Among) -> Among:
+    values = sorted(set(map(bytes, msgspec.msgpack.decode(step.values, type=list[msgspec.Raw]))))
+    return Among(
+        step.type, msgspec.Raw(msgspec.msgpack.encode(list(map(msgspec.Raw, values)))), step.skip_nulls
+    )
+
+
 @contextmanager
 def refusing() -> Iterator[None]:
     try:

@@ -1,6 +1,5 @@
 """One worker. `fn` runs in the caller's thread, while other threads read the next batch and save the last."""
 
-import pickle
 import threading
 from collections import Counter
 from collections.abc import Iterator
@@ -66,7 +65,7 @@ def enrich(session: Session, order: Order) -> EnrichmentReport:
     start = session.call(protocol.GetScope(order.trunk, order.producer, keys))
     if not start.gaps:
         return EnrichmentReport(0, 0)
-    where = blake3(pickle.dumps(order.filter.expression)).digest(16) if order.filter else b""
+    where = blake3(order.filter.identity()).digest(16) if order.filter else b""
     snapshot = Snapshot(session, start.commit)
     job = Job(order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot))
     return _Worker(snapshot, order, job, start).run()

@@ -1,6 +1,7 @@
 """Requests that change the store, each under an op id."""
 
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow.api import limits
 from hedgerow.api.access import Caller, Permit
@@ -12,6 +13,7 @@ from hedgerow.engine.operations.intake import Intake, take_in
 from hedgerow.engine.operations.operation import Attempt, Intent, Stale, outcomes, perform
 from hedgerow.engine.writing import merges, naming, undo, writes
 from hedgerow.errors import InvalidInput, NotFound, OpIdReused, Unauthorized, Unavailable
+from hedgerow.filters import steps
 from hedgerow.service import messages
 from hedgerow.service.fingerprints import EXACT, fingerprint
 from hedgerow.service.registry import handler
@@ -43,9 +45,13 @@ async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef
     if request.where and (request.kind != "pin" or request.source is None):
         raise InvalidInput("only a pin of a source takes a filter")
     names = [request.name] if request.source is None else [request.name, request.source]
+    intent = intent_of(permit, request)
+    if request.where:
+        ordered = replace(request, where=await offload(len(request.where), steps.in_order, request.where))
+        intent = replace(intent, request=fingerprint(ordered, ""))
     return await perform(
         engine,
-        intent_of(permit, request),
+        intent,
         names,
         lambda attempt: naming.create(
             attempt, request.kind, request.name, request.source, request.exist_ok, request.where
