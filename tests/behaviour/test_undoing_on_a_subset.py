@@ -200,6 +200,9 @@ def test_the_advice_works_and_keeps_the_good_values(store, n, how, has_the_rows,
     else:
         store.create_branch(n.fork, n.main).detach("p", ["k"], refusal.value.cells["id"].to_pylist())
     store.merge(n.fork, n.team)
+    undone = {"a": 10, "b": 2, "c": 3} if how == "revert" else {"a": 10, "b": None, "c": 30}
+    assert column(store, n.team, "p/k") == undone
+    assert column(store, n.main, "p/k") == {"a": 10 if is_merged_back else 9, "b": 9, "c": 30}
     if how == "revert":
         with pytest.raises(Conflict, match="1 conflict; p/k of 'c' is 3 on that branch, and 30 is offered"):
             store.merge(n.main, n.team)
@@ -209,18 +212,7 @@ def test_the_advice_works_and_keeps_the_good_values(store, n, how, has_the_rows,
         assert column(store, branch, "p/k") == {"a": 10, "b": 2 if how == "revert" else None, "c": 30}
 
 
-@pytest.mark.parametrize(
-    ("how", "where"),
-    [
-        ("revert", "team"),
-        ("revert", "sibling"),
-        pytest.param(
-            "detach",
-            "team",
-            marks=pytest.mark.xfail(strict=True, reason="a detach notes only the branch's own subsets"),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("how", "where"), [("revert", "team"), ("revert", "sibling"), ("detach", "team")])
 def test_an_undo_of_what_came_with_a_newer_subset_refuses_the_rest(store, n, how, where):
     (main := store.create_branch(n.main)).import_rows(ROWS)
     split(store, n)
@@ -233,6 +225,46 @@ def test_an_undo_of_what_came_with_a_newer_subset_refuses_the_rest(store, n, how
         undo(store, how, wrong, n.team)
     with pytest.raises(Conflict, match=MISSED):
         store.merge(n.main, n.team)
+
+
+@pytest.mark.parametrize(
+    "way", ["by a job", "before an older one", "nested", "before a subset of the branch"]
+)
+def test_a_detach_covers_the_newest_subset_and_no_later_value(store, n, way):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    split(store, n)
+    main.attach("p", {"id": ["a"], "k": [1]})
+    store.pin(n.main, n.older, where="id == 'a'")
+    main.attach("p", {"id": ["b"], "k": [2]})
+    store.pin(n.main, n.newer, where="id != 'b'")
+    main.attach("p", {"id": ["c"], "k": [3]})
+    source, target = n.newer, n.team
+    if way == "by a job":
+        store.merge(n.newer, store.create_branch(source := n.job, n.team).name)
+    elif way == "nested":
+        store.pin(n.newer, source := n.smaller, where="id == 'a'")
+    store.merge(source, n.team)
+    if way == "before an older one":
+        store.merge(n.older, n.team)
+    elif way == "before a subset of the branch":
+        store.create_branch(target := n.fork, store.pin(n.team, n.smaller, where="id == 'a'").id)
+    detach = store.branch(target).detach("p")
+    with pytest.raises(Conflict, match=MISSED):
+        store.merge(n.main, target)
+    store.revert(detach.id, target)
+    store.merge(n.main, target)
+    assert column(store, target, "p/k") == {"a": 1, "b": 2, "c": 3}
+
+
+def test_a_branch_that_detaches_between_newer_subsets_takes_each(store, n):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    team = split(store, n)
+    for turn in range(3):
+        main.import_rows({"id": (new := [f"a{turn}", f"b{turn}"])})
+        main.attach("p", {"id": new, "k": [turn] * 2})
+        store.merge(store.pin(n.main, f"{n.newer}{turn}", where="id < 'b'").id, n.team)
+        assert {id for id, k in column(store, n.team, "p/k").items() if k is not None} == {new[0]}
+        team.detach("p")
 
 
 def test_a_detach_that_was_run_twice_ends_with_the_revert_of_the_first(store, n):
@@ -303,13 +335,29 @@ def test_the_refusal_is_copied_with_the_undo(tmp_path, n, how):
     assert column(lab, n.team, "p/k").get("b") is None
 
 
-@pytest.mark.xfail(strict=True, raises=Conflict, reason="each of two concurrent detaches has its own note")
-def test_the_revert_that_restores_the_values_of_two_detaches_ends_the_refusal(store, n):
-    start(store, n)
-    job = store.create_branch(n.job, n.team)
-    first = store.branch(n.team).detach("p", ["k"])
-    job.detach("p", ["k"])
+@UNDOS
+@pytest.mark.parametrize("which", [0, 1])
+def test_the_revert_that_restores_the_values_of_two_undos_ends_the_refusal(store, n, how, which):
+    wrong = start(store, n)
+    store.create_branch(n.job, n.team)
+    undos = [undo(store, how, wrong, branch) for branch in (n.team, n.job)]
     store.merge(n.job, n.team)
-    store.revert(first.id, n.team)
+    restore = store.revert(undos[which].id, n.team)
     assert column(store, n.team, "p/k") == {"a": 1}
+    store.revert(restore.id, store.create_branch(n.fork, n.team).name)
+    with pytest.raises(Conflict, match=MISSED):
+        store.merge(n.main, n.fork)
     store.merge(n.main, n.team)
+    assert column(store, n.team, "p/k") == {"a": 1, "b": 2, "c": None}
+
+
+@UNDOS
+def test_the_revert_of_a_merge_that_only_repeated_an_undo_does_not_end_the_refusal(store, n, how):
+    wrong = start(store, n)
+    store.create_branch(n.job, n.team)
+    for branch in n.team, n.job:
+        undo(store, how, wrong, branch)
+    store.revert(store.merge(n.job, n.team).id, n.team)
+    assert store.snapshot(n.team).keys() == {}
+    with pytest.raises(Conflict, match=MISSED):
+        store.merge(n.main, n.team)

@@ -18,7 +18,7 @@ from hedgerow.engine.cells import lookup, merge_rules, row_revisions, stored_cel
 from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Difference, Version
-from hedgerow.engine.writing import descent, forgotten, lineage, revivals
+from hedgerow.engine.writing import descent, forgotten, lineage, newer_subsets, revivals
 from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.revivals import Question, Rows, Values
@@ -51,7 +51,7 @@ class _Undo(NamedTuple):
 async def note_detach(draft: Draft, producer: str, keys: list[str]) -> None:
     """For a detach without ids. One that repeats a standing one misses nothing more."""
     standing = {_undo(name) for name in _STANDING.on(draft.target)}
-    for commit, whole in (await forgotten.wholes(draft)).items():
+    for commit, whole in (await newer_subsets.wholes(draft)).items():
         had = set(keys).intersection(whole.keys_by_producer().get(producer, ()))
         missed = _Undo(commit, commit, whole.manifest.last, subset=(await _subsets(draft))[0])
         undos = {missed._replace(column=key_column(producer, key)) for key in had}
@@ -80,6 +80,7 @@ async def note_revert(draft: Draft, commit_id: Pointer, commit: StoredCommit, ma
 
 
 async def note_merge(draft: Draft, source: Version) -> None:
+    await newer_subsets.note_merge(draft, source)
     if not (later := _STANDING.later(source, draft.target)) or not (wholes := await forgotten.wholes(draft)):
         return
     commits, subsets = draft.engine.commits, await _subsets(draft)
