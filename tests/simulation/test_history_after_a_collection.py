@@ -65,10 +65,7 @@ def test_a_corrected_row_that_a_revert_brought_from_another_branch():
     simulate(0, story)
 
 
-_KEEPS_NOTHING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a revert keeps no merge")
-
-
-@pytest.mark.parametrize("is_of_an_earlier_release", [False, pytest.param(True, marks=_KEEPS_NOTHING)])
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
 def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_collected(
     monkeypatch, is_of_an_earlier_release
 ):
@@ -90,6 +87,37 @@ def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_colle
         after = await history.merge("job", "fork", on=await world.start())
         assert after == before
         assert "revert that commit" in str(after)
+
+    simulate(0, story)
+
+
+_KEEPS_NOTHING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a revert keeps no merge")
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, pytest.param(True, marks=_KEEPS_NOTHING)])
+@pytest.mark.parametrize(("source", "target"), [("job", "fork"), ("fork", "main")])
+def test_it_is_judged_the_same_if_the_reverted_merge_had_brought_nothing(
+    monkeypatch, is_of_an_earlier_release, source, target
+):
+    """Only the named branch's further work is refused."""
+    if is_of_an_earlier_release:
+        monkeypatch.setattr(Proposal, "kept_packs", lambda _: [])
+
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        await history.branch("main")
+        await history.branch("job", "main")
+        await history.add("job", {"a": 1})
+        for name in "side", "fork":
+            await history.branch(name, "job")
+        await history.do(messages.Revert, (await history.merge("job", "side")).id, target)
+        await history.add(source, {"c": 3})
+        await history.delete("side")
+        await history.branch("twin", target)
+        answers = [await history.merge(source, target)]
+        await collect(process)
+        answers.append(await history.merge(source, "twin", on=await world.start()))
+        assert ["revert that commit" in str(each) for each in answers] == [source == "job"] * 2
 
     simulate(0, story)
 

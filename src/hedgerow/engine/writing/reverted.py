@@ -183,8 +183,8 @@ class _Route:
 
     async def brought_work(self) -> bool:
         """If the branch had the source's commit already, a revert of the merge leaves nothing out."""
-        if not self.merge:
-            return not follows(self.revert, self.merged)
+        if not self.merge:  # Only a merge that changed something leaves its revert anything to write.
+            return bool(self.revert.segments) or not follows(self.revert, self.merged)
         if not await self._has_work(self.merge.parents[0]):
             return True
         return not await descends(self.engine, self.merge.parents[0], self.merged)
