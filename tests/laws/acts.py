@@ -36,11 +36,16 @@ def removals(acts, value):
     return [act for act in acts if act.old == value and act.removes]
 
 
+def unsuperseded_writes(acts, value):
+    """Those that nobody has superseded for certain."""
+    said = [act for act in acts if act.old == value and act.is_sure]
+    return [write for write in writes(acts, value) if not any(write in act.knew for act in said)]
+
+
 def may_stand(acts, value):
     """Laws 2 and 6: not if all its writes were superseded, or if no write that is left restored it."""
-    said = [act for act in acts if act.old == value and act.is_sure]
-    left = [write for write in writes(acts, value) if not any(write in act.knew for act in said)]
-    return bool(left) and all(any(cut in write.knew for write in left) for cut in removals(said, value))
+    left, cuts = unsuperseded_writes(acts, value), [cut for cut in removals(acts, value) if cut.is_sure]
+    return bool(left) and all(any(cut in write.knew for write in left) for cut in cuts)
 
 
 def untouched_writes(acts, value):

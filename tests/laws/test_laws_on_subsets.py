@@ -1,13 +1,20 @@
 """Short histories around a subset, which random ones seldom reach. The witness must notice each rule's absence."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
-from witness import Broken, Witness
+from subset_histories import try_seed
+from witness import Broken, Witness, is_mirrored
 
 import hedgerow
-from hedgerow.engine.writing import missed, revivals
+from hedgerow.engine.graph.switches import Switches
+from hedgerow.engine.writing import missed, newer_subsets, revivals
+from hedgerow.engine.writing.conflicts import Conflicts
 
+SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
 ROW, KEY = ("b", None, None), ("b", "p", "k")
 
 
@@ -72,6 +79,49 @@ class History:
     def a_value_that_a_detach_missed(self):
         return self.merge(self.witness.detach(self.part(self.keyed), "p"), self.keyed)
 
+    def refreshed(self):
+        part, keyed = self.part(self.keyed), self.witness.attach(self.keyed, "p", values("ab", 2), True)
+        return self.witness.merge(part, self.part(keyed)), keyed
+
+    def a_newer_value_that_a_revert_missed(self):
+        part, keyed = self.refreshed()
+        return self.merge(self.witness.revert(part, keyed), keyed)
+
+    def a_newer_value_that_a_detach_missed(self):
+        part, keyed = self.refreshed()
+        return self.merge(self.witness.detach(part, "p"), keyed)
+
+
+class Spared(History):
+    """Each story ends in a merge that an undo which missed b must not refuse."""
+
+    def __init__(self, path):
+        super().__init__(path)
+        self.start = self.part(self.keyed)
+        self.detached = self.witness.detach(self.start, "p")
+
+    def a_reverted_detach(self):
+        return self.merge(self.witness.revert(self.detached, self.detached), self.keyed)
+
+    def two_detaches_and_one_revert(self):
+        both = self.witness.merge(self.detached, self.witness.detach(self.start, "p"))
+        return self.merge(self.witness.revert(both, self.detached), self.keyed)
+
+    def the_detach_of_another_subset(self):
+        return self.merge(self.witness.merge(self.part(self.keyed), self.detached), self.keyed)
+
+    def a_value_that_was_written_again(self):
+        gone = self.witness.detach(self.keyed, "p", ids=["b"])
+        return self.merge(self.detached, self.witness.attach(gone, "p", values("b", 1), True))
+
+    def a_jobs_own_value(self):
+        job = self.witness.import_rows(self.detached, rows("b"))
+        return self.merge(self.detached, self.witness.attach(job, "p", values("b", 1)))
+
+    def a_value_that_the_target_has(self):
+        own = self.witness.import_rows(self.detached, rows("b"))
+        return self.merge(self.witness.attach(own, "p", values("b", 1)), self.keyed)
+
 
 STORIES = [
     (History.a_removed_row, {ROW}, (revivals, "check_rows")),
@@ -85,6 +135,8 @@ STORIES = [
     (History.a_row_that_a_revert_missed, {ROW}, (missed, "check")),
     (History.a_value_that_a_revert_missed, {KEY}, (missed, "check")),
     (History.a_value_that_a_detach_missed, {KEY}, (missed, "check")),
+    (History.a_newer_value_that_a_revert_missed, {KEY}, (missed, "check")),
+    (History.a_newer_value_that_a_detach_missed, {KEY}, (newer_subsets, "note_merge")),
 ]
 
 
@@ -97,3 +149,65 @@ def test_the_witness_allows_the_refusal_and_demands_it(tmp_path, monkeypatch, st
     monkeypatch.setattr(*check, refuse_nothing)
     with pytest.raises(Broken, match=r"^law"):
         story(History(tmp_path / "planted"))
+
+
+async def every_undo(_, undos, origins):
+    return {undo: np.ones(len(origins), bool) for undo in undos}
+
+
+async def any_subset(_):
+    return ["one subset"]
+
+
+OVERZEAL = [
+    (Spared.a_reverted_detach, (Switches, "turned", lambda it, _, name, __: it.notes({name: 1}))),
+    (Spared.two_detaches_and_one_revert, (missed, "_missed", str)),
+    (Spared.the_detach_of_another_subset, (missed, "_subsets", any_subset)),
+    (Spared.a_value_that_was_written_again, (missed, "_is_as_then", lambda *_: True)),
+    (Spared.a_jobs_own_value, (missed, "_concerned", every_undo)),
+    (Spared.a_value_that_the_target_has, (missed, "_follows", lambda *_: True)),
+]
+
+
+@pytest.mark.parametrize(("story", "fault"), OVERZEAL, ids=[it[0].__name__ for it in OVERZEAL])
+def test_the_witness_allows_no_other_refusal(tmp_path, monkeypatch, story, fault):
+    assert story(Spared(tmp_path / "sound"))
+    monkeypatch.setattr(*fault)
+    with pytest.raises(Broken, match=r"^law 8: refused without cause"):
+        story(Spared(tmp_path / "planted"))
+
+
+def rivals(path, beside):
+    """Two sides with rivals for b's key, which a detach on the first had missed, and a conflict in another key."""
+    witness = (history := Spared(path)).witness
+    own = witness.attach(witness.import_rows(history.detached, rows("b")), "p", values("b", 2))
+    sides = [(own, 1), (history.keyed, beside)]
+    return witness, [witness.attach(side, "q", values("a", value)) for side, value in sides]
+
+
+BESIDE = pytest.mark.parametrize("beside", [2, "text"], ids=["another rival", "a clash of types"])
+
+
+@BESIDE
+def test_the_witness_demands_each_rival(tmp_path, monkeypatch, beside):
+    witness, sides = rivals(tmp_path, beside)
+    add = Conflicts.add
+    monkeypatch.setattr(Conflicts, "add", lambda it, n, clash: clash.producer == "p" or add(it, n, clash))
+    with pytest.raises(Broken, match=r"^law 2: a conflict omits rivals"):
+        witness.merge(*sides)
+
+
+@BESIDE
+@pytest.mark.parametrize("omitted", ["p", "q"])
+def test_two_refusals_agree_only_if_they_name_the_same(tmp_path, beside, omitted):
+    witness, sides = rivals(tmp_path, beside)
+    one, other = witness.merge(*sides), witness.merge(*sides[::-1])
+    assert is_mirrored(one, other)
+    other.answer = hedgerow.Conflict("", 1, other.answer.cells.filter(pc.field("producer") != omitted))
+    assert not is_mirrored(one, other)
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_random_histories_around_subsets_obey_the_laws(seed):
+    fault = try_seed(seed)
+    assert not fault, str(fault)

@@ -42,6 +42,8 @@ class Point:
     subset_of: "Point | None" = None
     answer: object = None
     id: str = ""
+    line: str = ""
+    """The branch that it was made on."""
     state: State | None = None
     acts: dict = field(default_factory=dict)
     recalled: dict = field(default_factory=dict)
@@ -72,6 +74,13 @@ class Point:
     @property
     def named(self):
         return {(cell["id"], cell["producer"], cell["key"]) for cell in self.answer.cells.to_pylist()}
+
+    def has_a_clash_at(self, place):
+        """A refusal lists a column whose types clash in place of its rivals."""
+        return any(
+            id is None and (producer, key if producer else None) == place.name[1:]
+            for id, producer, key in self.named
+        )
 
     @property
     def outcome(self):
@@ -143,20 +152,33 @@ def vanishes(head, source, place):
     )
 
 
+def are_rivals(head, source, place):
+    """For certain: each side has a value of its own, which nobody has superseded."""
+    values, acts = {side.state.cells.get(place) for side in (head, source)}, head.at(place) | source.at(place)
+    return len(values - {None}) == 2 and all(must_stand(acts, value) for value in values)
+
+
 def one_way(merge):
     """What it may be refused for, though the merge the other way round is not, since its target is of a subset."""
     head, source = merge.parents
-    return {p.name for p in source.acts if may_be_kept_out(head, source, p) or may_be_missed(head, source, p)}
+    places = [p for p in source.acts if may_be_kept_out(head, source, p) or may_be_missed(head, source, p)]
+    return {p.name for p in places} - {p.name for p in source.acts if are_rivals(head, source, p)}
+
+
+def open_clashes(merge):
+    """Those of types that may rest on which of two rival rows wins. A refusal supposes that the target's stays."""
+    rows = {id for id, producer, _ in merge.named if id and not producer}
+    keys = {p.name[1:] for side in merge.parents for p in side.state.cells if p.id in rows and p.column}
+    return {name for name in merge.named if rows and not name[0] and (not name[1] or name[1:] in keys)}
 
 
 def is_mirrored(merge, other):
     """Law 3: the merge the other way round has the same cells, or names each cell that this one names."""
     if merge:
         return not other or merge.outcome == other.outcome
-    theirs = set() if other else other.named
-    if any(id is None for id, _, _ in merge.named | theirs):  # A clash of types can be reported alone.
-        return not other
-    return merge.named - one_way(merge) <= theirs
+    if other:
+        return merge.named <= one_way(merge)
+    return merge.named - one_way(merge) - open_clashes(merge) <= other.named
 
 
 class Witness:
@@ -298,9 +320,8 @@ class Witness:
             point.state.cells.keys() <= point.acts.keys(), "a merge invents a value", point.outcome, point
         )
         for place in point.acts:
-            # A clash of types can be reported alone, without the cells that conflict too.
             differs = head.state.cells.get(place) != source.state.cells.get(place)
-            if place.name in settled or (differs and any(id is None for id, _, _ in settled)):
+            if place.name in settled or (differs and settled and plain.has_a_clash_at(place)):
                 self._check_settled(point, place, prefer, place.name in settled)
             else:
                 self._check_merged(point, place)
@@ -314,7 +335,7 @@ class Witness:
     def subset(self, head, ids):
         pin = self.store.pin(head.id, uuid.uuid4().hex[:20] + "/subset", where=f"id in {ids}")
         chosen = {id for id in ids if Place(id) in head.state.cells}
-        point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id)
+        point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id, line=pin.id)
         point.acts = {place: acts for place, acts in head.acts.items() if place.id in chosen}
         point.state = self._observe(point, head)
         expected = {place: value for place, value in head.state.cells.items() if place.id in chosen}
@@ -336,15 +357,25 @@ class Witness:
                 head = self.attach(head, producer, values, replace)
         return head
 
+    def merge_both_ways(self, head, source):
+        """Law 3. Gives the merge into the head."""
+        one, other = self.merge(head, source), self.merge(source, head)
+        if not any(self._named_reverts(p) for p in (one, other)):
+            agree = is_mirrored(one, other) and is_mirrored(other, one)
+            require(
+                agree,
+                "law 3: the direction matters",
+                [p.outcome if p else p.named for p in (one, other)],
+                one,
+                other,
+            )
+        return one
+
     def merge_in_every_order(self, points):
         """Law 3. Gives the result of each pair, and of each order whose first merge succeeds."""
         results = {(i, j): self.merge(points[i], points[j]) for i, j in permutations(range(3), 2)}
         for i, j, k in permutations(range(3)):
-            one, other = results[i, j], results[j, i]
-            if not any(self._named_reverts(p) for p in (one, other)):
-                agree = is_mirrored(one, other) and is_mirrored(other, one)
-                require(agree, "law 3: the direction matters", one.outcome, one, other)
-            if one:
+            if one := self.merge_both_ways(points[i], points[j]):
                 results[i, j, k] = self.merge(one, points[k])
         ends = [point for order, point in results.items() if len(order) == 3 and point]
         for end in ends:
@@ -365,7 +396,7 @@ class Witness:
         except Exception as error:
             point.answer = error
             require(False, "a call fails", repr(error), point)
-        point.id, self.branches[point] = point.answer.id, branch
+        point.id, point.line, self.branches[point] = point.answer.id, branch.name, branch
         try:
             point.state = self._observe(point, *point.parents, *([undone] if undone else []))
         except Exception as error:
@@ -454,9 +485,11 @@ class Witness:
             if may_be_kept_out(head, source, place) or (heeds_undos and may_be_missed(head, source, place)):
                 unexplained.discard(place.name)
             is_out = is_kept_out(head, source, place) or (heeds_undos and is_missed(head, source, place))
-            if is_out and all(id for id, _, _ in point.named):
+            if is_out:
                 require(place.name in point.named, "law 6: a conflict omits what would return", place, point)
-            if is_lost and not prefer and all(id for id, _, _ in point.named):
+            if not prefer and are_rivals(head, source, place) and not point.has_a_clash_at(place):
+                require(place.name in point.named, "law 2: a conflict omits rivals", place, point)
+            if is_lost and not prefer:
                 require(place.name in point.named, "law 3: a conflict omits what would vanish", place, point)
             if prefer:
                 if self._would_lose_payload(point, place, prefer):
