@@ -49,3 +49,9 @@ This is no bug. The manual says that `unchanged` is what arrived where the branc
 
 This repeats. A job imported twice, and its merge was reverted. A subset of the job is refused if it has any row of the job's last segment, and otherwise counted in `suppressed`, whatever its size.
 Either way no reverted row comes, and none is left out unseen. The manual allows both for a subset. To refuse all would also refuse a subset that has none of the work, so this was left.
+A subset never holds the removal of a row that it lacks. So if the job ended in a `remove`, even a subset of all its rows is counted. 0.5.0 let that in uncounted.
+
+## A clash of types in one direction
+
+The stricter witness found two refusals of which only one listed a clash. The values of one type were keys of a row that had a rival.
+A refusal supposes that the target's row stays, and the clash arises only if that row wins. The `prefer` that keeps that row is refused for the clash, and the other succeeds, so this is no bug.

@@ -7,5 +7,6 @@
 **Cause.** A branch can store no removal for a row that it lacks. Only branches of that source's subsets keep a note in its place.
 
 **Tried.** Handing the note to every branch that lacked those rows. Trunks then refused jobs in one order of merging only, and the source still kept the values. A fix would have to repeat the revert wherever it meets the rest of its commit, in either order.
+Two refusals were weighed and not built. Refusing the revert would stop programs that 0.5.0 ran, and refusing its merge into the source would make a subset's branch and its source conflict as they merge up and down.
 
 **Test.** The expected failure `test_a_branch_that_has_the_revert_shows_nothing_of_its_commit`, in `tests/behaviour/test_undoing_on_a_subset.py`.
