@@ -8,9 +8,12 @@ import hedgerow
 from hedgerow.engine.writing import bulk
 from tests.client.admin.copies import assert_same, copy_with_stops
 
-LEAKS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an earlier row is repeated with its audio"
-)
+
+class Leak(Exception):
+    """Another store holds the audio. No failed assertion can pass for this."""
+
+
+LEAKS = pytest.mark.xfail(strict=True, raises=Leak, reason="an earlier row is repeated with its audio")
 
 
 def row(payload, id="x", **columns):
@@ -62,6 +65,12 @@ def holders(tmp_path, audio):
     return find
 
 
+def require_holders(holders, *rightful):
+    assert (found := holders()) >= set(rightful)
+    if others := found.difference(rightful):
+        raise Leak(others)
+
+
 def connect(folder, first="receiver"):
     """A sender and a receiver, each with a `main` at the pin that the `first` made."""
     sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
@@ -81,47 +90,73 @@ def rows(store, ref="main"):
     return store.snapshot(ref).scan().read_all().sort_by("id").to_pylist()
 
 
-@pytest.mark.parametrize(
-    ("first", "work"),
-    [
-        *(("sender", work) for work in ("withdrawn", "reverted")),
-        *(pytest.param("sender", work, marks=LEAKS) for work in ("redacted", "lost a merge")),
-        *(pytest.param("receiver", work, marks=LEAKS) for work in WORK),
-    ],
-)
-def test_no_audio_travels_that_the_pin_lacks(tmp_path, audio, holders, first, work):
-    sender, receiver = connect(tmp_path, first)
-    WORK[work](sender.branch("main"), audio)
-    send(sender, receiver)
-    receiver.merge("next", "main")
-    assert (rows(receiver), holders()) == (rows(sender), {"sender"})
+def between_two_pins(first, work):
+    def story(folder, audio):
+        sender, receiver = connect(folder, first)
+        WORK[work](sender.branch("main"), audio)
+        return sender, receiver
+
+    return story
 
 
-@LEAKS
-def test_a_second_subset_sends_no_redacted_audio(tmp_path, audio, holders):
-    sender, receiver = connect(tmp_path, "sender")
+def a_second_subset(folder, audio):
+    sender, receiver = connect(folder, "sender")
     redact(sender.branch("main"), audio)
     send(sender, receiver, "part", "id == 'x'")
-    send(sender, receiver)
-    assert holders() == {"sender"}
+    return sender, receiver
 
 
-@LEAKS
-@pytest.mark.parametrize("cause", ["an undone revert", "a new type"])
-def test_no_audio_travels_from_before_the_first_pin(tmp_path, audio, holders, cause):
-    sender, receiver = (hedgerow.connect(tmp_path / name) for name in ("sender", "receiver"))
+def redacted_before_the_first_pin(folder, audio):
+    sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
     redaction = redact(main := sender.create_branch("main"), audio)
     main.import_rows({"id": ["old"], "note": [1]})
     send(sender, receiver, "first")
-    if cause == "an undone revert":
-        sender.revert(sender.revert(redaction.id, "main").id, "main")
-    else:
-        main.remove(["old"])
-        main.import_rows({"id": ["new"], "note": ["one"]})
-        for value in 1, 2, 1:
-            main.attach("p", {"id": ["x"], "k": [value]}, replace=True)
+    receiver.create_branch("main", "first")
+    return sender, receiver, redaction
+
+
+def an_undone_revert(folder, audio):
+    sender, receiver, redaction = redacted_before_the_first_pin(folder, audio)
+    sender.revert(sender.revert(redaction.id, "main").id, "main")
+    return sender, receiver
+
+
+def a_new_type(folder, audio):
+    sender, receiver, _ = redacted_before_the_first_pin(folder, audio)
+    (main := sender.branch("main")).remove(["old"])
+    main.import_rows({"id": ["new"], "note": ["one"]})
+    for value in 1, 2, 1:
+        main.attach("p", {"id": ["x"], "k": [value]}, replace=True)
+    return sender, receiver
+
+
+STORIES = {
+    **{f"{work}, onward": between_two_pins("sender", work) for work in WORK},
+    **{f"{work}, back": between_two_pins("receiver", work) for work in WORK},
+    "a second subset": a_second_subset,
+    "an undone revert": an_undone_revert,
+    "a new type": a_new_type,
+}
+TIGHT = ["withdrawn, onward", "reverted, onward"]
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_the_receiver_gets_the_rows(tmp_path, audio, story):
+    sender, receiver = STORIES[story](tmp_path, audio)
     send(sender, receiver)
-    assert holders() == {"sender"}
+    assert rows(receiver, "next") == rows(sender)
+    if story != "a new type":  # That merge has an expected failure of its own.
+        receiver.merge("next", "main")
+        assert rows(receiver) == rows(sender)
+
+
+@pytest.mark.parametrize(
+    "story", [pytest.param(each, marks=() if each in TIGHT else LEAKS) for each in STORIES]
+)
+def test_no_audio_travels_that_the_pin_lacks(tmp_path, audio, holders, story):
+    sender, receiver = STORIES[story](tmp_path, audio)
+    send(sender, receiver)
+    require_holders(holders, "sender")
 
 
 @pytest.fixture
@@ -183,7 +218,9 @@ def test_audio_that_the_receiver_has_can_be_restored_there(tmp_path, audio, has_
     assert receiver.snapshot("main").get(["x"])["payload"].to_pylist() == [audio]
 
 
-def test_a_store_passes_on_a_removal(tmp_path, audio):
+@pytest.fixture
+def relayed(tmp_path, audio):
+    """The lab and a third store, whose removal has gone by way of a laptop that never had the sample."""
     lab, laptop, third = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop", "third"))
     lab.create_branch("main").import_rows(row(b"1", "a"))
     send(lab, laptop, "first")
@@ -193,7 +230,17 @@ def test_a_store_passes_on_a_removal(tmp_path, audio):
     send(third, laptop)
     copy_with_stops(laptop, "next", lab)
     lab.merge("next", "main")
+    return lab, third
+
+
+def test_a_store_passes_on_a_removal(relayed):
+    lab, third = relayed
     assert rows(lab) == rows(third)
+
+
+@LEAKS
+def test_a_store_that_passes_on_a_removal_does_not_get_the_audio(relayed, holders):
+    require_holders(holders, "lab", "third")
 
 
 def test_the_pins_that_a_relayed_subset_leaves_have_their_audio(tmp_path):
