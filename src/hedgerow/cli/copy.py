@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import warnings
 from pathlib import Path
 
 import click
@@ -33,18 +34,16 @@ def copy(
     as_json: bool,
 ) -> None:
     """Copy PIN to another store, with the same digest. If it is stopped, run it again."""
-    from hedgerow.client.admin.copying.route import LEFT_BEHIND
+    from hedgerow.client.admin.copying import left_behind
 
     token = read_token(to_token_file or click.get_current_context().params["token_file"])
     receiver = novelty.connect(target, token, store.session.timeout, str(to_ca_file) if to_ca_file else None)
     rows, name = store.snapshot(pin).count(), pin if name is None else name
+    warnings.filterwarnings("ignore", left_behind.SAID)  # It is an error here.
     with tqdm(total=rows, unit=" rows", unit_scale=True, disable=None, leave=False) as bar:
         copied = store.copy(pin, receiver, name, progress=lambda done: bar.update(done - bar.n))
     said = f"Copied {rows:,} rows, and pinned {copied.id} as {safe(name)}. The digests match."
-    left = [each for ref in receiver.refs() if ref.name == name for each in LEFT_BEHIND.findall(ref.message)]
+    [message] = (ref.message for ref in receiver.refs() if ref.name == name)
     echo_result(as_json, {"pin": name, "commit": copied.id, "rows": rows}, said)
-    if left:
-        raise hedgerow.HedgerowError(
-            f"the copy is pinned and can be read, but it left behind {', and '.join(left)}. A merge in the other "
-            "store will not make them, so make them there too"
-        )
+    if left := left_behind.said(name, message):
+        raise hedgerow.HedgerowError(left)

@@ -159,3 +159,19 @@ def test_a_withdrawal_comes_back_by_way_of_a_store_that_never_had_the_sample(sto
     assert not stores.send("done", "work", source="third") and not stores.copy("done", "laptop", "lab")
     stores.lab.merge("done", "main")
     assert ids(stores.lab, "main") == list("abcd")
+
+
+def test_a_program_is_warned_of_what_the_command_says(stores, recwarn):
+    stores.send("first")
+    stores.main.import_rows(row("x"))
+    stores.main.remove(["x"])
+    pin = stores.lab.pin("main", "next")
+    for _ in "copy", "rerun":
+        with pytest.warns(UserWarning, match="the copy 'next' .* left behind the removals") as caught:
+            assert stores.lab.copy("next", stores.laptop).digest() == pin.digest()
+        assert [each.filename for each in caught] == [__file__]
+    assert stores.copy("next") in f"{caught[0].message}\n"
+    stores.main.remove(["a"])
+    stores.lab.pin("main", "last")
+    stores.lab.copy("last", stores.laptop)
+    assert not [each for each in recwarn if "left behind" in str(each.message)]

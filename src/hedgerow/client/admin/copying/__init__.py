@@ -4,6 +4,7 @@
 decides which commit may be pinned: one that has the pin's content, and has lost none of its corrections or removals.
 """
 
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -41,6 +42,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     snapshot = source.snapshot(pin)
     if target.session.call(messages.GetRef(name)):
         if name in theirs and _match(snapshot, existing := target.snapshot(name)):
+            _warn(name, theirs[name].message)
             return existing
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
@@ -58,9 +60,17 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
         left = list(left_behind.along(route, target, copied.id))
     else:
         left = list(left_behind.beside_others(source, snapshot.id, ours.values(), theirs.values()))
-    copied = target.pin(copied.id, name, message=note(source, ours[pin], ours.values(), route, left))
+    message = note(source, ours[pin], ours.values(), route, left)
+    copied = target.pin(copied.id, name, message=message)
     scratch.tidy()
+    _warn(name, message)
     return copied
+
+
+def _warn(name: str, message: str) -> None:
+    """The warning points at the caller of `Store.copy`."""
+    if said := left_behind.said(name, message):
+        warnings.warn(said, stacklevel=4)
 
 
 class _Job:

@@ -1,7 +1,7 @@
 """Finding the removals and corrections that a copy does not carry, and that a merge in the target could need.
 
 Such a copy is still made, since it reads as the pin does, and most of its merges are right. Its message has a line
-for each kind, from which the command takes its exit status.
+for each kind, from which `Store.copy` takes its warning, and the command its exit status.
 """
 
 from collections.abc import Collection, Iterator
@@ -26,10 +26,23 @@ from hedgerow.client.admin.copying.cells import (
 )
 from hedgerow.client.admin.copying.ids import held, known, removed, without
 from hedgerow.client.admin.copying.later_work import origins, standing_values
-from hedgerow.client.admin.copying.route import Route, already_sent, reverted_by
+from hedgerow.client.admin.copying.route import LEFT_BEHIND, Route, already_sent, reverted_by
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 from hedgerow.errors import NotFound
+
+SAID = "the copy .* is pinned and can be read, but it left behind"
+"""A pattern for the start of what is `said`."""
+
+
+def said(name: str, message: str) -> str:
+    """What to tell of the copy that has this message. Nothing, if it left nothing behind."""
+    if not (left := LEFT_BEHIND.findall(message)):
+        return ""
+    return (
+        f"the copy {name!r} is pinned and can be read, but it left behind {', and '.join(left)}. A merge in the "
+        "other store will not make them, so make them there too"
+    )
 
 
 def along(route: Route, target: Store, copied: str) -> Iterator[str]:
