@@ -6,6 +6,9 @@
 
 **Cause.** By reading: a copy writes the revert as a plain removal, which `Held._withdrawals` takes for a withdrawal. It shows since imports [keep a removed clip out](withdrawn_clip_returns_by_a_plain_import_of_its_folder.md), also on a subset's branch.
 
-**Fix.** None was tried. Those fixes stay, since a withdrawn clip that returns in silence is worse than this report. A copy's removal would have to say that it repeats a revert.
+**Tried.** A copy's removal said in its message that it repeats a revert, and the import believed that. Whole pins then imported rightly, but a subset did not.
+Worse, a clip that the lab had named in a `remove` after the revert came back in silence. That `remove` changes no cell, so no diff lists it, and no copy carries it. It was not kept.
 
-**Test.** An expected failure in `tests/corpus/test_corpus_after_a_copy.py`.
+**What another try needs.** A request that lists the ids which a commit removed again, so that a copy can carry those first.
+
+**Test.** An expected failure in `tests/corpus/test_corpus_after_a_copy.py`. `test_a_withdrawn_clip_stays_out_beside_reverts` there shows what a fix must keep.

@@ -7,25 +7,69 @@ import hedgerow
 from hedgerow.corpus import import_corpus
 
 COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revert is copied as a plain removal")
+WHERES = pytest.mark.parametrize("where", [None, "id != 'nobody'"], ids=["whole", "subset"])
 
 
-@pytest.mark.parametrize("where", [None, "id != 'nobody'"], ids=["whole", "subset"])
-@pytest.mark.parametrize("name", ["lab", pytest.param("laptop", marks=COPIED)])
-def test_clips_whose_import_was_reverted_can_be_imported_rightly(tmp_path, name, where):
-    (clips := tmp_path / "corpus/clips").mkdir(parents=True)
-    (clips / "one.wav").write_bytes(wav(1, 1))
-    (clips.parent / "text.csv").write_text("id,text\none,hello\n")
-    stores = {each: hedgerow.connect(tmp_path / each) for each in ("lab", "laptop")}
-    lab = stores["lab"]
-    lab.create_branch("main").import_rows({"id": ["first"], "payload": [b"x"]})
-    lab.create_branch("mistake", "main")
-    import_corpus(lab, clips, "mistake")
-    merged = lab.merge("mistake", "main")
-    lab.pin("main", "v1")
-    lab.copy("v1", stores["laptop"])
-    lab.revert(merged.id, "main")
-    lab.pin("main", "v2", where=where)
-    lab.copy("v2", stores["laptop"])
-    stores[name].create_branch("work", "v2")
-    import_corpus(stores[name], clips.parent, "work")
-    assert stores[name].snapshot("work").scan(["id"]).read_all()["id"].to_pylist() == ["first", "one"]
+class Stores:
+    """The lab has merged a clip under a mistaken id, and the laptop and a third store have a pin of that."""
+
+    def __init__(self, folder):
+        self.corpus = folder / "corpus"
+        (clips := self.corpus / "clips").mkdir(parents=True)
+        (clips / "one.wav").write_bytes(wav(1, 1))
+        (self.corpus / "text.csv").write_text("id,text\none,hello\n")
+        self.all = self.lab, self.laptop, self.third = [hedgerow.connect(folder / each) for each in "abc"]
+        self.main = self.lab.create_branch("main")
+        self.main.import_rows({"id": ["first"], "payload": [b"x"]})
+        self.lab.create_branch("mistake", "main")
+        import_corpus(self.lab, clips, "mistake")
+        self.merged = self.lab.merge("mistake", "main")
+        [_, self.mistaken] = ids(self.lab, "main")
+        self.send("v1")
+
+    def send(self, name, where=None):
+        self.lab.pin("main", name, where=where)
+        self.lab.copy(name, self.laptop)
+        self.laptop.copy(name, self.third)
+
+    def import_again(self, pin):
+        """The ids that each store then has."""
+        for store in self.all:
+            store.create_branch("work", pin)
+            import_corpus(store, self.corpus, "work")
+        return [ids(store, "work") for store in self.all]
+
+
+@pytest.fixture
+def stores(tmp_path):
+    return Stores(tmp_path)
+
+
+def ids(store, ref):
+    return store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist()
+
+
+@WHERES
+@pytest.mark.parametrize("at", [0, pytest.param(1, marks=COPIED)], ids=["lab", "laptop"])
+def test_clips_whose_import_was_reverted_can_be_imported_rightly(stores, where, at):
+    stores.lab.revert(stores.merged.id, "main", message="wrong ids")
+    stores.send("v2", where)
+    assert stores.import_again("v2")[at] == ["first", "one"]
+
+
+@WHERES
+@pytest.mark.parametrize("is_sent_between", [False, True])
+@pytest.mark.parametrize(
+    "story", ["remove", "revert remove", "remove revert", "remove undo undo", "remove undo revert"]
+)
+def test_a_withdrawn_clip_stays_out_beside_reverts(stores, story, is_sent_between, where):
+    last = None
+    for number, step in enumerate(story.split()):
+        if number and is_sent_between:
+            stores.send(f"before-{number}")
+        if step == "remove":
+            last = stores.main.remove([stores.mistaken])
+        else:
+            last = stores.lab.revert((last if step == "undo" else stores.merged).id, "main")
+    stores.send("v2", where)
+    assert stores.import_again("v2") == [["first"]] * 3
