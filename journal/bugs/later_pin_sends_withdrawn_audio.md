@@ -12,7 +12,7 @@
 
 **Open.** With two subsets at first, seed 131 of the search has gained a refusal by this rule, which writes nothing. It is the expected failure of `test_work_still_returns_after_its_first_pin_went_back_unchanged` in `test_copy_keeps_pasts.py`.
 
-**It still shows** in five ways, which the model that fixed it and one that tested that fix found:
+**It showed again** in five ways, which the model that fixed it and one that tested that fix found:
 
 - The lab had merged a pin that the partner made, so its work counted as going back.
 - Audio was replaced before its sample was first sent, or between two subsets.
@@ -23,7 +23,7 @@
 **Their cause.** To repeat a row's removal or replacement, a copy first writes that row, with its audio.
 Keeping back the whole past of such samples was [undone](refusals_of_copies_stopped_ordinary_work.md).
 
-So was [sending only the payload's name](../copy-sends-names-of-payloads.md), which lost imports. All five are open.
+So was [sending only the payload's name](../copy-sends-names-of-payloads.md), which lost imports. The last two are [refused](undone_revert_sends_audio_from_before_the_first_pin.md) now, and the first three are [open](../copy-refuses-old-payloads.md).
 
 Work that goes back cannot be told from a release to the partner who made the first pin.
 That is the expected failure `test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample`.

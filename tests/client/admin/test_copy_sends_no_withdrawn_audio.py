@@ -1,27 +1,30 @@
 """Audio that no pin shows should stay behind, but never at the price of a row without its payload."""
 
 import random
+import re
+from itertools import product
 
 import pytest
 
 import hedgerow
 from hedgerow.engine.writing import bulk
 from tests.client.admin.copies import assert_same, copy_with_stops
+from tests.client.admin.two_stores import heads
 
 
 class Leak(Exception):
     """Another store holds the audio. No failed assertion can pass for this."""
 
 
-LEAKS = pytest.mark.xfail(strict=True, raises=Leak, reason="an earlier row is repeated with its audio")
+LEAKS = pytest.mark.xfail(strict=True, raises=Leak, reason="an earlier row is repeated as it was")
 
 
 def row(payload, id="x", **columns):
     return {"id": [id], "payload": [payload], **{name: [value] for name, value in columns.items()}}
 
 
-def redact(main, audio):
-    main.import_rows(row(audio))
+def redact(main, audio, **columns):
+    main.import_rows(row(audio, **columns))
     main.attach("p", {"id": ["x"], "k": [7]})
     return main.import_rows(row(b"redacted"), replace=True)
 
@@ -106,36 +109,36 @@ def a_second_subset(folder, audio):
     return sender, receiver
 
 
-def redacted_before_the_first_pin(folder, audio):
+def redacted_before_the_first_pin(folder, audio, where=None, **columns):
     sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
-    redaction = redact(main := sender.create_branch("main"), audio)
+    redaction = redact(main := sender.create_branch("main"), audio, **columns)
+    main.import_rows(row(b"1", "a"))
     main.import_rows({"id": ["old"], "note": [1]})
-    send(sender, receiver, "first")
+    send(sender, receiver, "first", where)
     receiver.create_branch("main", "first")
     return sender, receiver, redaction
 
 
-def an_undone_revert(folder, audio):
-    sender, receiver, redaction = redacted_before_the_first_pin(folder, audio)
+def an_undone_revert(sender, redaction):
     sender.revert(sender.revert(redaction.id, "main").id, "main")
-    return sender, receiver
 
 
-def a_new_type(folder, audio):
-    sender, receiver, _ = redacted_before_the_first_pin(folder, audio)
+def a_second_redaction(sender, redaction):
+    sender.revert(redaction.id, "main")
+    sender.branch("main").import_rows(row(b"redacted anew"), replace=True)
+
+
+def a_new_type(sender, _):
     (main := sender.branch("main")).remove(["old"])
     main.import_rows({"id": ["new"], "note": ["one"]})
     for value in 1, 2, 1:
         main.attach("p", {"id": ["x"], "k": [value]}, replace=True)
-    return sender, receiver
 
 
 STORIES = {
     **{f"{work}, onward": between_two_pins("sender", work) for work in WORK},
     **{f"{work}, back": between_two_pins("receiver", work) for work in WORK},
     "a second subset": a_second_subset,
-    "an undone revert": an_undone_revert,
-    "a new type": a_new_type,
 }
 TIGHT = ["withdrawn, onward", "reverted, onward"]
 
@@ -144,10 +147,8 @@ TIGHT = ["withdrawn, onward", "reverted, onward"]
 def test_the_receiver_gets_the_rows(tmp_path, audio, story):
     sender, receiver = STORIES[story](tmp_path, audio)
     send(sender, receiver)
-    assert rows(receiver, "next") == rows(sender)
-    if story != "a new type":  # That merge has an expected failure of its own.
-        receiver.merge("next", "main")
-        assert rows(receiver) == rows(sender)
+    receiver.merge("next", "main")
+    assert rows(receiver) == rows(sender)
 
 
 @pytest.mark.parametrize(
@@ -157,6 +158,64 @@ def test_no_audio_travels_that_the_pin_lacks(tmp_path, audio, holders, story):
     sender, receiver = STORIES[story](tmp_path, audio)
     send(sender, receiver)
     require_holders(holders, "sender")
+
+
+CAUSES = [an_undone_revert, a_second_redaction, a_new_type]
+
+
+@pytest.mark.filterwarnings("ignore:the copy 'advised'")
+@pytest.mark.parametrize(
+    ("cause", "where"), [*product(CAUSES, [None, "id != 'nobody'"]), (a_new_type, "id != 'x'")]
+)
+def test_a_pin_that_needs_audio_from_before_the_first_is_refused(tmp_path, audio, holders, cause, where):
+    sender, receiver, redaction = redacted_before_the_first_pin(tmp_path, audio, where)
+    cause(sender, redaction)
+    pin, before = sender.pin("main", "next"), heads(receiver)
+    with pytest.raises(hedgerow.HedgerowError, match=r"does not show .* 'x' .* new store") as refusal:
+        sender.copy("next", receiver)
+    assert_same(sender.copy("next", hedgerow.connect(tmp_path / "new")), pin)
+    assert (heads(receiver), holders()) == (before, {"sender"})
+
+    sender.pin(re.search(r"has in commit (\w+)", str(refusal.value))[1], "advised")
+    sender.copy("advised", receiver)
+    assert_same(sender.copy("next", receiver), pin)
+
+
+@pytest.mark.parametrize("cause", CAUSES)
+@pytest.mark.parametrize("has_it", ["on a branch", "in its history"])
+def test_old_audio_that_the_receiver_has_is_no_reason_to_refuse(tmp_path, cause, has_it):
+    sender, receiver, redaction = redacted_before_the_first_pin(tmp_path, b"audio")
+    (own := receiver.create_branch("own")).import_rows(row(b"audio"))
+    if has_it == "in its history":
+        own.remove(["x"])
+    cause(sender, redaction)
+    pin = sender.pin("main", "next")
+    assert_same(sender.copy("next", receiver), pin)
+
+
+def test_old_audio_that_the_pin_shows_is_sent(tmp_path):
+    sender, receiver, redaction = redacted_before_the_first_pin(tmp_path, b"audio")
+    sender.revert(redaction.id, "main")
+    sender.branch("main").import_rows(row(b"audio", lang="de"), replace=True)
+    send(sender, receiver)
+    receiver.merge("next", "main")
+    assert rows(receiver) == rows(sender)
+
+
+@LEAKS
+@pytest.mark.parametrize("cause", [an_undone_revert, a_new_type])
+def test_no_column_travels_from_before_the_first_pin(tmp_path, cause):
+    sender, receiver, correction = redacted_before_the_first_pin(tmp_path, b"redacted", text="private")
+    cause(sender, correction)
+    pin = sender.pin("main", "next")
+    assert_same(sender.copy("next", receiver), pin)
+    commits = [each.id for each in receiver.log("next", merged=True) if each.added]
+    if any(
+        each.get("text")
+        for commit in commits
+        for each in receiver.snapshot(commit).scan().read_all().to_pylist()
+    ):
+        raise Leak
 
 
 @pytest.fixture

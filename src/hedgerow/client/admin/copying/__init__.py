@@ -20,6 +20,7 @@ from hedgerow.client.admin.copying import left_behind
 from hedgerow.client.admin.copying.cells import ALL, IS_ADDED, IS_REMOVED, IS_ROW, Stage, joined, own_cells
 from hedgerow.client.admin.copying.ids import known
 from hedgerow.client.admin.copying.later_work import require_no_later_work
+from hedgerow.client.admin.copying.old_payloads import KeptBack
 from hedgerow.client.admin.copying.replay import Replay, entangled
 from hedgerow.client.admin.copying.route import Route, find_route, note
 from hedgerow.client.admin.copying.scratch import Scratch
@@ -54,7 +55,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
         require_no_later_work(side.route, side.corrected, target)
     scratch = Scratch(target, name, snapshot.id)
     job = _Job(Writer(source, pin, snapshot, progress, route), scratch)
-    copied = job.after_removals(route, job.with_sides(sides, job.along(route))) if route else job.whole()
+    copied = job.on_twins(route, sides) if route else job.whole()
     progress(snapshot.count())
     if route:
         left = list(left_behind.along(route, target, copied.id))
@@ -84,6 +85,12 @@ class _Job:
         raise HedgerowError(
             f"{branch.name!r} differs from the pin, so it was not pinned: copy it under another name"
         )
+
+    def on_twins(self, route: Route, sides: list[Side]) -> Snapshot:
+        try:
+            return self.after_removals(route, self.with_sides(sides, self.along(route)))
+        except KeptBack as error:
+            self._refuse(route, str(error))
 
     def along(self, route: Route) -> Snapshot:
         cause = _DIFFERS

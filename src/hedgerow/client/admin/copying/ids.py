@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.service.messages import Take
-from hedgerow.service.questions import MAX_LOCATED, ListRemoved, Locate
+from hedgerow.service.questions import MAX_LOCATED, ListRemoved, Locate, NamePayloads
 
 
 def held(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
@@ -26,11 +26,19 @@ def known(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
     return pa.concat_arrays([held(snapshot, ids), removed(snapshot, ids)])
 
 
+def payload_names(snapshot: Snapshot, ids: pa.Array) -> set[tuple[str, bytes]]:
+    """Those that have a payload, each with its name. Equal payloads have one name in every store."""
+    tables = _answers(snapshot, NamePayloads(snapshot.id), ids)
+    return {(row["id"], row["name"]) for table in tables for row in table.to_pylist()}
+
+
 def without(ids: pa.Array, others: pa.Array) -> pa.Array:
     return ids.filter(pc.invert(pc.is_in(ids, others)))
 
 
-def _answers(snapshot: Snapshot, request: Locate | ListRemoved, ids: pa.Array) -> Iterator[pa.Table]:
+def _answers(
+    snapshot: Snapshot, request: Locate | ListRemoved | NamePayloads, ids: pa.Array
+) -> Iterator[pa.Table]:
     for at in range(0, len(ids), MAX_LOCATED):
         yield snapshot.session.fetch(request, pa.table({"id": ids[at : at + MAX_LOCATED]}))
 

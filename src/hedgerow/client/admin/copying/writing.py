@@ -30,6 +30,7 @@ from hedgerow.client.admin.copying.cells import (
     places,
 )
 from hedgerow.client.admin.copying.ids import known
+from hedgerow.client.admin.copying.old_payloads import require_none_kept_back
 from hedgerow.client.admin.copying.route import COPIED, Route
 from hedgerow.client.op_ids import signed
 from hedgerow.client.reading.streams import Source
@@ -403,8 +404,10 @@ class _Step:
         self.writer.progress(self.done)
         if producer:
             self.branch.attach(producer, data, replace=replace, message=self.message)
-        else:
-            self.send(messages.ImportRows, self.branch.name, replace, True, data=data)
+            return
+        if (route := self.writer.route) and "payload" in data.column_names:
+            require_none_kept_back(route, self.wanted, data["id"].combine_chunks(), self.branch.store)
+        self.send(messages.ImportRows, self.branch.name, replace, True, data=data)
 
     def _held(self) -> Snapshot:
         return self.branch.store.snapshot(self.branch.name)
