@@ -44,7 +44,13 @@ def lose_a_merge(main, audio):
         main.attach("p", {"id": ["x"], "k": [value]}, replace=True)
 
 
+def replace_twice(main, audio):
+    for payload in audio, b"redacted":
+        main.import_rows(row(payload, "a"), replace=True)
+
+
 WORK = {
+    "replaced twice": replace_twice,
     "redacted": redact,
     "withdrawn": withdraw,
     "reverted": lambda main, audio: main.store.revert(main.import_rows(row(audio)).id, "main"),
@@ -109,6 +115,18 @@ def a_second_subset(folder, audio):
     return sender, receiver
 
 
+def a_pin_that_came_back_unchanged(folder, audio):
+    vendor = hedgerow.connect(folder / "vendor")
+    sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
+    vendor.create_branch("main").import_rows(row(b"1", "a"))
+    send(vendor, sender, "first")
+    sender.copy("first", receiver)
+    receiver.copy("first", sender, "again")
+    receiver.create_branch("main", "first")
+    withdraw(sender.create_branch("main", "first"), audio)
+    return sender, receiver
+
+
 def redacted_before_the_first_pin(folder, audio, where=None, **columns):
     sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
     redaction = redact(main := sender.create_branch("main"), audio, **columns)
@@ -139,6 +157,7 @@ STORIES = {
     **{f"{work}, onward": between_two_pins("sender", work) for work in WORK},
     **{f"{work}, back": between_two_pins("receiver", work) for work in WORK},
     "a second subset": a_second_subset,
+    "a pin that came back unchanged": a_pin_that_came_back_unchanged,
 }
 TIGHT = ["withdrawn, onward", "reverted, onward"]
 
