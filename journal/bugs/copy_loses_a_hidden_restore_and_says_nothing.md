@@ -1,9 +1,13 @@
-# `copy` loses a hidden restore, and says nothing (open)
+# `copy` lost a hidden restore, and said nothing
 
 **Found by** a model that tested what `copy` reports. 0.5.0 has it too.
 
-**How it shows.** A laptop detaches a value and sends that back. The lab merges it, replaces the row's payload, reverts the merge and sends a pin. When the first payload returns, only the lab has the value. The copy reported nothing.
+**It showed** when a laptop detached or replaced a value and sent that back. The lab merged it, replaced or removed the row, reverted the merge and sent a pin. When the first payload returned, only the lab had the first value.
 
-**Cause** (read, not traced). The detach and its revert both lie after the lab's last pin, and the restored value is hidden, so no diff lists it. `left_behind._missed_values` skips a revert whose commit is in the route. No fix was tried.
+**Cause.** A later pin repeats commits only for samples with more to tell. The hidden values of a revert were not looked for if the reverted commit lay since the last copy, as its writes would name those samples. But a merge can bring a twin's work, which has no write there.
 
-**Test.** The expected failure `test_a_hidden_restore_of_a_copied_detach_travels_or_is_reported`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`.
+**Fix.** They are looked for unless the reverted commit is such a write. `left_behind.py` also compares the hidden values of every revert now, in case of another gap.
+
+**Cost.** A few more diffs for each revert since the last copy.
+
+**Test.** `test_the_revert_of_copied_work_reaches_a_hidden_value`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`.

@@ -9,24 +9,37 @@ def notes(store):
     return [ref.message for ref in store.refs() if "Left behind" in ref.message]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no diff lists a hidden value")
-def test_a_hidden_restore_of_a_copied_detach_travels_or_is_reported(tmp_path):
+@pytest.mark.parametrize("hiding", ["a new payload", "a removal"])
+@pytest.mark.parametrize(("reverts", "value"), [(1, 2), (2, None), (3, 2)])
+@pytest.mark.parametrize("undone", ["a detach", "a new value"])
+def test_the_revert_of_copied_work_reaches_a_hidden_value(tmp_path, undone, hiding, reverts, value):
     lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
     (main := lab.create_branch("main")).import_rows({"id": ["a", "b"], "payload": [b"A", b"B"]})
     main.attach("p", {"id": ["a", "b"], "k": [1, 2]})
     lab.pin("main", "v1")
     lab.copy("v1", laptop)
-    (work := laptop.create_branch("work", "v1")).detach("p", ids=["b"])
+    work = laptop.create_branch("work", "v1")
+    if undone == "a detach":
+        work.detach("p", ids=["b"])
+    else:
+        work.attach("p", {"id": ["b"], "k": [3]}, replace=True)
+        value = value or 3
     laptop.pin("work", "back")
     laptop.copy("back", lab)
-    merge = lab.merge("back", "main")
-    main.import_rows({"id": ["b"], "payload": [b"new"]}, replace=True)
-    lab.revert(merge.id, "main")
+    last = lab.merge("back", "main")
+    if hiding == "a removal":
+        main.remove(["b"])
+    else:
+        main.import_rows({"id": ["b"], "payload": [b"new"]}, replace=True)
+    for _ in range(reverts):
+        last = lab.revert(last.id, "main")
     lab.pin("main", "v2")
     lab.copy("v2", laptop)
     laptop.merge("v2", "work")
-    work.import_rows({"id": ["b"], "payload": [b"B"]}, replace=True)
-    assert notes(laptop) or laptop.snapshot("work").get(["b"])["p/k"].to_pylist() == [2]
+    for branch in main, work:
+        branch.import_rows({"id": ["b"], "payload": [b"B"]}, replace=True)
+        assert branch.store.snapshot(branch.name).get(["b"])["p/k"].to_pylist() == [value]
+    assert not notes(laptop)
 
 
 @pytest.mark.xfail(

@@ -91,10 +91,10 @@ def _lacks_a_removal(route: Route, copied: Snapshot) -> bool:
 
 
 def _missed_values(route: Route, target: Store, copied: str) -> Iterator[Place]:
-    """The hidden values that a revert of earlier work has changed, and that the copy has otherwise."""
-    source, own = route.source, {each.id for each in route.commits}
+    """The hidden values that a revert has changed, and that the copy has otherwise."""
+    source = route.source
     for revert in route.writes:
-        if not (reverted := reverted_by(revert)) or reverted in own:
+        if not (reverted := reverted_by(revert)):
             continue
         cells = _hidden_throughout(route.stage(revert), reverted)
         cells = cells.filter(pc.field("id").isin(known(target.snapshot(copied), cells["id"].unique())))

@@ -43,7 +43,9 @@ _HIDDEN_ASKED = 16
 def entangled(route: Route, target: Store) -> pa.Array:
     """The ids of which the net difference does not tell all. Of those that neither pin has, only the target's own."""
     taken = joined(route.taken.values())
-    own = {each.id for each in route.commits}
+    own = {
+        each.id for each in route.writes
+    }  # A merge may have brought a twin's work, which no write here shows.
     reverts = (each for each in route.writes if reverted_by(each) and reverted_by(each) not in own)
     unseen = joined(Undone.by(each, route.stage(each)).hidden_cells() for each in reverts)
     if not (len(taken) or len(unseen) or route.joins_twins()):
