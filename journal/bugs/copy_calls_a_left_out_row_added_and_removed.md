@@ -1,11 +1,11 @@
-# `copy` calls a row that a subset left out "added and removed" (open)
+# `copy` called a row that a subset left out "added and removed"
 
 **Found by** a model that tested what `copy` reports. No release has the report.
 
-**How it shows.** A subset is copied, a row that it left out is removed, and a whole pin is copied. The copy reports samples "added and removed since the last copy", with status 1, though the row is older.
+**It showed** when a subset was copied, a row that it left out was removed, and a whole pin was copied. The copy reported samples "added and removed since the last copy", though the row was older.
 
-Only the cause is wrong. The removal does stay behind: if a branch of the subset imports that id in the other store, a merge keeps it.
+**Cause.** The report took every removed row that the copy lacked as added since.
 
-**Cause** (not traced). The report seems to take every removed row that the last copy lacked as added since. No fix was tried.
+**Fix.** Rows that the subset's source had get a line of their own. The removal [still stays behind](copy_carries_only_the_net_effect.md), with status 1.
 
-**Test.** The expected failure `test_a_row_from_before_a_copied_subset_is_not_called_added_since`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`.
+**Test.** `test_a_row_from_before_a_copied_subset_is_not_called_added_since`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`. The removal has an expected failure in `test_copy_differs_from_one_store.py`.

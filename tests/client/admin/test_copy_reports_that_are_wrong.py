@@ -42,15 +42,17 @@ def test_the_revert_of_copied_work_reaches_a_hidden_value(tmp_path, undone, hidi
     assert not notes(laptop)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row that a subset left out counts as added since"
-)
-def test_a_row_from_before_a_copied_subset_is_not_called_added_since(tmp_path):
+@pytest.mark.filterwarnings("ignore:the copy")
+@pytest.mark.parametrize("is_one_added", [False, True])
+def test_a_row_from_before_a_copied_subset_is_not_called_added_since(tmp_path, is_one_added):
     lab, laptop = hedgerow.connect(tmp_path / "lab"), hedgerow.connect(tmp_path / "laptop")
     (main := lab.create_branch("main")).import_rows({"id": ["a", "b", "c"]})
     lab.pin("main", "part", where="id == 'a'")
     lab.copy("part", laptop)
-    main.remove(["b"])
+    main.import_rows({"id": ["new"]})
+    main.remove(["b", "new"] if is_one_added else ["b"])
     lab.pin("main", "whole")
     lab.copy("whole", laptop)
-    assert not any("added and removed since the last copy" in note for note in notes(laptop))
+    [note] = notes(laptop)
+    assert "a copied subset had left out" in note
+    assert ("added and removed since the last copy" in note) == is_one_added

@@ -47,7 +47,11 @@ def said(name: str, message: str) -> str:
 
 def along(route: Route, target: Store, copied: str) -> Iterator[str]:
     """For a copy that builds on a twin."""
-    if _lacks_a_removal(route, target.snapshot(copied)):
+    lacking = _lacking_removals(route, target.snapshot(copied))
+    older = (held(route.source.snapshot(each), lacking) for each in route.copied)
+    if len(left_out := pa.concat_arrays(list(older))):
+        yield "the removals of samples that a copied subset had left out"
+    if len(without(lacking, left_out)):
         yield "the removals of samples that were added and removed since the last copy"
     if place := next(_missed_values(route, target, copied), None):
         yield f"what a revert did to hidden values, such as {place[1]}/{place[2]} of {place[0]!r:.80}"
@@ -84,10 +88,10 @@ def _undone(source: Store, head: str, commits: list[Commit], other: str) -> pa.T
     return kept.filter(pc.is_in(labels(kept), labels(taken)))
 
 
-def _lacks_a_removal(route: Route, copied: Snapshot) -> bool:
+def _lacking_removals(route: Route, copied: Snapshot) -> pa.Array:
     ids = joined(route.taken.values()).filter(IS_ROW & IS_REMOVED)["id"].unique()
     ids = removed(route.source.snapshot(route.pin), ids)
-    return len(known(copied, ids)) < len(ids)
+    return without(ids, known(copied, ids))
 
 
 def _missed_values(route: Route, target: Store, copied: str) -> Iterator[Place]:

@@ -30,7 +30,7 @@ def require_none_kept_back(route: Route, commit: Snapshot, ids: pa.Array, target
         payloads -= payload_names(target.snapshot(route.twin), _ids(payloads))
     if not payloads:
         return
-    payloads = {each for head in _copied(route) for each in _once_had(source, head, payloads)}
+    payloads = {each for head in route.copied for each in _once_had(source, head, payloads)}
     for head in _heads(route, target):
         if not (payloads := payloads - _once_had(target, head, payloads)):
             return
@@ -38,15 +38,6 @@ def require_none_kept_back(route: Route, commit: Snapshot, ids: pa.Array, target
         f"that would send a payload which the pin does not show and that store never had: the one that "
         f"{min(payloads)[0]!r:.80} has in commit {commit.id}. If it may go there, pin that commit and copy it first"
     )
-
-
-def _copied(route: Route) -> Iterator[str]:
-    """The twins, and the commits of which they are subsets."""
-    for twin in route.built_on:
-        for commit in route.source.log(twin):
-            yield commit.id
-            if not commit.is_subset:
-                break
 
 
 def _heads(route: Route, target: Store) -> Iterator[str]:

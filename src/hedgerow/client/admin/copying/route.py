@@ -73,6 +73,12 @@ class Route:
         parents = {parent for commit in self.commits for parent in commit.parents}
         return {self.start} | parents.intersection(self.twins).difference(each.id for each in self.commits)
 
+    @cached_property
+    def copied(self) -> set[str]:
+        """Those twins, and the commits of which they are subsets."""
+        subsets = (takewhile(lambda each: each.is_subset, self.source.log(twin)) for twin in self.built_on)
+        return self.built_on | {each.parents[0] for each in chain.from_iterable(subsets)}
+
     def from_the_root(self) -> "Route":
         """The pin's whole history, which needs no twin to stand in for anything."""
         commits = list(self.source.log(self.pin, merged=True))
