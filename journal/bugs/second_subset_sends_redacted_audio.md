@@ -10,4 +10,4 @@
 
 **Way round.** Copy the pin to a new store, and hand that over.
 
-**Test.** The expected failure `test_a_second_subset_sends_no_redacted_audio` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+**Test.** The expected failure `test_no_audio_travels_that_the_pin_lacks` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.

@@ -1,13 +1,15 @@
-# An undone revert sends audio from before the first pin (open)
+# An undone revert sent audio from before the first pin
 
 **Found by** a model that tested the changes to `copy`. 0.5.0 does not have it.
 
-**It showed** in the receiver's files, after an old redaction was reverted, and that revert was reverted. The copy repeated both.
+**It showed** in the receiver's files, after an old redaction was reverted, and that revert was reverted. The copy repeated both. A column's change of type did the same, since whole histories are then repeated.
 
 **Cause.** A copy chooses by id what may travel, and writes each earlier row with its audio.
 
-**Tried.** [Sending only the name](../copy-sends-names-of-payloads.md) of a payload that neither the pin nor the receiver has. That stopped the leak, but lost imports, and was undone.
+**Fix.** [Such a pin is refused](../copy-refuses-old-payloads.md), before that payload leaves. [Sending only its name](../copy-sends-names-of-payloads.md) had lost imports.
 
-**Way round.** Copy the pin to a new store, and hand that over.
+**Cost.** Later pins that build on the same copy are refused too, until the commit that the error names is copied.
 
-**Test.** The expected failure `test_no_audio_travels_from_before_the_first_pin` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+**Open.** The row's other columns still travel. That is the expected failure `test_no_column_travels_from_before_the_first_pin`.
+
+**Test.** `test_a_pin_that_needs_audio_from_before_the_first_is_refused`, in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py` like that one.

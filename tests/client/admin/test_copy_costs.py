@@ -120,3 +120,16 @@ def test_a_recomputed_key_does_not_cost_all_its_ids_for_each_commit(stores, monk
         monkeypatch.setattr(module, "pc", SimpleNamespace(**vars(pc) | {"field": Field, "is_in": counted}))
     assert_same(lab.copy("next", laptop), pin)
     assert 0 < sum(size >= len(ids) for size in sizes) < 2 * batches
+
+
+def test_no_history_is_read_for_each_payload_that_was_replaced_twice(stores, monkeypatch):
+    lab, laptop = stores
+    main, ids = lab.create_branch("main"), [f"clip-{n}" for n in range(40)]
+    main.import_rows({"id": ids, "payload": [b"0"] * len(ids)})
+    send(lab, "first", laptop)
+    for payload in b"1", b"2":
+        main.import_rows({"id": ids, "payload": [payload] * len(ids)}, replace=True)
+    asked, history = [], hedgerow.Store.history
+    monkeypatch.setattr(hedgerow.Store, "history", lambda *args: asked.append(args) or history(*args))
+    send(lab, "next", laptop)
+    assert len(asked) < 5

@@ -75,7 +75,8 @@ def holders(tmp_path, audio):
 
 
 def require_holders(holders, *rightful):
-    assert (found := holders()) >= set(rightful)
+    found = holders()
+    assert found >= set(rightful)
     if others := found.difference(rightful):
         raise Leak(others)
 

@@ -21,8 +21,11 @@ class KeptBack(Exception):
 
 
 def require_none_kept_back(route: Route, commit: Snapshot, ids: pa.Array, target: Store) -> None:
-    """Raises if one of the commit's rows has a payload from before the twin that the pin and the target lack."""
-    if commit.id == route.pin or not len(ids):
+    """Raises if one of the commit's rows has a payload from before the twin that the pin and the target lack.
+
+    It may read each row's history, so new writes, which are most, are spared.
+    """
+    if not len(ids) or commit.id == route.pin or commit.id in route.new_writes:
         return
     source = route.source
     payloads = payload_names(commit, ids) - payload_names(source.snapshot(route.pin), ids)

@@ -62,6 +62,7 @@ class Route:
     """Whether the work goes back to where the data came from."""
     whole: str = ""
     """If `start` is no ancestor of the pin, but a subset of one: that ancestor."""
+    is_from_the_root: bool = False
 
     @property
     def twin(self) -> str:
@@ -82,7 +83,7 @@ class Route:
     def from_the_root(self) -> "Route":
         """The pin's whole history, which needs no twin to stand in for anything."""
         commits = list(self.source.log(self.pin, merged=True))
-        return replace(self, commits=commits[::-1], covered={}, whole="")
+        return replace(self, commits=commits[::-1], covered={}, whole="", is_from_the_root=True)
 
     @cached_property
     def passing(self) -> dict[str, pa.Array | None]:
@@ -128,6 +129,12 @@ class Route:
     @cached_property
     def writes(self) -> list[Commit]:
         return [each for each in self.commits if len(each.parents) == 1 and not each.is_subset]
+
+    @cached_property
+    def new_writes(self) -> set[str]:
+        """Those since the twins, but for reverts. Their rows were written anew, and not taken from the past."""
+        own = () if self.is_from_the_root else self.writes
+        return {each.id for each in own if not reverted_by(each)} - self.reverts
 
     @cached_property
     def adding(self) -> set[str]:
