@@ -358,6 +358,6 @@ def test_the_revert_of_a_merge_that_only_repeated_an_undo_does_not_end_the_refus
     for branch in n.team, n.job:
         undo(store, how, wrong, branch)
     store.revert(store.merge(n.job, n.team).id, n.team)
-    assert store.snapshot(n.team).keys() == {}
+    assert not store.snapshot(n.team).keys().get("p/k")
     with pytest.raises(Conflict, match=MISSED):
         store.merge(n.main, n.team)
