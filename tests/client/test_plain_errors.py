@@ -1,6 +1,7 @@
 """Unusual input ends in the right error of this package."""
 
 import operator
+import signal
 import subprocess
 import sys
 from functools import reduce
@@ -21,6 +22,8 @@ def read():
         hedgerow.filters.parse(where)
     except hedgerow.InvalidInput:
         os._exit(0)
+    finally:
+        os._exit(1)
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 threading.stack_size(1 << 20)
 threading.Thread(target=read).start()
@@ -50,6 +53,9 @@ def test_a_deep_expression_is_refused(snapshot):
         snapshot.count(where=reduce(operator.or_, [pc.field("x") == n for n in range(5000)]))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/long_arrow_expression_kills_the_callers_process.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow overflows the stack as it pickles it")
 def test_an_expression_too_deep_for_arrow_to_show_is_refused():
-    assert subprocess.run([sys.executable, "-c", DEEP], check=False).returncode == 0
+    done = subprocess.run([sys.executable, "-c", DEEP], check=False)
+    if done.returncode != -signal.SIGSEGV:
+        done.check_returncode()
+    assert done.returncode == 0
