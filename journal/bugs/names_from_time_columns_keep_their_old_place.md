@@ -1,4 +1,4 @@
-# Times under names from `--time-columns` were corrected, and the row kept its old place (open for a first end)
+# Times under names from `--time-columns` were corrected, and the row kept its old place (open if no row has an end)
 
 **Found by** a model that tested corrections. 0.5.0 keeps the old span too.
 
@@ -10,8 +10,10 @@
 
 **Weighed.** Recording the names in a column would change the rows of every such import, so that its rerun would conflict. Refusing every new number would stop ordinary corrections.
 
-**Open.** If the option is not repeated, an end under an unusual name that none of the corrected rows had looks like any other new number, so the row still runs to the end of its recording. Other rows might show what the column is, but finding one can take a scan of the branch.
+A row with no end cannot show which column would have it, so the branch's other rows are asked about each empty column that gets a number. If none has it filled, and the start has an unusual name, the number is reported.
 
-**Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A number that happens to equal a place may be reported, and the report says what decides.
+**Open.** Beside a start of a usual name, where no row has an end yet, a first end is stored exactly as a first score is. The row still runs to the end of its recording, unless the option is repeated.
 
-**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and the six after it, one of which is in part an expected failure, in `tests/corpus/test_corpus_corrections.py`.
+**Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A first number in a row with no end can cost two scans of three columns, once for each such column. A number that happens to equal a place may be reported, and the report says what decides.
+
+**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and those after it, one of which is an expected failure, in `tests/corpus/test_corpus_corrections.py`.

@@ -314,19 +314,42 @@ def test_a_row_that_other_columns_placed_does_not_hide_one_at_the_start(lab):
     assert lab.load({"f.csv": "id,cue_out\na,0.75\nz,\n"}, "f.csv", replace=True) == before
 
 
+@pytest.mark.parametrize("is_repeated", [True, False])
 @pytest.mark.parametrize(
-    "chosen",
+    ("columns", "rows"),
     [
-        ("cue_in", "cue_out"),
-        pytest.param(
-            None,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any number"),
-        ),
+        ("cue_in,cue_out", ["0.25,", "1.0,1.5"]),
+        ("cue_in,cue_out", ["0.25,", "1.0,"]),
+        ("cue_in,cue_out", ["0.25,", "1.0,-1.0"]),
+        ("start,cue_out", ["0.25,", "1.0,1.5"]),
+        ("start,cue_out", ["0.25,-1", "0.5,-1", "1.0,1.5"]),
     ],
 )
-def test_a_first_end_under_a_chosen_name_does_not_leave_the_row_open(lab, chosen):
-    before = load_parts(lab, "cue_in,cue_out", "0.25,", "1.0,1.5", time_columns=("cue_in", "cue_out"))
-    assert correct(lab, "cue_in,cue_out", "0.25,0.75", time_columns=chosen) == before
+def test_a_first_end_under_a_chosen_name_does_not_leave_the_row_open(lab, columns, rows, is_repeated):
+    chosen = tuple(columns.split(","))
+    before = load_parts(lab, columns, *rows, time_columns=chosen)
+    assert correct(lab, columns, "0.25,0.75", time_columns=chosen if is_repeated else None) == before
+    assert "payload_duration" in lab.complaints()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as an empty score is")
+@pytest.mark.parametrize("end", ["", "-1.0"])
+def test_nor_does_the_first_of_all_rows_beside_a_usual_start(lab, end):
+    before = load_parts(lab, "start,cue_out", f"0.25,{end}", time_columns=("start", "cue_out"))
+    assert correct(lab, "cue_out", "0.75") == before
+
+
+@pytest.mark.parametrize(
+    ("other", "column"), [("1.0,1.5,7", "score"), ("1.0,,7", "score"), ("1.0,,", "new"), ("1.0,1.5,", "new")]
+)
+def test_a_row_with_no_end_takes_other_numbers(lab, other, column):
+    load_parts(lab, "cue_in,cue_out,score", "0.25,,", other, time_columns=("cue_in", "cue_out"))
+    assert correct(lab, column, "3")["a"][column] == 3
+
+
+def test_so_it_does_in_a_column_of_text(lab):
+    load_parts(lab, "cue_in,cue_out,speaker", "0.25,,", "1.0,,ann", time_columns=("cue_in", "cue_out"))
+    assert correct(lab, "speaker", "3")["a"]["speaker"] == "3"
 
 
 def test_the_option_says_which_of_two_equal_columns_is_the_time(lab):

@@ -54,6 +54,13 @@ class Held:
         where = (pc.field("payload_start") > 0) & pc.field(name).is_valid()
         return cells_of(self._snapshot.head(limit, [name, "payload_start"], where=where))
 
+    def parts(self, name: str, limit: int) -> list[Cells]:
+        """Some rows that have this column and a place: those with a length, if there are any."""
+        places = [each for each in ("payload_duration", "payload_start") if each in self.types]
+        filters = (pc.field(place).is_valid() & pc.field(name).is_valid() for place in places)
+        found = (cells_of(self._snapshot.head(limit, [name, *places], where=where)) for where in filters)
+        return next(filter(None, found), [])
+
     def column(self, name: str) -> Iterator[pa.Array]:
         return (batch.column(0) for batch in self._snapshot.scan([self._prefix + name]))
 

@@ -38,13 +38,14 @@ def without_stale_places(
     """Refuses new times for a part of a whole recording, if no audio comes with them to say where it now lies."""
     columns = [name for name, kind in held.types.items() if _may_hold_times(name, kind)]
     starts_others = cache(partial(_starts_others, held))
+    parts = cache(partial(held.parts, limit=ROWS_TRIED))
     for item in items:
         if isinstance(item, Problem) or "payload_start" not in held.types:
             yield item
         else:
             rows = {row: id for row, id in enumerate(ids_of(item)) if not (has_audio and item.audio[row])}
             yield from item.without(
-                _causes(item, rows, held, columns, options, starts_others) if rows else {}
+                _causes(item, rows, held, columns, options, starts_others, parts) if rows else {}
             )
 
 
@@ -64,6 +65,7 @@ def _causes(
     columns: list[str],
     options: Options,
     starts_others: Callable[[str], bool],
+    parts: Callable[[str], list[Cells]],
 ) -> dict[int, str]:
     given = [field for field in chunk.table.schema if field.name not in chunk.places]
     stated = [field.name for field in given if field.name in _PLACES]
@@ -90,9 +92,10 @@ def _causes(
             continue
         omitted = chunk.defaults[row] if chunk.defaults else ()
         old, new = theirs[id], {name: cell for name, cell in ours[row].items() if folded(name) not in omitted}
+        own = others if options.time_columns else _with_first_ends(others, old, new, parts)
         moved = [
             (name, place)
-            for name, place in _moves(old, new, others, options)
+            for name, place in _moves(old, new, own, options)
             if place not in stated and (has_starts or not is_time(old.get(name)))
         ]
         if moved:
@@ -150,6 +153,30 @@ def _found(held: dict[str, Cells], columns: list[str], starts_others: Callable[[
         ):
             found.starts.remove(name)
     return found
+
+
+def _with_first_ends(found: Span, old: Cells, new: Cells, parts: Callable[[str], list[Cells]]) -> Span:
+    """A row with no end cannot show which of its columns would have it, so the branch's other rows are asked.
+
+    If they cannot show it either, and the start has an unusual name, `--time-columns` named one of the empty columns.
+    """
+    if _bounds(old)[1] != math.inf:
+        return found
+    ends = list(found.ends)
+    was_chosen = bool(found.starts) and not any(map(_is_usual, found.starts))
+    for name, cell in new.items():
+        is_empty = (
+            name in old and name not in _PLACES and (_is_blank(old[name]) or _says(old, name, math.inf))
+        )
+        if is_empty and not _is_usual(name) and min(readings(name, cell), default=math.inf) < math.inf:
+            voters = _ended((cells for cells in parts(name) if not _is_blank(cells[name])), name)
+            if _agrees(voters, name, 1) or (was_chosen and not voters):
+                ends.append(name)
+    return Span(found.starts, ends, found.durations)
+
+
+def _is_blank(cell: object) -> bool:
+    return cell in (None, "") or (isinstance(cell, float) and math.isnan(cell))
 
 
 def _agrees(rows: list[Cells], name: str, role: int) -> bool:
