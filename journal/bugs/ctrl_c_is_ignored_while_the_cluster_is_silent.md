@@ -13,6 +13,6 @@ No try is cut short, and a call that is given up ends as one that timed out, so 
 **Cost.** After Ctrl-C, a batch of `enrich` that cannot be saved within 2 s is computed again by the next run. SIGTERM keeps the whole timeout.
 
 **What is left.** Ctrl-C takes 3 to 8 s, since tries and the calls that tidy up still wait out a silence. `--timeout` is for each call: at 3, `import` fails in 5 s and `enrich` in 8 s.
-A program of one's own can still [wait at exit](exit_waits_for_a_held_scan.md).
+A program of one's own also [waited at exit](exit_waits_for_a_held_scan.md).
 
 **Test.** `tests/cli/test_cli_outages.py`.

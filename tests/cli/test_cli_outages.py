@@ -112,7 +112,6 @@ main()"""
     assert (done.returncode, done.stdout, done.stderr.strip()) == (1, "cancelled\n", "Aborted!")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread might still read that scan")
 def test_a_program_that_ends_gives_up_what_it_read_ahead(run):
     program = """import hedgerow, threading
 from hedgerow.client.reading.streams import prefetch
@@ -151,3 +150,24 @@ def test_sql_calls_an_outage_by_its_name(run, query):
     done = run(READS, MAIN, "sql", "main", query, "--timeout", "0.1", "--json")
     assert (done.returncode, json.loads(done.stdout)["error"]) == (4, "Unavailable")
     assert "Traceback" not in done.stdout + done.stderr
+
+
+def test_a_thread_that_outlives_the_main_one_still_gets_what_was_given_up(run):
+    program = """import hedgerow, os, threading
+from hedgerow.client.reading.streams import prefetch
+
+main, began = hedgerow.connect('./store', timeout=3600).snapshot('main'), threading.Event()
+
+def read(is_ahead):
+    if not is_ahead:
+        return began.wait()
+    began.set()
+    try:
+        return len(main.take([0]))
+    finally:
+        os.environ['SILENT'] = ''
+
+next(held := prefetch(read, [False, True]))
+threading.Thread(target=lambda: print(list(held))).start()"""
+    done = run(READS, program)
+    assert (done.stdout, done.stderr) == ("[1]\n", "")

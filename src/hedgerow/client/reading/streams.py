@@ -1,6 +1,7 @@
 """Streams of a commit's rows, fetched a few requests ahead."""
 
 import os
+import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
@@ -19,7 +20,7 @@ from hedgerow import values
 from hedgerow.api.request import Request
 from hedgerow.client.reading.failing import counted
 from hedgerow.client.session import Session
-from hedgerow.errors import InvalidInput, NotFound
+from hedgerow.errors import InvalidInput, NotFound, Unavailable
 from hedgerow.format.claims import I64
 from hedgerow.service import messages
 from hedgerow.service.messages import Piece
@@ -210,24 +211,49 @@ def prefetch(
     allowed: Callable[[], int] = lambda: _MOST_THREADS,
 ) -> Iterator[U]:
     """Work on so many items ahead. While the caller has to wait for them, that number grows up to `most`."""
-    ahead: deque[Future[U]] = deque()
+    ahead: deque[tuple[Future[U], T]] = deque()
     answered, interest = False, Interest()
+
+    def result(work: Future[U], item: T) -> U:
+        try:
+            return work.result()
+        except Unavailable:
+            if interest in _reading_ahead:
+                raise
+        return fetch(item)  # It was given up as the main thread ended, but another still wants it.
+
     try:
+        _reading_ahead.add(interest)
         for item in items:
             level = _level.get()
             work = interest.bound(partial(_at_level, level + 1, fetch, item))
-            ahead.append(_threads(os.getpid(), level).submit(work))
-            if len(ahead) == at_once < most and answered and not ahead[0].done():
+            ahead.append((_threads(os.getpid(), level).submit(work), item))
+            if len(ahead) == at_once < most and answered and not ahead[0][0].done():
                 at_once += 1
             while len(ahead) >= min(at_once, allowed()):
                 answered = True
-                yield ahead.popleft().result()
+                yield result(*ahead.popleft())
         while ahead:
-            yield ahead.popleft().result()
+            yield result(*ahead.popleft())
     finally:
         interest.give_up()
-        for unwanted in ahead:
+        _reading_ahead.discard(interest)
+        for unwanted, _ in ahead:
             unwanted.cancel()
+
+
+_reading_ahead: set[Interest] = set()
+
+
+def _give_up_reading_ahead() -> None:
+    """Python waits for the threads that read ahead before it closes the streams that a program still holds."""
+    for interest in _reading_ahead.copy():
+        _reading_ahead.discard(interest)
+        interest.give_up()
+
+
+with suppress(RuntimeError):  # The main thread has ended already.
+    threading._register_atexit(_give_up_reading_ahead)  # type: ignore[attr-defined]
 
 
 def _at_level(level: int, fetch: Callable[[T], U], item: T) -> U:
