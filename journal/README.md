@@ -33,6 +33,7 @@ Leads that changed nothing are in [leads-losses](leads-losses.md), [leads-merges
 | [struct-order-and-extensions](struct-order-and-extensions.md) | Struct fields match by name, and Arrow's extension types stay. | Stands |
 | [copy-builds-on-a-twin](copy-builds-on-a-twin.md) | A copy builds on an earlier copy. | Stands. Work that returns is now repeated commit by commit. |
 | [copy-sends-names-of-payloads](copy-sends-names-of-payloads.md) | A payload that neither the pin nor the receiver had travelled as its hash. | Undone: it [lost imports](bugs/import_is_acknowledged_without_its_audio.md). |
+| [copy-refuses-old-payloads](copy-refuses-old-payloads.md) | A copy refuses to send a payload that the earlier copy kept back. | Stands. Payloads that were written since still travel. |
 
 ## The index
 
