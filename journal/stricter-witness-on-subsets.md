@@ -26,7 +26,7 @@ Another model found the witness's new excuses too wide, and a third narrowed the
 | A refusal of a value that was written again, that a job of the branch wrote, or that the target has. | The offer may be the very write that was missed, and the merge would take it. |
 | Any two refusals, if either had a clash of types. A rival that an undo had also missed could go unnamed. | Both directions name the same, but for a clash that rests on which of two rival rows wins. Every certain rival is named, unless its own column clashes. |
 
-It also learned two things that the store does: an undo covers what came with a newer subset, and one revert ends two like undos.
+It also learned three things that the store does: an undo covers what came with a newer subset, one revert ends two like undos, and a missed value that `prefer` takes is no new revision.
 `subset_histories.py` searches around these rules. It found the detach that missed a newer subset's values in 4 of 60 histories, and nothing else in the store.
 
 The test of the advice for a missed undo had lost its look at both branches after the fork's merge. Without it, an undo that also reached the source passed.

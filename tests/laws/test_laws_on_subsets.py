@@ -177,6 +177,12 @@ def test_the_witness_allows_no_other_refusal(tmp_path, monkeypatch, story, fault
         story(Spared(tmp_path / "planted"))
 
 
+def test_a_missed_value_that_prefer_took_gives_way_to_the_sources_correction(tmp_path):
+    witness = (history := Spared(tmp_path)).witness
+    taken = witness.merge(history.detached, history.keyed, "source")
+    assert witness.merge(taken, witness.attach(history.keyed, "p", values("b", 2), True))
+
+
 def rivals(path, beside):
     """Two sides with rivals for b's key, which a detach on the first had missed, and a conflict in another key."""
     witness = (history := Spared(path)).witness

@@ -537,6 +537,8 @@ class Witness:
         else:
             is_right = result == winner if is_meant else result in (winner, loser, None)
             require(is_right, "prefer keeps that side's state", seen, point)
+        if not head.at(place) and may_be_missed(head, source, place):
+            return  # It had no rival, and is taken as it is.
         is_sure = is_meant and result == winner and not any(act.removes for act in acts)
         others = [loser] if is_sure else {act.new for act in acts} - {None}
         point.acts[place] |= {self._act(point, place, old, result, "prefer", is_sure) for old in others}
