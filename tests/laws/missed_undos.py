@@ -104,10 +104,10 @@ def may_be_taken(head, source, place):
 
 
 def may_be_missed(head, source, place):
-    """Only by an undo of the target's that may stand, and whose branch had not had all that led up to the offer."""
+    """Only by an undo of the target's that may stand, and that a subset kept from some of what led up to the offer."""
     return may_be_taken(head, source, place) and any(
         is_its_own(undo, head)
-        and not then.at(place) <= undo.parents[0].at(place)
+        and not then.at(place) <= undo.parents[0].at(place) & head.at(place)
         and may_be_as_then(then, source, place, undo in within(subsets(undo)[0], source))
         and not has_ended(undo, then, place, head, source)
         for undo in lineage(head)
