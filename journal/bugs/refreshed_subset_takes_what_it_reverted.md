@@ -8,7 +8,7 @@
 
 **Fix.** It is enough that the branch descends from the reverted commit. The note goes to any subset of the same branch.
 
-A merge into a subset's branch notes the source of the newest subset that it brings (`writing/newer_subsets.py`), and a detach covers that too. Subsets of unrelated branches are not noted, so a branch that collects those gains no refusal.
+A merge into a subset's branch notes the source of the newest subset that it brings (`writing/newer_subsets.py`), and a detach covers that too, with the keys that only its other rows have. Subsets of unrelated branches are not noted, so a branch that collects those gains no refusal.
 
 **Cost.** One more note for each branch that its subsets come from, and one for each detach that follows a newer subset. A merge from elsewhere that brings the key looks up each of the latter. A subset that 0.5.0 merged left no note.
 

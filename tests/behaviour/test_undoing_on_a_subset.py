@@ -1,6 +1,6 @@
 """An undo on a branch of a subset cannot reach the rows left out, so no merge may bring those as if it had not been."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 from lab import column, ids
@@ -254,6 +254,18 @@ def test_a_detach_covers_the_newest_subset_and_no_later_value(store, n, way):
     store.revert(detach.id, target)
     store.merge(n.main, target)
     assert column(store, target, "p/k") == {"a": 1, "b": 2, "c": 3}
+
+
+@pytest.mark.parametrize("keys", [None, ["k"]])
+def test_a_detach_of_all_keys_covers_one_that_only_rows_left_out_of_a_newer_subset_have(store, n, keys):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    main.attach("p", {"id": ["a"], "k": [1]})
+    team = split(store, n)
+    main.attach("p", {"id": ["b"], "j": [2]})
+    store.merge(store.pin(n.main, n.newer, where="id == 'a'").id, n.team)
+    team.detach("p", keys)
+    with nullcontext() if keys else pytest.raises(Conflict, match="1 conflict; p/j of 'b' was left out"):
+        store.merge(n.main, n.team)
 
 
 def test_a_branch_that_detaches_between_newer_subsets_takes_each(store, n):

@@ -5,7 +5,7 @@ come from the same subset or, for a revert, from any subset of the same branch. 
 pass over it unread.
 """
 
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -48,11 +48,11 @@ class _Undo(NamedTuple):
     """For a detach, the line of the nearest subset that its branch comes from."""
 
 
-async def note_detach(draft: Draft, producer: str, keys: list[str]) -> None:
+async def note_detach(draft: Draft, producer: str, keys: Sequence[str] | None) -> None:
     """For a detach without ids. One that repeats a standing one misses nothing more."""
     standing = {_undo(name) for name in _STANDING.on(draft.target)}
     for commit, whole in (await newer_subsets.wholes(draft)).items():
-        had = set(keys).intersection(whole.keys_by_producer().get(producer, ()))
+        had = {key for key in whole.keys_by_producer().get(producer, ()) if keys is None or key in keys}
         missed = _Undo(commit, commit, whole.manifest.last, subset=(await _subsets(draft))[0])
         undos = {missed._replace(column=key_column(producer, key)) for key in had}
         if undos - standing and await revivals.has_missed(draft.target, whole):

@@ -91,7 +91,7 @@ async def detach(
     named = addresses[~are_whole] if len(addresses) > MOST_RANGES else addresses
     detach_notes.note_detach(draft, Detached.of(producer, names, named if intake else None))
     if not intake:
-        await missed.note_detach(draft, producer, wanted)
+        await missed.note_detach(draft, producer, names)
     return await draft.land(f"the detach from {branch!r}")
 
 
