@@ -16,4 +16,4 @@ The index holds hashes, so it cannot list ids by a part of them. Two cases there
 
 `--replace` also asked for the history of each new row whose audio was found by name, to learn whether it had been removed. One request now answers that for many ids.
 
-**Not found:** in a large branch a clip whose id has another suffix in mixed case, a segment whose start was changed without `--replace`, which looks like a new one, and a clip with two ids that both come from the corpus's own columns.
+**Not found:** in a large branch a clip whose id has another suffix in mixed case, a segment whose start was changed without `--replace`, which looks like a new one, and a clip with two ids that both come from the corpus's own columns, other than NeMo's path and `id`.

@@ -14,6 +14,7 @@ import pyarrow as pa
 from hedgerow.corpus import id_columns, partitions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
+from hedgerow.corpus.dumps import is_dump
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
@@ -58,12 +59,18 @@ class Corpus:
         options = replace(options, skip=anchored(options.skip, {*tops, *filter(None, [options.audio_root])}))
         corrected = held.types if corrects else ()
         self._reading = Reading(options, Path(), {}, keys=keys, corrected=corrected, naming=naming)
-        self._sources = find_sources(named, self._reading)
+        self._sources = [
+            source._replace(format="jsonl")
+            if is_dump(source, self._reading_of(source, False), held)
+            else source
+            for source in find_sources(named, self._reading)
+        ]
         self._reading.manifests.extend(source.path for source in self._sources)
         self._reading.partitions.update(*map(partitions.filled_in, self._reading.manifests))
         self.repeats = repeats = Repeats(self._reading)
         folders = [source.root for source in self._sources if source.in_folder]
         self._in_folders = {str(source.path) for source in self._sources if source.in_folder}
+        self._tables = {str(source.path) for source in self._sources if source.format in partitions.FORMATS}
         self.inventory = Inventory(list(dict.fromkeys(folders)), self._reading)
         self.bounds = Bounds((source.root for source in self._sources), options.audio_root)
         self.known = KnownClips(held, self._sources, self._reading, self.bounds)
@@ -129,6 +136,10 @@ class Corpus:
 
     def is_in_named_folder(self, file: str) -> bool:
         return file in self._in_folders
+
+    def is_table(self, file: str) -> bool:
+        """Whether its columns are free, so that it can hold the branch's own."""
+        return file in self._tables
 
     def note(self, text: str) -> None:
         self._reading.note(text)

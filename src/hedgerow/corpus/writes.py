@@ -25,6 +25,7 @@ from hedgerow.corpus.durations import Durations, unstated
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
+from hedgerow.corpus.parts import without_wider_audio
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.corpus.places import without_stale_places
@@ -84,6 +85,7 @@ def import_corpus(
     items: Iterable[Chunk | Problem] = corpus
     if replace:
         items = without_guesses(items, held, corpus, tally.pass_over) if has_audio else items
+        items = without_wider_audio(items, held, corpus, settings) if has_audio else items
         items = without_stale_places(items, held, settings, has_audio, corpus.known.ids)
     if has_audio:
         items = with_payloads(items, jobs, corpus.bounds)

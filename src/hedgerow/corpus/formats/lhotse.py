@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -122,6 +123,8 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
             if stamp and "audio_filepath" not in record:  # its folder may have moved
                 clip = "/".join(record["recording"]["sources"][0]["source"].split("/")[-3:])
                 return stamp.row(record["id"], record["custom"], here(clip), line, reading)
+            if reading.corrected:
+                _decode_columns(record)
             if kind == "recordings":
                 record = {"id": record.get("id"), "duration": record.get("duration"), "recording": record}
             if kind != "supervisions":
@@ -196,6 +199,18 @@ def _parse(record: dict[str, Any], kind: type[T]) -> T:
 
 def _json(value: object) -> str | None:
     return None if value is None else json.dumps(value, ensure_ascii=False, sort_keys=True)
+
+
+def _decode_columns(record: object) -> None:
+    """Lhotse has objects where the branch, and so a dump of it, has their JSON text."""
+    if not isinstance(record, dict):
+        return
+    for name in "alignment", "custom", "features", "tracks":
+        if isinstance(value := record.get(name), str) and value.startswith(("{", "[")):
+            with suppress(ValueError):
+                record[name] = text.parse_json(value)
+    for each in supervisions if isinstance(supervisions := record.get("supervisions"), list) else ():
+        _decode_columns(each)
 
 
 def _channels(channel: int | list[int] | None) -> list[int] | None:

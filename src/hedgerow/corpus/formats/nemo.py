@@ -57,7 +57,9 @@ def read(path: Path, reading: Reading) -> Iterator[Item]:
         offset, duration = record.get("offset"), record.get("duration")
         if offset is not None:
             sample = segment_id(sample, offset, duration)
-        if offset is not None or (tarred and _SLICE_SUFFIX.search(sample)):
+        if record.get("payload_start") is not None:  # as in a table, that says where it is in the whole file
+            audio = recording
+        elif offset is not None or (tarred and _SLICE_SUFFIX.search(sample)):
             audio = Segment(recording, offset or 0.0, duration or None)
         elif duration:
             audio = Head(recording, duration, doubt if start and record.get(start) else "")

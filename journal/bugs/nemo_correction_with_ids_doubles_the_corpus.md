@@ -1,0 +1,15 @@
+# A JSON correction with `id` and `audio_filepath` doubled the corpus
+
+**Found by** a model that tested corrections. 0.5.0 has it too.
+
+**How it showed.** A table's rows were dumped with `sql --json`, and given to `import --replace`. Every line became a new row under its path, and the typo stayed. A dump of Lhotse cuts lost an edit of `text`, and had its `custom` encoded twice.
+
+**Cause.** The format was told by the keys alone. NeMo's reader ignores `id`, and Lhotse's the columns that it makes itself.
+
+**Fix.** `corpus/dumps.py` asks the branch. If `id` names its rows with the same path and offset, the file is a table. If it may, the import stops and names the options. Under `--replace`, cuts with those columns and no recording are a table too, and Lhotse's reader takes JSON text for what it encodes.
+
+**Weighed.** Letting `id` win always would change the ids of earlier imports. Letting it win wherever the branch has it would overwrite another corpus's row `0`.
+
+**Cost.** A NeMo manifest with an `id` is read once more, and its ids are looked up, if the branch exists.
+
+**Tests.** `test_a_dump_changes_only_what_was_edited`, for every format, and the tests of ids in `tests/corpus/test_corpus_dumps.py`.
