@@ -88,6 +88,10 @@ class Changes:
         self._write(_Machines(holders, members, before.first_file, digest, self._me.storage))
         return before.first_file != digest
 
+    def was_holder(self) -> bool:
+        """False if the last file that was admitted gave this node no storage, or it has retired since."""
+        return not (noted := self._read()) or _is_among(self._me, self._renumbered(noted).holders)
+
     async def follow(self) -> None:
         """Strike out each machine that leaves, once the others have what it held."""
         from hedgerow.cluster.replicas import whole_nodes  # A supervisor does without NumPy and Arrow.

@@ -86,6 +86,8 @@ class Status(msgspec.Struct):
     file: str | None = None
     """The digest of its cluster file's machines."""
     whole_file: str | None = None
+    storage: list[str] | None = None
+    """The nodes on which it looks for copies."""
     bucket: str | None = None
     """Where it keeps the objects. It says so before it asks the others, which may be starting too."""
     has_compared: bool = False

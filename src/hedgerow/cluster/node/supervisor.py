@@ -19,6 +19,7 @@ from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.node import migration
+from hedgerow.cluster.node.arrival import Arrival
 from hedgerow.cluster.node.changes import Changes
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
@@ -95,9 +96,12 @@ class _Supervisor:
             stack.push_async_callback((await self._listen()).cleanup)
             self._folder.take()
             stack.enter_context(self._disk)
-            self._has_compared = await Changes(self._cluster, self._me, self._peers).admit(self._supervisors)
+            changes = Changes(self._cluster, self._me, self._peers)
+            arrival = Arrival(self._cluster, self._me, self._supervisors)
+            await arrival.begin(changes.was_holder())
+            self._has_compared = await changes.admit(self._supervisors)
             logger.info("started in %s. %s", self._me.zone, self._cluster.survives())
-            jobs = [self._log_waits(), self._run_member(), self._join()]
+            jobs = [self._log_waits(), self._run_member(), self._join(), arrival.complete()]
             jobs += (self._keep_running("front", each) for each in front_environments(roles.count("front")))
             jobs += (self._keep_running(role) for role in roles if role != "front")
             async with asyncio.TaskGroup() as group:
@@ -176,6 +180,7 @@ class _Supervisor:
             self._has_compared,
         )
         status.whole_file, status.bucket = self._whole_file, self._cluster.bucket()
+        status.storage = [node.name for node in self._cluster.nodes if node.storage]
         status.disk_seconds = self._disk.longest_seconds
         if self._founding:
             status.founding, status.is_voter = self._founding.state(), False

@@ -2,6 +2,7 @@
 
     objects/               the copies; the keeper locks this folder while the node is whole
     objects/deleted/<epoch> names that repair must not bring back; they go back in time with the copies
+    newcomer               its supervisor's note that some nodes may not look for copies here
     repair/whole           the layout under which it became whole
     repair/wanted/<name>   a copy to fetch again
     repair/lost/<name>     an object of which no node has a copy
@@ -27,6 +28,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.replicas.catalog_file import reading
 from hedgerow.cluster.replicas.losses import Losses
 from hedgerow.cluster.replicas.messages import Condition, Progress
@@ -38,7 +40,7 @@ from hedgerow.errors import Unavailable
 from hedgerow.format import marks
 from hedgerow.storage import own_files
 from hedgerow.storage.object_logs import LoggedObjects
-from hedgerow.storage.objects import EPOCH, NAME, Absent, Damaged, epoch_of, epoch_prefix
+from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, epoch_of, epoch_prefix
 from hedgerow.storage.syncing import sync_folder
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
@@ -56,6 +58,18 @@ class Disk:
         self._wanted = self.notes / "wanted"
         self._deleted = self.objects.path / "deleted"
         self._free_share, self._weigh_at = 1.0, 0.0
+        self._newcomer, self._is_known = Path(node.data, "newcomer"), False
+
+    def take(self, name: str, data: Bytes) -> asyncio.Future[None]:
+        """Start to store a copy that a writer will count."""
+        self._is_known = self._is_known or not self._newcomer.exists()
+        if self._is_known:
+            return self.objects.start_put(name, data)
+        declined = asyncio.get_running_loop().create_future()
+        declined.set_exception(
+            Declined("a new machine takes no writes until the other nodes have its cluster file")
+        )
+        return declined
 
     def free_share(self) -> float:
         """About how much of the disk objects can still take."""

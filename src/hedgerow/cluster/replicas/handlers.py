@@ -31,7 +31,7 @@ def blob_handlers(cluster: Cluster, me: Node) -> dict[str, Handler]:
         if not await passes(name, None, data):
             raise Unavailable(f"the bytes that arrived are not those of {name}")
         with using_reserve(uses_reserve), putting_cold(is_cold):
-            await disk.objects.start_put(name, data)
+            await disk.take(name, data)
         return PUT.answer(disk.free_share())
 
     async def get(body: bytes) -> Bytes:

@@ -127,6 +127,8 @@ class ReplicatedObjects(Local, Choosing, Gathering):
             nodes = [
                 node for node in nodes if node.name in replies or not self._peers.is_suspect(node, "blobs")
             ]
+            # Another cluster file may name machines that ours lacks, and the copies may have moved there.
+            alike = {node for node, reply in replies.items() if reply.layout == self._placement.layout}
             for position, name in enumerate(batch):
                 copies = found[name]
                 held = {node: reply.conditions[position] for node, reply in sorted(replies.items())}
@@ -135,7 +137,8 @@ class ReplicatedObjects(Local, Choosing, Gathering):
                 owners = sorted(node.name for node in self._placement.owners(name))
                 copies.missing = [node for node in owners if held.get(node) in ("missing", "deleted")]
                 holders = owners if copies.good else sorted(node.name for node in self._placement.nodes)
-                copies.unreachable = [node for node in holders if node not in held]
+                heard = held if copies.good else alike
+                copies.unreachable = [node for node in holders if node not in heard]
         return found
 
     async def losses(self) -> set[str]:

@@ -7,6 +7,7 @@ from functools import partial
 from time import monotonic
 from typing import Any, TypeAlias
 
+from hedgerow.cluster.calls.link import Declined
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.replicas.disk import Disk
 from hedgerow.cluster.replicas.load import Load
@@ -15,7 +16,6 @@ from hedgerow.cluster.replicas.placement import Placement
 from hedgerow.cluster.replicas.stragglers import Stragglers
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
-from hedgerow.storage.hedging import first_answer
 from hedgerow.storage.objects import Bytes
 from hedgerow.util.tasks import abandon, spawn
 
@@ -23,6 +23,7 @@ BACKLOG_BYTES = 48 << 20
 BACKLOG_SECONDS = 1.0
 """A node that is this far behind, in either, is sent only the copies that a majority needs. Repair fetches the rest."""
 
+STAND_IN_TRIES = 2
 LEAST_COST_BYTES = 32 << 10
 RESTART_SECONDS = 1.0
 """A node that may have lost copies waits this long before it catches up, so a quicker put has ended by then."""
@@ -86,9 +87,7 @@ class Writer:
                 share = self._disk.free_share() if is_own else PUT.free_share(copy.result())
             self.load.end(node, began, len(data), share)
 
-        copy: _Copy = (
-            self._disk.objects.start_put(name, data) if is_own else PUT.start(self._peers, node, name, data)
-        )
+        copy: _Copy = self._disk.take(name, data) if is_own else PUT.start(self._peers, node, name, data)
         copy.add_done_callback(note)
         return copy
 
@@ -236,9 +235,14 @@ class _Put:
             self._ended.set_exception(error)
 
     async def _send_any(self, nodes: list[Node]) -> Node:
-        async def send(node: Node) -> Node:
-            await self._writer.send(node, self._name, self._data)
-            return node
-
-        healthiest = sorted(nodes, key=self._writer.lags)[:2]
-        return await first_answer((partial(send, node) for node in healthiest), None)
+        """The healthiest first. One that declines costs no wait, and is not counted."""
+        tries_left = STAND_IN_TRIES
+        for node in sorted(nodes, key=self._writer.lags):
+            try:
+                await self._writer.send(node, self._name, self._data)
+                return node
+            except Unavailable as error:
+                failure = error
+                if not (tries_left := tries_left - (not isinstance(error, Declined))):
+                    break
+        raise failure
