@@ -17,3 +17,12 @@
 
 - Older journals were put back, and all machines started. A job was run again, force-deleted and collected, and the newer journals were put back. `check` then found one object missing.
   A second model repeated it. The object is the empty first commit of the branch that was deleted by force, which the older metadata knew, and so rightly freed. The lost write itself reads back. With over 512 writes, [a block of the log went too](bugs/older_metadata_after_a_gc_loses_every_pin.md).
+
+## Not tried
+
+Models that tested the operator's tools and the core had these from reading the code.
+
+- A `recover --salvage` that is interrupted after the refs have started begins no new history, and cannot be repeated. Lost writes are then noticed only by their marks.
+- `snapshot(at=)` on a backup can change after its next run.
+- A fast clock at a forced delete postpones the automatic collection.
+- With over 10,000 refs, a plain delete may give a needless `NotMerged`.

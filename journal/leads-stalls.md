@@ -19,3 +19,8 @@
 ## Killing a loader's worker
 
 Not a bug. A worker of `Batches` or `IterableDataset` on a folder got SIGKILL or SIGTERM in mid-epoch. The loader raised at once, and a resume gave every other row once.
+
+## Seen once
+
+- `check` seemed to take over nine minutes for 70,000 segments and 99,000 parked refs, on a busy machine. It was stopped.
+- After `recover --without` on five zones, `status` said that requests wait, though they were served. A mistyped commit id was `Unavailable`.

@@ -47,7 +47,7 @@ def forget_names(*paths: Path) -> None:
     """Have Linux look these up again, as it does before it makes a name. No link to a folder is ever made."""
     for path in paths:
         with suppress(OSError):
-            os.link(path.parent, path)
+            os.link(f"{path.parent}/.", path)  # Without the dot, the source might be a symbolic link.
 
 
 def working_folder(folder: Path) -> Path:
