@@ -230,3 +230,18 @@ def test_the_map_dataset_reads_any_rows(pin):
         dataset[101]
     loader = DataLoader(dataset, batch_sampler=[[5, 0, 5], [100]], num_workers=2)
     assert [batch["n"].tolist() for batch in loader] == [[11, 1, 11], [201]]
+
+
+def test_a_loader_goes_through_the_methods_of_a_subclass(pin):
+    class ByRow(MapDataset):
+        def __getitem__(self, index):
+            return -super().__getitem__(index)["n"]
+
+    class ByBatch(MapDataset):
+        def __getitems__(self, indexes):
+            return [-row["n"] for row in super().__getitems__(indexes)]
+
+    for dataset in ByRow(pin, ["n"]), ByBatch(pin, ["n"]):
+        for each in dataset, torch.utils.data.Subset(dataset, range(9)):
+            assert [batch.tolist() for batch in DataLoader(each, batch_sampler=[[5, 2]])] == [[-5, -2]]
+        assert dataset[3] == -3
