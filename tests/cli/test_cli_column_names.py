@@ -37,3 +37,11 @@ def test_a_named_range_that_pandas_wrote_to_parquet_is_imported(tmp_path):
         7,
         5,
     ]
+
+
+def test_a_long_answer_has_one_header(tmp_path):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"]})
+
+    done = run(tmp_path, "sql", "main", "select range as n from range(20001)")
+
+    assert done.output.split() == ["n", *map(str, range(20001))]

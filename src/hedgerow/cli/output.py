@@ -70,11 +70,11 @@ def echo_result(as_json: bool, value: object, text: str) -> None:
         click.echo(text)
 
 
-def echo_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Prints aligned columns."""
+def echo_table(header: Sequence[str], rows: Iterable[Sequence[object]], goes_on: bool = False) -> None:
+    """Prints aligned columns. A table that `goes_on` has its header above it already."""
     lines = [[safe(cell) for cell in row] for row in [header, *rows]]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
+    for line in lines[goes_on:]:
         click.echo("  ".join(map(str.ljust, line, widths)).rstrip())
 
 

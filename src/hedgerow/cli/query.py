@@ -47,11 +47,12 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
             if (result := connection.sql(query)) is not None:
                 yield from _exact(result).to_arrow_reader(_ROWS_A_TABLE)
 
-        batches = answer()
+        batches, goes_on = answer(), False
         try:
             # A thread that waits inside DuckDB does not hear Ctrl-C.
             while (batch := pool.submit(next, batches, None).result()) is not None:
-                _echo_rows(pa.table(batch), as_json, None)
+                _echo_rows(pa.table(batch), as_json, None, goes_on)
+                goes_on = True
         except KeyboardInterrupt:
             connection.interrupt()
             raise
@@ -104,7 +105,7 @@ def head(
     _echo_rows(store.snapshot(ref).head(limit, columns, where=where), as_json, None if columns else 60)
 
 
-def _echo_rows(table: pa.Table, as_json: bool, width: int | None) -> None:
+def _echo_rows(table: pa.Table, as_json: bool, width: int | None, goes_on: bool = False) -> None:
     if as_json:
         if twice := [name for name, count in Counter(table.column_names).items() if count > 1]:
             raise InvalidInput(f"JSON cannot have two columns named {twice[0]!r}: rename one with AS")
@@ -115,4 +116,4 @@ def _echo_rows(table: pa.Table, as_json: bool, width: int | None) -> None:
             [describe(value, None if name == "id" else width) for value in as_objects(column)]
             for name, column in zip(table.column_names, table.columns, strict=True)
         )
-        echo_table(table.column_names, zip(*cells, strict=True))
+        echo_table(table.column_names, zip(*cells, strict=True), goes_on)
