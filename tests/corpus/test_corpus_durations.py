@@ -104,3 +104,21 @@ def test_flac_with_a_wrong_total_is_cut_where_it_should_be(lab, total):
     rows = lab.load(files | {"r.flac": stating(total, encode(ramp(2), "FLAC"))}, times="seconds")
     assert decode(rows["a"]["payload"]) == list(range(8000, 16000))
     assert "lasts 2 s" in lab.complaints()
+
+
+@pytest.mark.parametrize(
+    "fix", ["id,wav,start,duration\na,a.wav,0.25,0.5\n", "id,payload_start,duration\na,0.25,0.5\n"]
+)
+def test_a_file_that_becomes_a_part_loses_the_length_of_the_whole(lab, fix):
+    lab.load({"t.csv": "id,wav\na,a.wav\nb,a.wav\n", "a.wav": wav(0, 2)}, "t.csv")
+    for _ in range(2):
+        rows = lab.load({"f.csv": fix}, "f.csv", replace=True, whole_recordings=True)
+        assert (rows["a"]["payload_start"], rows["a"][KEY], rows["b"][KEY]) == (0.25, None, 2)
+    assert lab.load({}, "t.csv", replace=True, times="ignore")["a"][KEY] == 2
+
+
+def test_a_correction_keeps_a_length_that_was_attached_to_a_part(lab):
+    files = {"t.csv": "id,wav,start,end\na,a.wav,0.25,0.5\n", "a.wav": wav(0, 2)}
+    lab.load(files, "t.csv", whole_recordings=True)
+    lab.store.branch("main").attach("import", {"id": ["a"], "duration": [0.25]})
+    assert lab.load({}, "t.csv", replace=True, whole_recordings=True)["a"][KEY] == 0.25

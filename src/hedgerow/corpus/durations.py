@@ -51,6 +51,21 @@ class Durations:
         if sum(map(len, self._tables)) >= ROWS_AT_ONCE:
             self.flush()
 
+    def forget_parts(self, rows: pa.Table) -> None:
+        """Comes before a correction. A row that becomes a part of its payload would keep the length of the whole."""
+        if "payload_start" not in rows.column_names:
+            return
+        ids, snapshot = (
+            rows["id"].filter(rows["payload_start"].is_valid()),
+            self._store.snapshot(self._branch.name),
+        )
+        if len(ids) and DURATION_KEY in snapshot.schema.names:
+            where = pc.field("id").isin(ids.to_pylist()) & pc.field(DURATION_KEY).is_valid()
+            if "payload_start" in snapshot.schema.names:
+                where &= pc.field("payload_start").is_null()
+            if stale := snapshot.scan(["id"], where=where).read_all()["id"].to_pylist():
+                self._branch.detach(_PRODUCER, keys=[_KEY], ids=stale, message=self._message)
+
     def flush(self) -> None:
         """A value that is there stays, unless it may have been taken from a header that misleads."""
         if not self._tables:

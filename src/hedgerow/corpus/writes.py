@@ -97,6 +97,8 @@ def import_corpus(
         table, commits, refused = _concat(batch), list[Commit](), list[int]()
         parts = corrections(batch, table, Held(store, into).types) if replace else None
         for rows, part in parts or [(np.arange(len(table)), table)]:
+            if replace:
+                durations.forget_parts(part)
             made, left = _write_rows(branch, part, replace, message)
             commits, refused = commits + made, refused + rows[left].tolist()
             if replace and (cleared := returned_places(part, Held(store, into).types)):
