@@ -51,27 +51,37 @@ LOADERS = {
 
 
 class Model(lightning.LightningModule):
-    def __init__(self, pin, ranks, stop=None, path=None, estimates=False, loader="plain", lag=0):
+    def __init__(
+        self, pin, ranks, stop=None, path=None, estimates=False, loader="plain", lag=0, cut=None, sizes=None
+    ):
         super().__init__()
         self.weight = torch.nn.Parameter(torch.zeros(1))
         self.batches = Batches(pin, ["n"], batch_size=1, shard=(0, ranks), even=True)
         self.stride = ranks * (2 if loader in ("wrapped", "paired", "measured") else 1)
         self.stop, self.path, self.estimates, self.loader, self.lag = stop, path, estimates, loader, lag
         self.place, self.seen, self.validated = (0, 0), [], []
+        self.cut = cut
+        self.stages = [
+            Batches(pin, ["n"], batch_size=size, shard=(0, ranks), even=True) for size in sizes or ()
+        ]
 
     def done(self):
         return self.place[1] if self.place[0] == self.current_epoch else 0
 
     def train_dataloader(self):
-        self.batches.seek(self.current_epoch, max(self.done() - self.lag, 0))
-        return LOADERS[self.loader](self.batches)
+        batches = self.stages[self.current_epoch] if self.stages else self.batches
+        batches.seek(self.current_epoch, max(self.done() - self.lag, 0))
+        return LOADERS[self.loader](batches)
 
     def val_dataloader(self):
         return DataLoader([0])
 
+    def on_train_batch_start(self, _, step):
+        return -1 if step == self.cut else None
+
     def training_step(self, batch):
         batch = batch[0] if self.loader in ("combined", "cycled") else batch
-        self.seen.append((self.current_epoch, int(batch["n"])))
+        self.seen.append((self.current_epoch, int(torch.as_tensor(batch["n"]).flatten()[0])))
         self.place = self.current_epoch, self.done() + self.stride
         return self.weight.sum()
 
@@ -166,7 +176,32 @@ def test_so_it_is_with_workers_or_no_loader(pin, tmp_path, loader):
 @pytest.mark.parametrize("after", [1, 2])
 def test_no_reload_is_needed_where_nothing_is_lost(pin, tmp_path, after):
     model = resumed(pin, tmp_path, 2, after, (0, 4), reloads=0)
-    assert len(model.seen) == (EPOCHS * BATCHES - 4) // after
+    rows = [int(batch["n"]) for batch in Batches(pin, ["n"], batch_size=1)]  # No other epoch is announced.
+    assert model.seen == [(epoch, n) for epoch in range(EPOCHS) for n in rows[0 if epoch else 4 :: after]]
+
+
+@pytest.mark.parametrize("options", OPTIONS, ids=str)
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_the_end_of_an_epoch_that_the_program_cut_short_resumes(pin, tmp_path, epoch, options):
+    model = resumed(pin, tmp_path, 2, 2, (epoch, "end"), cut=3, **options)
+    rows = rest(pin, 2, epoch, "end")
+    assert model.seen == [row for step, row in enumerate(rows) if step % (BATCHES // 2) < 3]
+
+
+@pytest.mark.parametrize("options", OPTIONS, ids=str)
+@pytest.mark.parametrize(("sizes", "steps"), [((1, 2, 2), 3), ((1, 2, 3), 2)], ids=str)
+def test_the_last_step_of_a_shorter_stage_resumes(pin, tmp_path, sizes, steps, options):
+    model = resumed(pin, tmp_path, 2, 2, (1, BATCHES // 2), sizes=sizes, **options)
+    last = Batches(pin, ["n"], batch_size=sizes[2], shard=(0, 2))
+    last.seek(2)
+    assert len(model.seen) == steps
+    assert model.seen == [(2, int(batch["n"][0])) for batch in last]
+
+
+@pytest.mark.parametrize("options", OPTIONS, ids=str)
+def test_the_last_step_before_a_longer_stage_is_refused(pin, tmp_path, options):
+    with pytest.raises(hedgerow.InvalidInput, match="epoch's 3 steps, and an epoch now has 6"):
+        resumed(pin, tmp_path, 2, 2, (1, BATCHES // 2), sizes=(2, 2, 1), **options)
 
 
 SHAPES = [*OPTIONS, {"reloads": 0}, {"limit": 100}] + [
@@ -183,10 +218,11 @@ def test_more_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, st
         resumed(pin, tmp_path, before, after, stop, **options)
 
 
-@pytest.mark.parametrize("options", SHAPES, ids=str)
-def test_fewer_ranks_after_an_epochs_last_step_are_refused(pin, tmp_path, options):
+@pytest.mark.parametrize("options", [*SHAPES, {"reloads": 2}, {"reloads": 2, "estimates": True}], ids=str)
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_fewer_ranks_after_an_epochs_last_step_are_refused(pin, tmp_path, epoch, options):
     with pytest.raises(hedgerow.InvalidInput, match=r"last of an epoch's \d steps.*from the end of an epoch"):
-        resumed(pin, tmp_path, 2, 1, (0, BATCHES), **options)
+        resumed(pin, tmp_path, 2, 1, (epoch, BATCHES), **options)
 
 
 def test_more_ranks_fill_an_epoch_that_its_limit_ends(pin, tmp_path):

@@ -23,6 +23,8 @@ class _Resume(NamedTuple):
     limit: float
     epoch_steps: int | None
     """Those of all the loaders together, within the limit, once Lightning knows them."""
+    serves_next_epoch: bool
+    """Lightning also measures loaders that it replaces before that epoch, and their lengths decide nothing."""
 
 
 def is_a_trial() -> bool:
@@ -33,7 +35,8 @@ def is_a_trial() -> bool:
 
 def refuse_a_short_next_epoch() -> None:
     """After an epoch's last step, Lightning counts anew only if its count has reached the present length."""
-    if (resume := _resume()) and resume.is_last and resume.steps < (resume.epoch_steps or 0):
+    resume = _resume()
+    if resume and resume.is_last and resume.serves_next_epoch and resume.steps < (resume.epoch_steps or 0):
         raise InvalidInput(
             f"the checkpoint is from the last of an epoch's {resume.steps} steps, and an epoch now has"
             f" {resume.epoch_steps}, so Lightning would leave out {resume.steps} of the next: resume with the ranks,"
@@ -69,7 +72,9 @@ def _resume() -> _Resume | None:
             with suppress(AttributeError, LookupError, TypeError):
                 names = frame.f_locals
                 loop, loaders = names["self"], names["combined_loader"].flattened
-                if progress := _progress(loop):
+                if restored := _restored(loop):
+                    progress, next_epoch = restored
+                    reloads = loop.trainer.reload_dataloaders_every_n_epochs
                     own = [each for each in loaders if any(each is other for other in measured)]
                     return _Resume(
                         progress["current"]["processed"],
@@ -77,19 +82,23 @@ def _resume() -> _Resume | None:
                         len(own[0]),
                         loop.trainer.limit_train_batches,
                         names.get("max_batches"),
+                        not reloads or next_epoch - loop.trainer.current_epoch < reloads,
                     )
     return None
 
 
-def _progress(loop: Any) -> dict[str, Any] | None:
-    """`estimated_stepping_batches` asks for the length before the loop has been given the checkpoint."""
-    progress: dict[str, Any]
+def _restored(loop: Any) -> tuple[dict[str, Any], int] | None:
+    """The counts of an unfinished epoch's steps, and the number of the next epoch.
+
+    `estimated_stepping_batches` asks for the length before the loop has been given the checkpoint.
+    """
     if loops := loop.trainer._checkpoint_connector._loaded_checkpoint.get("loops"):
-        progress = loops["fit_loop"]["epoch_loop.batch_progress"]
+        progress, epochs = loops["fit_loop"]["epoch_loop.batch_progress"], loops["fit_loop"]["epoch_progress"]
     elif loop.restarting:
-        progress = loop.epoch_loop.batch_progress.state_dict()
+        progress, epochs = loop.epoch_loop.batch_progress.state_dict(), loop.epoch_progress.state_dict()
     else:
         return None
     steps = progress["current"]
-    has_ended = progress["is_last_batch"] and steps["completed"] == steps["processed"]
-    return progress if steps["processed"] and not has_ended else None
+    # A step at which the program ends the epoch is processed, but neither started nor completed.
+    has_ended = progress["is_last_batch"] and steps["completed"] in (steps["started"], steps["processed"])
+    return (progress, epochs["current"]["ready"]) if steps["processed"] and not has_ended else None
