@@ -22,4 +22,4 @@ Hiding the length would make `estimated_stepping_batches` -1, and a fractional `
 **Cost.** A wrapper that reads only the first half looks like one that pairs batches on half the ranks, and is refused on the same ranks. The error gives the `limit_train_batches` that decides.
 It reads private names of Lightning. A version that lacks them gets no refusal.
 
-**Test.** `tests/pytorch/test_lightning_resumes.py`. Its last two tests are expected to fail.
+**Test.** `tests/pytorch/test_lightning_resumes.py`. Those of a chain and of validation are expected to fail.

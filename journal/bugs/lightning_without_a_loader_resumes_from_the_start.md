@@ -6,6 +6,6 @@
 
 **Cause.** Lightning calls `iter` on whatever is no `DataLoader`, to see that it can. That counted as the one pass which `seek` serves.
 
-**Fix.** That call gets an empty iterator, and begins no pass. It is known by a private name of Lightning.
+**Fix.** That call gets an iterator that begins a pass only if it is read. It is known by a private name of Lightning.
 
 **Test.** `test_so_it_is_with_workers_or_no_loader` in `tests/pytorch/test_lightning_resumes.py`.

@@ -37,9 +37,34 @@ class Pairs(IterableDataset):
         return islice(self.batches, 0, None, 2)
 
 
+class Decoded:
+    """A program's own loader. It asks for a pass at once, and may keep the first for good."""
+
+    def __init__(self, source, keeps=False):
+        self.source, self.keeps, self.items = source, keeps, None
+
+    def __len__(self):
+        return len(self.source)
+
+    def __iter__(self):
+        items = self.items or map(dict, self.source)
+        self.items = items if self.keeps else None
+        return items
+
+
+class Listed(Decoded):
+    def __iter__(self):
+        return iter(list(self.source))
+
+
 LOADERS = {
     "plain": lambda batches: DataLoader(batches, None),
     "bare": lambda batches: batches,
+    "decoded": Decoded,
+    "listed": Listed,
+    "kept": lambda batches: Decoded(batches, keeps=True),
+    "decoded loader": lambda batches: Decoded(DataLoader(batches, None)),
+    "decoded workers": lambda batches: Decoded(DataLoader(batches, None, num_workers=2)),
     "workers": lambda batches: DataLoader(batches, None, num_workers=2),
     "wrapped": lambda batches: DataLoader(Pairs(batches), None),
     "paired": lambda batches: DataLoader(batches, 2, collate_fn=itemgetter(0)),
@@ -121,7 +146,7 @@ def pin(tmp_path_factory):
     return store.pin("main", "run")
 
 
-def resumed(pin, folder, before, after, stop, reloads=1, max_steps=-1, limit=None, **options):
+def resumed(pin, folder, before, after, stop, reloads=1, max_steps=-1, limit=None, between=(), **options):
     def fit(model, path):
         quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
         limits = {
@@ -136,9 +161,11 @@ def resumed(pin, folder, before, after, stop, reloads=1, max_steps=-1, limit=Non
         trainer.fit(model, ckpt_path=path)
         return model
 
-    with pytest.raises(Killed):
-        fit(Model(pin, before, stop, folder / "last.ckpt", **options), None)
-    return fit(Model(pin, after, **options), folder / "last.ckpt")
+    path = folder / "last.ckpt"
+    for run, (ranks, point) in enumerate([(before, stop), *between]):
+        with pytest.raises(Killed):
+            fit(Model(pin, ranks, point, path, **options), path if run else None)
+    return fit(Model(pin, after, **options), path)
 
 
 def rest(pin, ranks, epoch, done):
@@ -168,7 +195,7 @@ def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, opti
     assert set(model.validated) >= {epoch for epoch, _ in model.seen} - cut
 
 
-@pytest.mark.parametrize("loader", ["workers", "bare"])
+@pytest.mark.parametrize("loader", ["workers", "bare", "decoded", "kept", "decoded loader"])
 def test_so_it_is_with_workers_or_no_loader(pin, tmp_path, loader):
     assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
 
@@ -259,6 +286,18 @@ def test_more_ranks_lose_no_batch_of_a_chain_or_are_refused(pin, tmp_path):
     with suppress(hedgerow.InvalidInput):
         seen = resumed(pin, tmp_path, 1, 2, (0, 6), loader="chained").seen
         assert [each for each in seen if each[1] >= 0] == rest(pin, 2, 0, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint does not name its ranks")
+def test_an_epoch_that_returns_to_its_first_ranks_loses_no_batch_or_is_refused(pin, tmp_path):
+    with suppress(hedgerow.InvalidInput):
+        assert resumed(pin, tmp_path, 2, 2, (0, 4), between=[(1, (0, 6))]).seen == rest(pin, 2, 0, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's trial reads a pass")
+@pytest.mark.parametrize("loader", ["listed", "decoded workers"])
+def test_a_wrapper_that_reads_at_once_keeps_the_seek(pin, tmp_path, loader):
+    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's count never reaches the length")

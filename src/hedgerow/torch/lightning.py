@@ -5,8 +5,8 @@ another. It tells a dataset nothing, but its loop is among the callers of `len`.
 """
 
 import inspect
-import sys
 from contextlib import suppress
+from traceback import walk_stack
 from typing import Any, NamedTuple
 
 from hedgerow.errors import InvalidInput
@@ -28,9 +28,9 @@ class _Resume(NamedTuple):
 
 
 def is_a_trial() -> bool:
-    """Whether Lightning has called the `__iter__` that asks, only to see that there is one."""
-    frame = sys._getframe(1).f_back
-    return frame is not None and frame.f_code.co_name == "_check_dataloader_iterable"
+    """Whether Lightning is calling an `__iter__`, perhaps a wrapper's, only to see that there is one."""
+    frames = walk_stack(inspect.currentframe())
+    return any(frame.f_code.co_name == "_check_dataloader_iterable" for frame, _ in frames)
 
 
 def refuse_a_short_next_epoch() -> None:

@@ -5,6 +5,7 @@ import time
 from abc import abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import chain
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
@@ -134,9 +135,13 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
         return self._spawner or caller()
 
     def __iter__(self) -> Iterator[Any]:
-        if is_a_trial():
-            return iter(())  # A pass would use up its start.
-        info, found = torch.utils.data.get_worker_info(), self._caller()
+        if is_a_trial() and not torch.utils.data.get_worker_info():
+            # A pass uses up its start, so this one begins only if a wrapper does read it.
+            return StaysFailed(chain.from_iterable(map(self._begin, [self._caller()])))
+        return self._begin(self._caller())
+
+    def _begin(self, found: Caller) -> Iterator[Any]:
+        info = torch.utils.data.get_worker_info()
         loader = found.loader._replace(workers=info.num_workers if info else 1)
         with self._cursor.begin() as (epoch, start, _):
             if start and loader.workers > 1 and (loader.batch_size > 1 or not loader.in_order):

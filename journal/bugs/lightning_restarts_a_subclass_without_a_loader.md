@@ -1,0 +1,13 @@
+# Under Lightning, a subclass or wrapper with no `DataLoader` around it lost its `seek` (open if it reads at once)
+
+**Found by** a model that tested the [fix for a bare dataset](lightning_without_a_loader_resumes_from_the_start.md).
+
+**How it showed.** `__iter__` returned `map(f, super().__iter__())`. After a resume, the epoch's first 4 rows were trained on twice, and its last 4 never.
+
+**Cause.** Lightning's trial call of `iter` was known only if it was the direct caller.
+
+**Fix.** It is known anywhere among the callers, and the pass then begins at its first item. An empty iterator would starve a wrapper that keeps the first one it gets. Each `iter` walks the stack once more.
+
+**Still open.** A wrapper whose `__iter__` reads rows or starts workers before it returns. That is a real pass, and the dataset cannot know whether its rows will be thrown away.
+
+**Test.** `test_so_it_is_with_workers_or_no_loader` in `tests/pytorch/test_lightning_resumes.py`. `test_a_wrapper_that_reads_at_once_keeps_the_seek` is expected to fail.
