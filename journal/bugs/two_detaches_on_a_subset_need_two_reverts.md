@@ -1,11 +1,11 @@
-# After two detaches on a subset, one revert did not end the refusal
+# After two detaches on a subset, one revert does not end the refusal (open)
 
 **Found by** a model that tested [the notes of missed undos](plain_trunk_refuses_a_job_after_a_subsets_detach.md). No release has it.
 
-**How it showed.** A subset's branch and its fork each detached a key without ids, and were merged. The revert of one restored the values, but the subset's source was refused until both were reverted. Two reverts of one commit did the same.
+**How it shows.** A subset's branch and its fork each detach a key without ids, and are merged. The revert of one restores the values, but the subset's source is refused until both are reverted. Two reverts of one commit do the same.
 
-**Cause.** Each undo leaves its own note, and a revert ended only those of its commit.
+**Cause.** Each detach leaves its own note, and a revert ends only those of its commit.
 
-**Fix.** If the reverted commit was the first on its branch to miss something, the revert ends every note of the same, as it restores the values whoever else took them. The revert of a commit that only repeated an undo restores nothing, and ends only its own note.
+**Tried.** A revert ended every note of the same undo. That [let a wrong merge through](revert_of_another_splits_undo_ends_this_splits_refusal.md), and was undone. A fix must know that the revert restored all the rows that the other undo reached.
 
-**Test.** `test_the_revert_that_restores_the_values_of_two_undos_ends_the_refusal`, in `tests/behaviour/test_undoing_on_a_subset.py`.
+**Test.** The expected failure `test_the_revert_that_restores_the_values_of_two_undos_ends_the_refusal`, in `tests/behaviour/test_undoing_on_a_subset.py`.

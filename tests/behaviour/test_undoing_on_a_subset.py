@@ -347,20 +347,45 @@ def test_the_refusal_is_copied_with_the_undo(tmp_path, n, how):
     assert column(lab, n.team, "p/k").get("b") is None
 
 
+@pytest.mark.xfail(strict=True, raises=Conflict, reason="each of two concurrent undos has its own note")
 @UNDOS
-@pytest.mark.parametrize("which", [0, 1])
-def test_the_revert_that_restores_the_values_of_two_undos_ends_the_refusal(store, n, how, which):
+def test_the_revert_that_restores_the_values_of_two_undos_ends_the_refusal(store, n, how):
+    wrong = start(store, n)
+    store.create_branch(n.job, n.team)
+    first, _ = [undo(store, how, wrong, branch) for branch in (n.team, n.job)]
+    store.merge(n.job, n.team)
+    store.revert(first.id, n.team)
+    assert column(store, n.team, "p/k") == {"a": 1}
+    store.merge(n.main, n.team)
+
+
+@UNDOS
+def test_reverting_both_of_two_undos_ends_the_refusal(store, n, how):
     wrong = start(store, n)
     store.create_branch(n.job, n.team)
     undos = [undo(store, how, wrong, branch) for branch in (n.team, n.job)]
     store.merge(n.job, n.team)
-    restore = store.revert(undos[which].id, n.team)
-    assert column(store, n.team, "p/k") == {"a": 1}
-    store.revert(restore.id, store.create_branch(n.fork, n.team).name)
-    with pytest.raises(Conflict, match=MISSED):
-        store.merge(n.main, n.fork)
+    for each in undos:
+        store.revert(each.id, n.team)
     store.merge(n.main, n.team)
     assert column(store, n.team, "p/k") == {"a": 1, "b": 2, "c": None}
+
+
+@UNDOS
+@pytest.mark.parametrize("other", ["another split", "an early fork"])
+def test_the_revert_of_an_undo_of_other_rows_does_not_end_the_refusal(store, n, how, other):
+    (main := store.create_branch(n.main)).import_rows(ROWS)
+    wrong = main.attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
+    store.create_branch(n.job, store.pin(n.main, n.part, where="id == 'a'").id)
+    store.pin(n.main, n.other, where="id == 'c'")
+    store.create_branch(n.team, n.other if other == "another split" else n.job)
+    store.merge(n.other, n.team)
+    theirs, _ = [undo(store, how, wrong, branch) for branch in (n.job, n.team)]
+    store.merge(n.job, n.team)
+    store.revert(theirs.id, n.team)
+    assert column(store, n.team, "p/k") == {"a": 1, "c": None}
+    with pytest.raises(Conflict, match=MISSED):
+        store.merge(n.main, n.team)
 
 
 @UNDOS

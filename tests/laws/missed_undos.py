@@ -62,15 +62,25 @@ def concerned(revert):
     return brought.union(*map(concerned, brought))
 
 
-def has_ended(undo, then, place, head, source):
-    """For certain: a standing revert has undone it, or another that was the first on its branch to miss the same."""
+def has_ended(undo, head, source):
+    """For certain: a standing revert has undone it."""
     subset, known = subsets(head)[0], lineage(head) | lineage(source)
-    alike = {it for it in known if it.undone is undo.undone and then in would_have_undone(it, place)}
     return any(
-        revert.undone is undo or (revert.undone in alike and len(alike & lineage(revert.undone)) == 1)
+        revert.undone is undo
+        and undo in within(subset, revert)
+        and not any(concerned(it) & {revert, undo} for it in known - within(subset, revert))
         for revert in within(subset, head, source)
-        if revert.undone and {undo, revert.undone} <= within(subset, revert)
-        if not any(concerned(it) & {revert, *alike} for it in known - within(subset, revert))
+    )
+
+
+def may_repeat(undo, earlier, then, place):
+    """A detach misses nothing more, while one of the same subset stands that missed the same. The two end together."""
+    before = undo.parents[0]
+    return (
+        bool(undo.detached and earlier.detached)
+        and earlier in within(subsets(undo)[0], before)
+        and then in would_have_undone(earlier, place)
+        and not has_ended(earlier, before, before)
     )
 
 
@@ -104,12 +114,12 @@ def may_be_taken(head, source, place):
 
 
 def may_be_missed(head, source, place):
-    """Only by an undo of the target's that may stand, and that a subset kept from some of what led up to the offer."""
+    """Only by an undo of the target's that may stand, and whose branch had not had all that led up to the offer."""
     return may_be_taken(head, source, place) and any(
         is_its_own(undo, head)
-        and not then.at(place) <= undo.parents[0].at(place) & head.at(place)
+        and not then.at(place) <= undo.parents[0].at(place)
         and may_be_as_then(then, source, place, undo in within(subsets(undo)[0], source))
-        and not has_ended(undo, then, place, head, source)
+        and not has_ended(undo, head, source)
         for undo in lineage(head)
         for then in would_have_undone(undo, place)
     )
@@ -133,7 +143,7 @@ def is_missed(head, source, place):
     return any(
         then.at(place) == source.at(place)
         and is_behind(then, undo)
-        and not any(then in would_have_undone(it, place) for it in undone)
+        and not any(it is undo or may_repeat(undo, it, then, place) for it in undone)
         for undo in first_parents(head)
         if undo not in lineage(source)
         for then in would_have_undone(undo, place)

@@ -79,6 +79,18 @@ class History:
     def a_value_that_a_detach_missed(self):
         return self.merge(self.witness.detach(self.part(self.keyed), "p"), self.keyed)
 
+    def a_detach_after_a_reverted_one(self):
+        first = self.witness.detach(self.part(self.keyed), "p")
+        return self.merge(self.witness.detach(self.witness.revert(first, first), "p"), self.keyed)
+
+    def a_detach_beside_a_siblings_reverted_one(self):
+        own, siblings = (self.witness.detach(self.part(self.keyed), "p") for _ in range(2))
+        return self.merge(self.witness.revert(self.witness.merge(own, siblings), siblings), self.keyed)
+
+    def a_detach_after_a_siblings_reverted_merge(self):
+        merge = self.witness.merge(self.part(self.keyed), self.witness.detach(self.part(self.keyed), "p"))
+        return self.merge(self.witness.detach(self.witness.revert(merge, merge), "p"), self.keyed)
+
     def refreshed(self):
         part, keyed = self.part(self.keyed), self.witness.attach(self.keyed, "p", values("ab", 2), True)
         return self.witness.merge(part, self.part(keyed)), keyed
@@ -102,10 +114,6 @@ class Spared(History):
 
     def a_reverted_detach(self):
         return self.merge(self.witness.revert(self.detached, self.detached), self.keyed)
-
-    def two_detaches_and_one_revert(self):
-        both = self.witness.merge(self.detached, self.witness.detach(self.start, "p"))
-        return self.merge(self.witness.revert(both, self.detached), self.keyed)
 
     def the_detach_of_another_subset(self):
         return self.merge(self.witness.merge(self.part(self.keyed), self.detached), self.keyed)
@@ -135,6 +143,9 @@ STORIES = [
     (History.a_row_that_a_revert_missed, {ROW}, (missed, "check")),
     (History.a_value_that_a_revert_missed, {KEY}, (missed, "check")),
     (History.a_value_that_a_detach_missed, {KEY}, (missed, "check")),
+    (History.a_detach_after_a_reverted_one, {KEY}, (missed, "check")),
+    (History.a_detach_beside_a_siblings_reverted_one, {KEY}, (missed, "check")),
+    (History.a_detach_after_a_siblings_reverted_merge, {KEY}, (missed, "check")),
     (History.a_newer_value_that_a_revert_missed, {KEY}, (missed, "check")),
     (History.a_newer_value_that_a_detach_missed, {KEY}, (newer_subsets, "note_merge")),
 ]
@@ -161,7 +172,6 @@ async def any_subset(_):
 
 OVERZEAL = [
     (Spared.a_reverted_detach, (Switches, "turned", lambda it, _, name, __: it.notes({name: 1}))),
-    (Spared.two_detaches_and_one_revert, (missed, "_missed", str)),
     (Spared.the_detach_of_another_subset, (missed, "_subsets", any_subset)),
     (Spared.a_value_that_was_written_again, (missed, "_is_as_then", lambda *_: True)),
     (Spared.a_jobs_own_value, (missed, "_concerned", every_undo)),

@@ -61,15 +61,10 @@ async def note_detach(draft: Draft, producer: str, keys: Sequence[str] | None) -
 
 
 async def note_revert(draft: Draft, commit_id: Pointer, commit: StoredCommit, may_miss: bool) -> None:
-    """The undos that the reverted commit brought or ended go back to how they were, and this one stands.
-
-    If it was the first to miss something, its revert restores what any other undo of the same took, so those end too.
-    """
+    """The undos that the reverted commit brought or ended go back to how they were, and this one stands."""
     before, after = [await draft.engine.commits.version(each) for each in (commit.parents[0], commit_id)]
-    was, became = _STANDING.on(before), _STANDING.on(after)
-    first = {_missed(name) for name in became - was} - {_missed(name) for name in was}
-    alike = {name for name in _STANDING.on(draft.target) if _missed(name) in first} if first else set()
-    for name in sorted((was ^ became) & _STANDING.turns(draft.target).keys() | alike):
+    was = _STANDING.on(before)
+    for name in sorted((was ^ _STANDING.on(after)) & _STANDING.turns(draft.target).keys()):
         draft.reverts |= _STANDING.turned(draft.target, name, name in was)
     wholes = list(await forgotten.wholes(draft)) if may_miss else []
     concerned = [whole for whole in wholes if await descent.descends(draft.engine, whole, commit)]
@@ -129,11 +124,6 @@ def _note(draft: Draft, undo: _Undo) -> None:
 
 def _undo(name: str) -> _Undo:
     return _Undo(*msgspec.json.decode(name)[0])
-
-
-def _missed(name: str) -> _Undo:
-    """What an undo missed, on whichever branch it was made."""
-    return _undo(name)._replace(subset="")
 
 
 async def _rows(
