@@ -55,3 +55,11 @@ A subset never holds the removal of a row that it lacks. So if the job ended in 
 
 The stricter witness found two refusals of which only one listed a clash. The values of one type were keys of a row that had a rival.
 A refusal supposes that the target's row stays, and the clash arises only if that row wins. The `prefer` that keeps that row is refused for the clash, and the other succeeds, so this is no bug.
+
+## Detaches between newer subsets
+
+A model that tested these left three leads.
+
+- Merges of newer subsets slow down as detaches pile up: 0.21 s after 120 rounds of both, against 0.02 s. Each such detach leaves a note, which later merges look up. This was not measured again.
+- A detach still covers a newer subset whose merge was reverted, since no revert takes back the note of the newest source. That can only refuse more, and the manual says "that it has merged", so it was left. It was not run again.
+- A detach does not cover a newer subset that came through a plain trunk. This repeats, and is [a wrong merge](bugs/detach_misses_a_newer_subset_that_came_through_a_trunk.md).

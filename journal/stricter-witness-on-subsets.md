@@ -26,7 +26,19 @@ Another model found the witness's new excuses too wide, and a third narrowed the
 | A refusal of a value that was written again, that a job of the branch wrote, or that the target has. | The offer may be the very write that was missed, and the merge would take it. |
 | Any two refusals, if either had a clash of types. A rival that an undo had also missed could go unnamed. | Both directions name the same, but for a clash that rests on which of two rival rows wins. Every certain rival is named, unless its own column clashes. |
 
-It also learned three things that the store does: an undo covers what came with a newer subset, one revert ends two like undos, and a missed value that `prefer` takes is no new revision.
+It also learned two things that the store does: an undo covers what came with a newer subset, and a missed value that `prefer` takes is no new revision.
 `subset_histories.py` searches around these rules. It found the detach that missed a newer subset's values in 4 of 60 histories, and nothing else in the store.
 
 The test of the advice for a missed undo had lost its look at both branches after the fork's merge. Without it, an undo that also reached the source passed.
+
+## A third review
+
+A model that tested these fixes found that the second round had also loosened the witness.
+
+| what it let pass | now |
+| --- | --- |
+| A merge past a standing undo, once any like undo was reverted, on any subset, before or after. That hid [a wrong merge](bugs/revert_of_another_splits_undo_ends_this_splits_refusal.md). | Only a detach that repeated a standing one of its own subset ends with that one. Three stories in `test_laws_on_subsets.py` hold it to this. |
+| A refusal of a cell that the revert had reached, and that a later subset left out. | It complains. This is [an open bug](bugs/nested_subset_is_refused_for_what_a_revert_reached.md), which a long search can meet. |
+| A refusal after the revert of a commit that came with another trunk's subset. | Still allowed. The revert did miss that value, law 6 keeps it out, and the manual now says so. |
+
+It still demands a detach's refusal only for the branch's own subset and the newest that it merged, on the same line. The open bugs beyond that have expected failures in `tests/behaviour/test_undoing_across_subsets.py`.
