@@ -1,4 +1,4 @@
-# A rolling result was paired by position where its labels matched nothing
+# A rolling result was paired by position where its labels matched nothing (open where its index is like a frame's)
 
 **Found by** a model that tested the fixes to imports. 0.5.0 has it.
 
@@ -6,10 +6,12 @@
 
 **Cause.** A list has no labels, and `on=` puts its column in the place of the rows' labels.
 
-**Fix.** A Series whose index has runs of groups, and then labels or times, is refused unless something shows that the ids are in that order: another Series has its labels, or the ids are its labels, or each id names its group.
+**Fix.** A Series whose index has runs of groups is refused if the index has a name and its last level has none, or if it has a name and stands beside a Series with one level. It passes if something shows that the ids are in that order: another Series has its labels, or the ids are its labels, or each id names its group.
 
-**Cost.** Ids that were in that order, with nothing to show it, are refused too, and need `.to_numpy()`. A column of a frame that is indexed and sorted by speaker and time looks just the same.
+**Cost.** Ids that were in that order, with nothing to show it, are refused too, and need `.to_numpy()`. A column of `concat(keys=, names=["split"])` looks just the same. Checking that a million ids in a list name their groups takes 1 to 4 s.
 
-**Weighed.** An index with no names, whose last level rises or repeats, is what `concat(keys=)` makes, and is paired by position. So is a Series whose groups were dropped from its index, which looks like a column of a sorted frame.
+**What failed.** The first fix also refused indexes with no names, or with all, beside a list. That met ordinary frames: a random split under `concat(keys=)`, and `set_index(["file", "channel"])`.
 
-**Tests.** `test_a_rolling_result_does_not_land_under_other_ids` and the next, in `tests/behaviour/test_callers_data.py`.
+**Open.** Beside a list of ids, a rolling result is paired by position if its groups were dropped from its index, if no level has a name, or if the last has one (`on=`, or a frame with a named index). Each looks like a column of the ids' own frame.
+
+**Tests.** `test_a_rolling_result_does_not_land_under_other_ids` and the next two, the last an expected failure, in `tests/behaviour/test_callers_data.py`.

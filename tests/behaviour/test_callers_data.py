@@ -1,5 +1,7 @@
 """What the caller gave is what is stored or asked, whatever it shares memory with."""
 
+from contextlib import suppress
+
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -146,6 +148,7 @@ def grouped(frame, groups):
         {"id": FRAME["id"], "k": grouped(FRAME, "xyx")},
         {"id": FRAME["id"][::-1], "k": grouped(FRAME[::-1], "xyx")},
         {"id": FRAME["id"], "k": grouped(FRAME, [2, 1, 0])},
+        {"id": FRAME["id"], "k": grouped(FRAME, "xyx").rename_axis([1, None])},
         {"id": list("abc"), "k": grouped(FRAME.set_index("id"), "xyx")},
         {"id": pd.concat([FRAME[1:], FRAME[:1]], keys=["x", "y"])["id"], "k": FRAME["k"]},
         {"id": FRAME["k"].astype(str), "k": FRAME.groupby("k").size()},
@@ -190,6 +193,7 @@ def test_ids_that_are_numbers_are_paired_by_position(store, n, k):
 
 TALK = FRAME.assign(speaker=list("xyx"), lang=list("eee"), t=[10, 20, 30])
 BY_SPEAKER = TALK.sort_values("speaker", ignore_index=True)
+DAYS = pd.to_datetime(["2020-01-01", "2020-01-01", "2020-01-02"])
 
 
 def rolled(frame, by="speaker", on=None):
@@ -201,15 +205,20 @@ def rolled(frame, by="speaker", on=None):
     [
         (list("abc"), rolled(TALK)),
         (list("abc"), rolled(TALK, ["lang", "speaker"])),
-        (list("abc"), rolled(TALK, np.array(list("xyx")))),
         (list("abc"), rolled(TALK.assign(speaker=list("zyx")))),
-        (list("abc"), rolled(TALK.set_index("t"))),
+        (list("abc"), rolled(TALK.set_axis(list("uuv")))),
+        (list("abc"), rolled(TALK.rename(columns={"speaker": 1}), 1)),
+        (list("abc"), rolled(TALK.rename(columns={"speaker": 0}), 0)),
+        (["1-a", "12-b", "2-c"], rolled(TALK.assign(speaker=[1, 2, 1]))),
         (list("abc"), rolled(TALK.set_axis([0, 0, 1]))),
         (list("abc"), rolled(BY_SPEAKER.sort_values("t"))),
         (list("abc"), TALK.groupby("speaker")["k"].expanding().max()),
         (["x-a", "y-b", "x-c"], rolled(TALK)),
         (["e-a", "e-b", "e-c"], rolled(TALK, ["lang", "speaker"])),
         (TALK["id"], rolled(TALK, on="t")),
+        (TALK["id"], rolled(TALK, np.array(list("xyx")), on="t")),
+        (TALK["id"], rolled(TALK.assign(t=DAYS.date), on="t")),
+        (TALK["id"], rolled(TALK.assign(t=DAYS.to_period("D")), on="t")),
     ],
 )
 def test_a_rolling_result_does_not_land_under_other_ids(store, n, ids, k):
@@ -234,12 +243,34 @@ def test_a_rolling_result_does_not_land_under_other_ids(store, n, ids, k):
         {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:]], keys=["train", "test"])["k"]},
         {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:].reset_index()], keys=["train", "test"])["k"]},
         dict(BY_SPEAKER.set_index(["speaker", "t"])),
+        {"id": list("acb"), "k": BY_SPEAKER.set_index(["speaker", "t"])["k"]},
+        {"id": list("abc"), "k": TALK.set_index(["t", "k"], drop=False)["k"]},
+        {"id": list("abc"), "k": TALK.set_index(["speaker", "lang", "t"])["k"].rename_axis([0, 3, 1])},
+        {"id": TALK["id"], "k": TALK.set_index(["speaker", "lang", "t"])["k"].rename_axis([0, 3, 1])},
+        {"id": list("cab"), "k": pd.concat({"train": TALK.iloc[[2, 0]], "test": TALK[1:2]})["k"]},
     ],
 )
 def test_groups_that_the_ids_follow_are_paired_by_position(store, n, data):
     store.create_branch(n.main).import_rows(data)
     stored = scan(store, n.main).to_pydict()
     assert dict(zip(stored["id"], stored["k"], strict=True)) == dict(zip(data["id"], data["k"], strict=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column of the ids' frame looks the same")
+@pytest.mark.parametrize(
+    "k",
+    [
+        rolled(TALK).droplevel(0),
+        rolled(TALK, np.array(list("xyx"))),
+        rolled(TALK, on="t"),
+        rolled(TALK.set_index("t")),
+    ],
+    ids=["groups dropped", "no names", "on", "named index"],
+)
+def test_nor_does_any_rolling_result_land_under_other_ids_of_a_list(store, n, k):
+    with suppress(hedgerow.InvalidInput):
+        store.create_branch(n.main).import_rows({"id": list("abc"), "k": k})
+        assert all(row in FRAME.to_dict("records") for row in scan(store, n.main).to_pylist())
 
 
 @pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])

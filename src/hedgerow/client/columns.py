@@ -5,7 +5,8 @@ import sys
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from itertools import chain, combinations, product
+from itertools import chain, combinations, pairwise, product
+from operator import eq
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,8 @@ from hedgerow.errors import InvalidInput
 
 _LISTS: tuple[type[Any], ...] = list, tuple, np.ndarray, type({}.values())
 """What Arrow makes a list of, besides a set."""
+_WORD = re.compile(r"\d+|[^\W\d_]+")
+_LAST_WORD = re.compile(rf"({_WORD.pattern})\Z")
 
 
 def loaded(module: str, name: str) -> Any:
@@ -98,7 +101,10 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
     for (one, ours), (other, theirs) in combinations(labels.items(), 2):
         if not _has_one_order(ours, theirs):
             raise _two_orders(f"{one!r} and {other!r} have different indexes")
-    grouped = {name: index for name, index in labels.items() if name != "id" and _may_be_regrouped(index)}
+    is_mixed = any(index.nlevels == 1 for index in labels.values())
+    grouped = {
+        name: index for name, index in labels.items() if name != "id" and _may_be_regrouped(index, is_mixed)
+    }
     others = [index for name, index in labels.items() if name not in grouped]
     for name, index in grouped.items() if "id" in columns else ():
         if not any(_shares_labels(index, other) for other in others) and not _spell(table["id"], index):
@@ -108,18 +114,21 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
             )
 
 
-def _may_be_regrouped(index: Any) -> bool:
-    """Whether it is like that of `groupby(...).rolling(...)`: runs of groups, and then the rows' labels or times."""
-    last = index.get_level_values(-1)
-    if index.nlevels == 1 or index.empty or (last.dtype.kind in "OU" and not last.is_unique):
+def _may_be_regrouped(index: Any, is_mixed: bool) -> bool:
+    """Whether it is like that of `groupby(...).rolling(...)`: runs of named groups, and then the rows' labels.
+
+    `concat` with keys names no level. `set_index` names all, as `on=` does, so that counts only if `is_mixed`:
+    a Series with one level shows that the columns are not of one frame.
+    """
+    if index.nlevels == 1 or index.empty or all(name is None for name in index.names):
         return False
-    if set(index.names) == {None} and (last.is_monotonic_increasing or not last.is_unique):
-        return False  # as `concat` makes it with keys
+    if index.names[-1] is not None and not is_mixed:
+        return False
     starts = np.zeros(len(index) - 1, bool)
     for depth, codes in enumerate(index.codes[:-1], 1):
         starts |= np.diff(codes) != 0
         is_grouping = not starts.all() or (depth == 1 and index.names[0] is not None)
-        groups = index.droplevel(list(range(depth, index.nlevels))).unique()
+        groups = _unnamed(index).droplevel(list(range(depth, index.nlevels))).unique()
         if is_grouping and 1 < len(groups) == starts.sum() + 1:
             return True
     return False
@@ -127,19 +136,28 @@ def _may_be_regrouped(index: Any) -> bool:
 
 def _shares_labels(ours: Any, theirs: Any) -> bool:
     pairs = product(_levels(ours), _levels(theirs))
-    return _is_same(ours, theirs) or any(one.is_unique and _is_same(one, other) for one, other in pairs)
+    return any(one.is_unique and _is_same(one, other) for one, other in pairs) or _is_same(ours, theirs)
 
 
 def _spell(ids: pa.ChunkedArray, index: Any) -> bool:
     """Whether the ids are the rows' labels, or each names the group that it stands beside."""
     texts = list(map(str, ids.to_pylist()))
-    return any(texts == list(map(str, level)) for level in _levels(index)) or all(
-        _words(*labels[:-1]) <= _words(text) for text, labels in zip(texts, index, strict=True)
-    )
+    if any(all(map(eq, texts, map(str, level))) for level in _levels(index)):
+        return True
+    starts = np.flatnonzero(np.diff(index.codes[:-1], prepend=-2).any(axis=0))
+    runs = zip(index[starts], pairwise([*starts, len(texts)]), strict=True)
+    return all(_all_say(texts[start:end], _words(*labels[:-1])) for labels, (start, end) in runs)
+
+
+def _all_say(texts: list[str], words: set[str]) -> bool:
+    """Whole words that all begin with, as a group's ids mostly do, are looked at once."""
+    first = min(texts)
+    shared = _LAST_WORD.sub("", first[: [*map(eq, first, max(texts)), False].index(False)])
+    return words <= _words(shared) or all(words <= _words(text) for text in texts)
 
 
 def _words(*labels: object) -> set[str]:
-    return {word.lstrip("0") for word in re.findall(r"\d+|[^\W\d_]+", " ".join(map(str, labels)))}
+    return {word.lstrip("0") for word in _WORD.findall(" ".join(map(str, labels)))}
 
 
 def _may_be_numbered_ids(level: Any) -> bool:
@@ -152,12 +170,19 @@ def _may_be_numbered_ids(level: Any) -> bool:
 
 
 def _levels(index: Any) -> list[Any]:
-    return list(map(index.get_level_values, range(index.nlevels)))
+    return [_unnamed(index).get_level_values(at).rename(name) for at, name in enumerate(index.names)]
+
+
+def _unnamed(index: Any) -> Any:
+    """pandas takes a level's number for a name first, and a table with no header has numbers for names."""
+    return index.set_names([None] * index.nlevels)
 
 
 def _is_same(index: Any, other: Any) -> bool:
     """Whatever their dtypes."""
-    return other is not None and (index.equals(other) or index.astype(object).equals(other.astype(object)))
+    if other is None or (index.nlevels != other.nlevels and index.dtype != other.dtype):
+        return False  # Only objects can be the tuples of several levels.
+    return bool(index.equals(other) or index.astype(object).equals(other.astype(object)))
 
 
 def _has_one_order(ours: Any, theirs: Any) -> bool:

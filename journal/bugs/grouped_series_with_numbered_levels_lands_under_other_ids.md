@@ -1,0 +1,11 @@
+# A grouped Series landed under other ids, if its levels were numbered or its rows were dated
+
+**Found by** a model that tested the fixes to imports.
+
+**How it showed.** After `read_csv(header=None)`, a result of `groupby(1)[2].rolling(...)` or `.apply(...)` was paired with the ids by position. So was one with `on=` a column of `date` or `Period`.
+
+**Cause.** pandas takes a level's number for a name first, so the level named 1 was read twice, and the rows' labels never. A last level of objects that repeat was exempt from the check.
+
+**Fix.** Levels are read from a copy of the index with no names. The exemption is gone: names decide, and not the kind of the labels.
+
+**Tests.** `test_a_rolling_result_does_not_land_under_other_ids` and `test_series_whose_labels_pair_them_otherwise_are_refused`, in `tests/behaviour/test_callers_data.py`.
