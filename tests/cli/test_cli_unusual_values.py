@@ -1,6 +1,8 @@
 """A stored value that Python has no object for can still be looked at."""
 
+import datetime
 import json
+import re
 
 import pyarrow as pa
 import pytest
@@ -83,6 +85,11 @@ def test_a_query_may_give_what_arrow_has_no_type_for(tmp_path, value, kind, text
         ("{'TIME': t, 'a \"TIME)': 1.5::float, 'n': null}", {"TIME": "24:00:00", 'a "TIME)': 1.5, "n": None}),
         ("{'e': 'TIME)'::enum('TIME)'), 't': [t]}", {"e": "TIME)", "t": ["24:00:00"]}),
         ("union_value(u := t)", "24:00:00"),
+        ("{'none': (), 't': t}", {"none": {}, "t": "24:00:00"}),
+        (
+            "[(t, '01:00:00.123456789'::time_ns)]",
+            [{"element1": "24:00:00", "element2": "01:00:00.123456789"}],
+        ),
         ("['01:00:00.123456789'::time_ns]", ["01:00:00.123456789"]),
     ],
 )
@@ -91,8 +98,22 @@ def test_a_time_inside_another_value_is_exact_too(tmp_path, value, shown):
     query = f"select {value} v from (select '24:00:00'::time t)"
 
     done = CliRunner().invoke(main, ["sql", "main", query, "--json", "--store", str(tmp_path)])
+    table = CliRunner().invoke(main, ["sql", "main", query, "--store", str(tmp_path)])
 
     assert json.loads(done.output) == {"v": shown}
+    assert table.exit_code == 0
+    assert re.findall(r"\d\d:[\d:.]+", table.output) == re.findall(r"\d\d:[\d:.]+", str(shown))
+
+
+@pytest.mark.parametrize("beside", ["", "T"])
+def test_a_stored_time_is_shown_whatever_the_field_beside_it_is_named(tmp_path, beside):
+    cell = {beside: 7, "t": datetime.time(1, 2)}
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"], "v": [cell]})
+
+    for options in [], ["--json"]:
+        done = CliRunner().invoke(main, ["sql", "main", "from samples", *options, "--store", str(tmp_path)])
+
+        assert done.exit_code == 0 and "7" in done.output and "01:02:00" in done.output
 
 
 def test_a_query_may_give_an_infinite_date(tmp_path):

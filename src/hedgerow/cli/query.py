@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import re
 from collections import Counter
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -23,7 +22,7 @@ if TYPE_CHECKING:
 _ROWS_A_TABLE = 10_000
 _NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone", "variant"}
 _NESTED = {"list", "array", "struct", "tuple", "map", "union"}
-_QUOTED_OR_TIME = re.compile(r"""(?P<quoted>"[^"]*"|'[^']*')|\bTIME(_NS)?(?=[,)\[]|$)""")
+_TIMES = {"time", "time_ns"}
 
 
 @click.command()
@@ -69,26 +68,29 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
 
 def _exact(result: DuckDBPyRelation) -> DuckDBPyRelation:
     """With text for the columns whose values DuckDB would change on their way to Arrow."""
-    casts = list(map(_cast, result.types))
-    if not any(casts):
+    plain = [f"#{at}" for at in range(1, len(result.types) + 1)]
+    exact = list(map(_cast, plain, result.types))
+    if exact == plain:
         return result
     names = (name.replace('"', '""') for name in result.columns)
-    columns = enumerate(zip(names, casts, strict=True), 1)
-    return result.project(", ".join(f'#{at}{cast} as "{name}"' for at, (name, cast) in columns))
+    return result.project(", ".join(f'{each} as "{name}"' for each, name in zip(exact, names, strict=True)))
 
 
-def _cast(kind: DuckDBPyType) -> str:
+def _cast(column: str, kind: DuckDBPyType) -> str:
     """Python has no time of 24:00:00, so a time becomes text too, and a column around it keeps its shape."""
-    if _is_lossy(kind):
-        return "::text"
-    shape = _QUOTED_OR_TIME.sub(lambda found: found["quoted"] or "TEXT", str(kind))
-    return f"::{shape}" if shape != str(kind) else ""
+    kinds = {part.id for part in _parts(kind)}
+    if kinds & _NOT_IN_ARROW:
+        return f"{column}::text"
+    for time in sorted(kinds & _TIMES):
+        column = f"replace_type({column}, null::{time}, null::text)"
+    return column
 
 
-def _is_lossy(kind: DuckDBPyType) -> bool:
-    if kind.id in _NESTED:  # An array's size is among its children.
-        return any(isinstance(child, type(kind)) and _is_lossy(child) for _, child in kind.children)
-    return kind.id in _NOT_IN_ARROW
+def _parts(kind: DuckDBPyType) -> Iterator[DuckDBPyType]:
+    yield kind
+    for _, child in kind.children if kind.id in _NESTED else ():
+        if isinstance(child, type(kind)):  # An array's size is among its children.
+            yield from _parts(child)
 
 
 @click.command()
