@@ -1,4 +1,4 @@
-# Times under names from `--time-columns` were corrected, and the row kept its old place (open if no row has an end)
+# Times under names from `--time-columns` were corrected, and the row kept its old place (open if no whole recording's row has an end)
 
 **Found by** a model that tested corrections. 0.5.0 keeps the old span too.
 
@@ -10,10 +10,10 @@
 
 **Weighed.** Recording the names in a column would change the rows of every such import, so that its rerun would conflict. Refusing every new number would stop ordinary corrections.
 
-A row with no end cannot show which column would have it, so the branch's other rows are asked about each empty column that gets a number. If none has it filled, and the start has an unusual name, the number is reported.
+A row with no end cannot show which column would have it, so the branch's other rows are asked about each empty column that gets a number. If none has it filled, and the start has an unusual name, the number is reported. At first only rows with a place were asked, which refused a first `score` that others had.
 
-**Open.** Beside a start of a usual name, where no row has an end yet, a first end is stored exactly as a first score is. The row still runs to the end of its recording, unless the option is repeated.
+**Open.** Beside a start of a usual name, where no row has an end yet, a first end is stored exactly as a first score is. The row still runs to the end of its recording, unless the option is repeated. So it does beside any start, if only cut clips have that column filled.
 
-**Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A first number in a row with no end can cost two scans of three columns, once for each such column. A number that happens to equal a place may be reported, and the report says what decides.
+**Cost.** A correction of numbers on a branch with whole recordings reads the corrected rows. A first number in a row with no end can cost three scans of three columns, once for each such column. A number that happens to equal a place may be reported, and the report says what decides.
 
-**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and those after it, one of which is an expected failure, in `tests/corpus/test_corpus_corrections.py`.
+**Tests.** `test_new_times_under_chosen_names_do_not_keep_the_old_place` and those after it, two of which are expected failures, in `tests/corpus/test_corpus_corrections.py`.

@@ -347,6 +347,23 @@ def test_a_row_with_no_end_takes_other_numbers(lab, other, column):
     assert correct(lab, column, "3")["a"][column] == 3
 
 
+def test_so_it_does_in_one_that_only_rows_with_no_place_have_filled(lab):
+    lab.load({"p.csv": "id,path,score\nz,z.wav,7\n", "z.wav": wav()}, "p.csv")
+    files = {"t.csv": "id,path,cue_in,cue_out\na,r.wav,0.25,\n", "r.wav": wav(0, 4)}
+    lab.load(files, "t.csv", whole_recordings=True, time_columns=("cue_in", "cue_out"))
+    assert correct(lab, "score", "3")["a"]["score"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cut clip's end agrees with no place")
+def test_a_first_end_is_reported_where_only_cut_clips_have_one(lab):
+    chosen = ("cue_in", "cue_out")
+    files = {"p.csv": "id,path,cue_in,cue_out\nz,r.wav,1.0,1.5\n", "r.wav": wav(0, 4)}
+    lab.load(files, "p.csv", time_columns=chosen)
+    files = {"t.csv": "id,path,cue_in,cue_out\na,r.wav,0.25,\n"}
+    before = lab.load(files, "t.csv", whole_recordings=True, time_columns=chosen)
+    assert correct(lab, "cue_out", "0.75") == before
+
+
 def test_so_it_does_in_a_column_of_text(lab):
     load_parts(lab, "cue_in,cue_out,speaker", "0.25,,", "1.0,,ann", time_columns=("cue_in", "cue_out"))
     assert correct(lab, "speaker", "3")["a"]["speaker"] == "3"

@@ -55,9 +55,9 @@ class Held:
         return cells_of(self._snapshot.head(limit, [name, "payload_start"], where=where))
 
     def parts(self, name: str, limit: int) -> list[Cells]:
-        """Some rows that have this column and a place: those with a length, if there are any."""
+        """Some rows that have this column: those with a length if there are any, or else those with a start."""
         places = [each for each in ("payload_duration", "payload_start") if each in self.types]
-        filters = (pc.field(place).is_valid() & pc.field(name).is_valid() for place in places)
+        filters = (pc.field(each).is_valid() & pc.field(name).is_valid() for each in (*places, name))
         found = (cells_of(self._snapshot.head(limit, [name, *places], where=where)) for where in filters)
         return next(filter(None, found), [])
 
