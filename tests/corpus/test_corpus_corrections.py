@@ -332,6 +332,17 @@ def test_a_first_end_under_a_chosen_name_does_not_leave_the_row_open(lab, column
     assert "payload_duration" in lab.complaints()
 
 
+@pytest.mark.parametrize("end", ["", "-1"])
+@pytest.mark.parametrize("start", ["cue_in", "start"])
+def test_nor_does_it_beside_a_duration_that_did_not_place_the_row(lab, start, end):
+    columns, rows = f"{start},cue_out,duration,score", (f"0.25,{end},3.75,", "1.0,1.5,0.5,")
+    before = load_parts(lab, columns, *rows, time_columns=(start, "cue_out"))
+    assert correct(lab, "cue_out", "0.75") == before
+    assert "payload_duration" in lab.complaints()
+    assert correct(lab, "score", "3")["a"]["score"] == 3
+    assert correct(lab, "cue_out,payload_duration", "0.75,0.5")["a"]["cue_out"] == 0.75
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as an empty score is")
 @pytest.mark.parametrize("end", ["", "-1.0"])
 def test_nor_does_the_first_of_all_rows_beside_a_usual_start(lab, end):

@@ -160,10 +160,10 @@ def _with_first_ends(found: Span, old: Cells, new: Cells, parts: Callable[[str],
 
     If they cannot show it either, and the start has an unusual name, `--time-columns` named one of the empty columns.
     """
-    if _bounds(old)[1] != math.inf:
+    if old.get("payload_duration") is not None:
         return found
     ends = list(found.ends)
-    was_chosen = bool(found.starts) and not any(map(_is_usual, found.starts))
+    was_chosen = _bounds(old)[1] == math.inf and bool(found.starts) and not any(map(_is_usual, found.starts))
     for name, cell in new.items():
         is_empty = (
             name in old and name not in _PLACES and (_is_blank(old[name]) or _says(old, name, math.inf))
@@ -223,6 +223,8 @@ def _moves(old: Cells, new: Cells, others: Span, options: Options) -> Iterator[t
         or any(_says(old, name, before[2]) for name in durations)
     ):
         ends, durations = ends + others.ends, durations + others.durations
+    elif not has_length and before[1] < math.inf:  # Its `duration` may have had no part in placing it.
+        ends = ends + [name for name in others.ends if _is_blank(old[name]) or _says(old, name, math.inf)]
 
     def disagrees(name: str, seconds: float) -> bool:
         unit = options.times if options.times not in (None, "ignore") else "seconds"
