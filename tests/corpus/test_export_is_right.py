@@ -356,6 +356,8 @@ def transcribed(lab, columns):
         {"text": ["Hello.", " "], "text_tn": [None, "Good day."]},
         {"text": ["Hello.", ""], "normalized_text": ["hello", "good day"]},
         {"src_text": ["Hello.", None], "tgt_text": ["Hallo.", "Guten Tag."]},
+        {"tgt_text": ["Hallo.", "Guten Tag."], "text_tn": ["Hello.", "Good day."]},
+        {"tgt_text": ["Hallo.", "Guten Tag."], "source_text": ["Hello.", "Good day."]},
         {"sentence": ["Hello.", None], "TGT_TEXT": ["Hallo.", "Guten Tag."]},
     ],
 )
@@ -375,6 +377,8 @@ def test_a_transcript_that_is_unclear_for_some_rows_stops_a_manifest(lab, format
         ({"text": ["Hello.", None], "tgt_text": [None, "Good day."]}, ["Hello.", "Good day."]),
         ({"src_text": ["Hello.", None], "tgt_text": ["Hello.", "Good day."]}, ["Hello.", "Good day."]),
         ({"src_text": ["Hello.", "Good day."], "tgt_text": ["Hallo.", None]}, ["Hello.", "Good day."]),
+        ({"text": ["Hello.", ""], "transcript_version": ["v1", "v1"]}, ["Hello.", ""]),
+        ({"tgt_text": ["Hello.", "Good day."], "text_source": ["A show"] * 2}, ["Hello.", "Good day."]),
         ({"text": ["Hello.", None], "normalized_text": ["hello", "good day"]}, ["Hello.", "good day"]),
         ({"text": ["Hello.", ""], "normalized_text": ["hello", ""], "title": ["A show"] * 2}, ["Hello.", ""]),
     ],

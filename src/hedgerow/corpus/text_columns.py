@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from hedgerow import Snapshot
 from hedgerow.api.column_names import is_key_column
 from hedgerow.corpus.model import Report
-from hedgerow.corpus.names import TEXT_COLUMNS, is_named_text, is_text_column
+from hedgerow.corpus.names import TEXT_COLUMNS, is_named_text, is_text_column, words_of
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where
 from hedgerow.format.claims import Mask
@@ -31,9 +31,10 @@ def transcript_columns(
     others = [
         name for name in names if name not in usual and (is_named_text(name) or not is_text_column(name))
     ]
-    _require_clear(
-        snapshot, usual, [it for it in others if is_named_text(it) and not is_key_column(it)], where
-    )
+    rivals = [it for it in others if is_named_text(it) and not is_key_column(it)]
+    if _TRANSLATION in map(str.lower, usual):
+        rivals += (name for name in names if words_of(name) == ["source", "text"])
+    _require_clear(snapshot, usual, rivals, where)
     filled, worded, beside = Counter[str](), Counter[str](), set()
     for batch in snapshot.scan(usual + others, where=where) if others else ():
         bare = np.ones(len(batch), bool)
@@ -62,7 +63,8 @@ def _require_clear(snapshot: Snapshot, columns: list[str], named: list[str], whe
     """A row's transcript is in the first of `columns` that is not null. Raises where that could be the wrong one."""
     stands_in, differs_from = None, None
     for batch in snapshot.scan(columns + named, where=where) if columns and (columns + named)[1:] else ():
-        has_words = {name: _has_words(batch[name]) for name in columns + named}
+        has_words = {name: _matching(batch[name], r"\S") for name in columns}
+        has_words |= {name: _matching(batch[name], _WORDS) for name in named}  # Not `transcript_version`.
         bare = np.ones(len(batch), bool)
         for at, name in enumerate(columns):
             chosen = bare & batch[name].is_valid().to_numpy(zero_copy_only=False)
@@ -73,14 +75,18 @@ def _require_clear(snapshot: Snapshot, columns: list[str], named: list[str], whe
                 if (chosen & ~has_words[name] & has_words[later]).any():
                     raise _unclear([name, later], f"some samples have an empty {name!r}, so ")
                 both = chosen & has_words[later]
-                if later.lower() == _TRANSLATION and batch[name].filter(both) != batch[later].filter(both):
+                if _TRANSLATION in (name.lower(), later.lower()) and batch[name].filter(both) != batch[
+                    later
+                ].filter(both):
+                    if name.lower() == _TRANSLATION:
+                        raise _unclear([name, later])
                     differs_from = name
         if stands_in and differs_from:
             raise _unclear([differs_from, stands_in], f"some samples have no {differs_from!r}, so ")
 
 
-def _has_words(texts: pa.Array) -> Mask:
-    return np.asarray(pc.match_substring_regex(texts, r"\S").fill_null(False))
+def _matching(texts: pa.Array, pattern: str) -> Mask:
+    return np.asarray(pc.match_substring_regex(texts, pattern).fill_null(False))
 
 
 def _unclear(names: list[str], reason: str = "") -> InvalidInput:

@@ -1,0 +1,3 @@
+# One silent clip stopped an export beside `transcript_version`
+
+See [the export that took `tgt_text`](export_takes_tgt_text_beside_a_named_transcript.md).
