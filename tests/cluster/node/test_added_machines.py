@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -11,6 +12,7 @@ from hedgerow.cluster.node.arrival import Arrival
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
+from hedgerow.errors import Unavailable
 
 
 @pytest.mark.parametrize("old, down, zones", [("a", "", ["zone1"] * 2), ("abc", "c", ["zone1", "zone2"])])
@@ -108,3 +110,44 @@ def test_a_machine_that_had_left_is_new_again(tmp_path, old, was_holder):
     others = Others(tmp_path, "a1 a2")
     Folder(others.cluster, others.me).mark_joined()
     assert not others.takes_writes(old=old, was_holder=was_holder)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined folder asks its zone only once")
+def test_a_machine_that_left_under_an_earlier_release_waits_once_its_silent_mate_answers(tmp_path):
+    others = Others(tmp_path, "a1 a2")
+    Folder(others.cluster, others.me).mark_joined()
+    others.new, others.old, others.rounds_left = [], [], 2
+    arrival = Arrival(others.cluster, others.me, others)
+    asyncio.run(arrival.begin(was_holder=True))
+    others.old = ["a1"]
+    with suppress(TimeoutError):
+        asyncio.run(arrival.complete())
+    assert others.note.exists()
+
+
+def halfway_through_the_restarts(site, **keys_of_a):
+    """x has joined a's zone. a has the new file, b is down, and c has the old one."""
+    site = site("abc")
+    site.connect().create_branch("main").import_rows({"id": list(map(str, range(100)))})
+    site.add("x", "zone1")
+    site.edit("a", **keys_of_a)
+    site.start("x")
+    site.stop("a")
+    site.start("a")
+    eventually(lambda: site.nodes("a")["a"], lambda it: it["refs_serving"] and not it["indexing"])
+    site.stop("b")
+    return site
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a newcomer declines though nobody can stand in")
+def test_writes_go_on_through_the_restarts_if_an_added_machines_mate_retires(site):
+    site = halfway_through_the_restarts(site, retire=True, refs=True)
+    assert site.connect("ax", timeout=10).branch("main").import_rows({"id": ["new"]}).added == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Unavailable, reason="the zone that grew serves other parts of the index"
+)
+def test_a_node_with_the_old_file_looks_rows_up_through_the_restarts(site):
+    site = halfway_through_the_restarts(site)
+    assert len(site.connect("c", timeout=10).snapshot("main").get(list(map(str, range(100))))) == 100

@@ -1,0 +1,14 @@
+# Three faults that remain while a machine is added (open)
+
+**Found by** a model that tested [the wait of an added machine](adding_a_machine_to_one_zone_stops_writes_and_reports_losses.md). None loses data, and each ends when the other nodes have restarted.
+
+**How it showed.**
+1. A machine that 0.5.0 had retired was added again with its old folder, while its zone's other machine was paused. It took writes, which that one then called absent.
+2. A machine was added beside one that was full, or retired in the same edit. While the second old node was down for its restart, no write landed. The wait caused this.
+3. A node with the old file could neither write nor look up while another node was down, though other nodes could.
+
+**Cause.** 1: a folder that has joined asks its zone once, and takes silence for yes. 2: the newcomer declines, and its zone has no stand-in. 3 was not traced. The zone that grew probably serves other parts of the index.
+
+**Fix.** None was built. To wait on silence in the first case would stop a zone's writes at every restart beside a dead machine. To let the newcomer take writes in the second would bring the wrong answer back.
+
+**Test.** The last three in `tests/cluster/node/test_added_machines.py` are expected to fail.
