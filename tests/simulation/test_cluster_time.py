@@ -58,7 +58,7 @@ def test_wrong_clocks_are_outvoted(own, errors):
     simulate(0, story)
 
 
-@pytest.mark.parametrize("error", [HOURS, -HOURS, -30])
+@pytest.mark.parametrize("error", [HOURS, -HOURS, -2.1])
 @pytest.mark.parametrize("absent", [DEAD, SILENT])
 @pytest.mark.parametrize("minority", [1, 2])
 def test_a_new_front_gives_no_time_until_it_can_tell_which_clock_is_right(error, absent, minority):
@@ -149,7 +149,7 @@ def test_a_front_needs_a_majority_once_and_then_waits_for_nobody():
         errors[:2] = 0, 0
         keeping = asyncio.create_task(clock.keep_forever())
         await clock.now()
-        errors[1:] = SILENT, SILENT
+        errors[:] = HOURS, SILENT, SILENT
         for _ in range(50):
             asked = await asyncio.sleep(7) or world.loop.now
             assert abs(await error_of(world, clock)) < 0.1

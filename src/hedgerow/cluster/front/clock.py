@@ -5,6 +5,7 @@ therefore keeps the others' time against its own monotonic clock, and uses its w
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
@@ -27,6 +28,8 @@ _POLL_SECONDS = 10.0
 _TRUSTED_SECONDS = 60.0
 _TIME = Method[None, float]("home", "time")
 
+logger = logging.getLogger(__name__)
+
 
 class Clock:
     def __init__(self, voters: Sequence[Callable[[], Awaitable[float]]]) -> None:
@@ -45,12 +48,18 @@ class Clock:
 
     async def now(self) -> datetime:
         now = await self._earliest()
-        if self._doubt > _MOST_DOUBT_SECONDS:
-            raise Unavailable(
-                f"the clocks of the nodes that answer differ by {self._doubt:.0f} s, and too few agree."
-                " Correct the wrong clock, or start the nodes that are down"
-            )
+        if disagreement := self.disagreement():
+            raise Unavailable(disagreement)
         return now
+
+    def disagreement(self) -> str | None:
+        """Why it gives no time, though a majority has answered."""
+        if self._doubt <= _MOST_DOUBT_SECONDS:
+            return None
+        return (
+            f"the clocks of the nodes that answer differ by {self._doubt:.0f} s, and too few agree."
+            " Correct the wrong clock, or start the nodes that are down"
+        )
 
     async def _earliest(self) -> datetime:
         """It waits for the voters only at the start, or after this process or its monotonic clock has leapt."""
@@ -100,7 +109,9 @@ class Clock:
             earliest, latest = sorted(offsets)[-majority], sorted(offsets)[majority - 1]
             known = (earliest, latest) if self._offset is None else (self._offset, self._offset + self._doubt)
             self._offset, at_most = (min(max(each, earliest), latest) for each in known)
-            self._doubt = at_most - self._offset
+            was_agreed, self._doubt = not self.disagreement(), at_most - self._offset
+            if was_agreed and (disagreement := self.disagreement()):
+                logger.warning("this node takes no writes: %s", disagreement)
         self._polled_at = time.monotonic()
 
 

@@ -116,6 +116,11 @@ class Front:
         """Say why there is no engine yet. Clients go on to the other nodes, which may be set up rightly."""
         self._refusal = f"{self._me.name} refuses to serve: {reason}"
 
+    async def _status(self) -> dict[str, Any]:
+        disagreement = self._clock.disagreement()
+        waiting = {self._me.name: f"the time: {disagreement}"} if disagreement else None
+        return await self._survey.status(self._count_needed, waiting)
+
     async def _count_needed(self) -> int:
         engine = self._ready()
         assert isinstance(engine.objects, NotingLosses)
@@ -213,6 +218,8 @@ class Front:
         if http.head.path == "/health" and self._refusal and not self.engine:
             status, text = HTTPStatus.CONFLICT, self._refusal
         elif http.head.path == "/health":
+            if disagreement := self._clock.disagreement():
+                raise Unavailable(disagreement)
             await self._ready().refs.get(records.STORE)
             if self._cluster.s3:
                 await probe(self._ready().objects)
@@ -229,7 +236,7 @@ class Front:
         caller = await self._tokens.caller(secret := http.head.authorization.removeprefix("Bearer "))
         visit.token = caller.token
         if path == _STATUS_PATH:
-            return [wire.encode(await self._survey.status(self._count_needed) | {"kept": self._kept()}, None)]
+            return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
         kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
             raise wire.no_such_request(path)

@@ -86,8 +86,15 @@ class Survey:
         self._peers = peers
         self._supervisors = Supervisors(Secrets(cluster.secrets).client_context())
 
-    async def status(self, count_needed: Callable[[], Awaitable[int]] | None = None) -> dict[str, Any]:
-        """`count_needed` says how many of the objects that are gone some branch or pin may show now."""
+    async def status(
+        self,
+        count_needed: Callable[[], Awaitable[int]] | None = None,
+        waiting_fronts: dict[str, str] | None = None,
+    ) -> dict[str, Any]:
+        """`count_needed` says how many of the objects that are gone some branch or pin may show now.
+
+        `waiting_fronts` says, by node, what a front that takes no writes is waiting for.
+        """
         reports = await asyncio.gather(*map(self._report, self._cluster.nodes))
         newest = max(max(report.index_position or 0, report.refs_segments or 0) for report in reports)
         pairs = list(zip(self._cluster.nodes, reports, strict=True))
@@ -100,6 +107,9 @@ class Survey:
             for it in reports:  # A pin, a fork or a revert may have come since the `check`.
                 if it.only_in_history:
                     it.only_in_history = 0 if needed is None else max(it.only_in_history - needed, 0)
+        for it in reports:
+            if waiting_fronts and it.name in waiting_fronts:
+                it.waiting_for, it.stopped = waiting_fronts[it.name], sorted({*it.stopped, "front"})
         spare = spare_failures(self._cluster, reports)
         return {"nodes": reports, "spare_failures": spare, "survives": self._cluster.survives()}
 
