@@ -6,7 +6,7 @@
 
 **Cause.** The dump has the row's path, and the table's reader cut the file by less than the first reader had.
 
-**Fix.** `corpus/parts.py` looks at each line that repeats its row's path. If the row's columns describe less of the file than the line does, that part is cut and compared with the payload. The same bytes keep it. Otherwise the row is reported, except for a `duration` alone that matches nothing, which may be out of date.
+**Fix.** `corpus/parts.py` looks at each line that repeats its row's path. If the row's columns describe less of the file than the line does, that part is cut and compared with the payload. The same bytes keep it, unless they are [just the file's beginning](replace_ignores_a_file_mended_to_be_longer.md). Otherwise the row is reported, except for a `duration` alone that matches nothing, which may be out of date.
 
 **Weighed.** Cutting tables by `channel` would change what files import as, and Lhotse's channels need not count within one file. Keeping every payload whose path is unchanged would ignore mended files.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Tables leave a line with a `payload_start` uncut. NeMo's reader did not.
 
-**Fix.** It does now, and a dump with ids is [read as a table](nemo_correction_with_ids_doubles_the_corpus.md). It costs nothing.
+**Fix.** It does now. It costs nothing.
 
 **Tests.** `test_a_nemo_line_with_a_place_is_not_cut` and `test_a_dump_changes_only_what_was_edited` in `tests/corpus/test_corpus_dumps.py`.

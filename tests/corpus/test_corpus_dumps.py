@@ -79,6 +79,13 @@ TIMES = {
     "payload_duration",
     "payload_channels",
 }
+HEADS = {  # the row that is its file's beginning, by corpus, dump and whether that omits the times
+    ("nemo heads", "fix.csv", False): "r.wav",
+    ("nemo heads", "fix.csv", True): "r.wav",
+    ("nemo heads", "fix.jsonl", True): "r.wav",
+    ("kaldi parts", "fix.csv", True): "c",
+    ("kaldi parts", "fix.jsonl", True): "c",
+}
 
 
 def load(lab, corpus, **options):
@@ -123,6 +130,7 @@ def test_a_dump_changes_only_what_was_edited(lab, corpus, whole):
         assert correct(lab, dump(rows)) == rows
         assert "not found" in lab.complaints()
         options = {"audio": False}
+    as_table = {"format": "jsonl"} if corpus == "table" else {}
     with suppress(InvalidInput):  # A list does not fit in a cell.
         correct(lab, dump(rows), "fix.csv")
     assert lab.rows() == rows
@@ -133,7 +141,19 @@ def test_a_dump_changes_only_what_was_edited(lab, corpus, whole):
         ("fix.csv", TIMES | nested),
     ):
         edited = rows | {first: rows[first] | {text: rows[first][text] + "!"}}
-        rows = correct(lab, dump(edited, without), name, **options)
+        lines, more = dump(edited, without), as_table if name == "fix.jsonl" else {}
+        if corpus in ("nemo parts", "nemo with ids") and name == "fix.jsonl" and without:
+            with pytest.raises(InvalidInput):  # The lines no longer give those ids.
+                correct(lab, lines, name)
+            assert lab.rows() == rows
+            more = {"id_column": "id"}
+        head = None if whole else HEADS.get((corpus, name, "duration" in without))
+        if head:  # It may as well be a whole file that has since grown.
+            before = lab.rows()
+            assert correct(lab, [line for line in lines if line["id"] == head], name) == before
+            assert "--no-audio" in lab.complaints()
+            more = {"audio": False}
+        rows = correct(lab, lines, name, **options, **more)
         if "duration" in without:  # Then it is measured.
             rows, edited = map(unmeasured, (rows, edited))
         assert (rows, lab.complaints()) == (edited, ""), (name, without)
@@ -143,7 +163,7 @@ def test_a_dump_changes_only_what_was_edited(lab, corpus, whole):
 def test_a_dump_restores_a_row_with_its_own_audio(lab, corpus):
     rows = load(lab, corpus)
     lab.store.branch("main").remove([next(iter(rows))])
-    assert correct(lab, dump(rows)) == rows
+    assert correct(lab, dump(rows), format="jsonl" if corpus == "table" else None) == rows
 
 
 @pytest.mark.parametrize(
@@ -191,7 +211,7 @@ def test_a_table_with_a_channel_that_never_picked_one_can_be_run_again(lab):
 def test_new_times_in_a_dump_of_whole_recordings_move_the_place(lab):
     rows = load(lab, "nemo parts", whole_recordings=True)
     line, *others = dump(rows, ["payload_start"])
-    row = correct(lab, [line | {"offset": 0.5}, *others], whole_recordings=True)[line["id"]]
+    row = correct(lab, [line | {"offset": 0.5}, *others], whole_recordings=True, id_column="id")[line["id"]]
     assert (row["payload"], row["payload_start"]) == (AUDIO["r.wav"], 0.5)
 
 
@@ -200,9 +220,81 @@ def test_a_nemo_line_with_a_place_is_not_cut(lab):
     assert row["payload"] == AUDIO["r.wav"]
 
 
-def test_a_dump_adds_no_rows_without_replace(lab):
-    rows = load(lab, "table")
-    assert lab.load({"d.jsonl": jsonl(*dump(rows))}, "d.jsonl") == rows
+@pytest.mark.parametrize("options", [{}, {"replace": True}, {"audio": False}, {"format": "nemo"}])
+@pytest.mark.parametrize(
+    ("corpus", "decided"), [("table", {"format": "jsonl"}), ("nemo with ids", {"id_column": "id"})]
+)
+def test_a_dump_with_ids_that_are_no_paths_adds_no_rows(lab, corpus, decided, options):
+    rows = load(lab, corpus, id_column="id")
+    with pytest.raises(InvalidInput, match=r"--format jsonl .* --id-column id"):
+        lab.load({"d.jsonl": jsonl(*dump(rows))}, "d.jsonl", **options)
+    assert lab.rows() == rows
+    assert (correct(lab, dump(rows), **decided), lab.complaints()) == (rows, "")
+
+
+@pytest.mark.parametrize("options", [{}, {"replace": True, "format": "nemo"}])
+def test_another_corpus_may_have_the_same_ids_and_paths(lab, options):
+    line = nemo({"id": "u"})
+    rows = lab.load({"one/m.json": line, "one/r.wav": wav(1)}, "one/m.json", id_column="id")
+    with pytest.raises(InvalidInput, match="--type id=skip"):  # It may be a mended file.
+        lab.load({"two/m.json": line, "two/r.wav": wav(2)}, "two/m.json", replace=True)
+    for _ in range(2):
+        both = lab.load({}, "two/m.json", **options)
+        assert (both["u"]["payload"], both["r.wav"]["payload"]) == (rows["u"]["payload"], wav(2))
+        assert lab.complaints() == ""
+
+
+def test_a_nemo_id_may_be_the_branchs_name_for_its_path(lab):
+    lab.load({"t.csv": "id,wav\nr,r.wav\n"} | AUDIO, "t.csv")
+    rows = correct(lab, [{"id": "r", "audio_filepath": "r.wav", "text": "hello"}])
+    assert {sample: row["text"] for sample, row in rows.items()} == {"r": "hello"}
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"duration": 2.0, "start_time": 0.5, "end_time": 1.5},
+        {"duration": 2.0, "audio": "s.wav"},
+        {"offset": 1.0, "duration": 0.5, "onset": 0.25},
+        {"offset": 0.5, "duration": 1.0, "start": 0.75, "end": 1.0},
+        {"offset": 0.5, "duration": 0},
+        {"audio_filepath": "/data/t.wav", "duration": 1.0, "shard_id": 0},
+    ],
+)
+def test_a_dump_of_nemo_rows_is_read_as_they_were(lab, more):
+    files = {"m.json": nemo(more), "audio_0.tar": tar(("_data_t.wav", wav(3, 1)))}
+    [(sample, row)] = lab.load(files | AUDIO, "m.json").items()
+    edited = {sample: row | {"text": "hello"}}
+    assert (correct(lab, dump(edited)), lab.complaints()) == (edited, "")
+
+
+def test_a_dump_of_nemo_rows_is_cut_by_its_durations(lab):
+    mended, trimmed = dump(load(lab, "nemo heads"))
+    for name in "r.wav", "n.wav", "o.wav":
+        (lab.folder / name).write_bytes(wav(1, 2))
+    new = [{"id": "n.wav", "audio_filepath": "n.wav"}, {"audio_filepath": "o.wav"}]
+    rows = correct(lab, [mended, *(line | {"duration": 0.5} for line in (trimmed, *new))])
+    assert {sample: row["payload"] for sample, row in rows.items()} == {
+        "s.wav": wav(7, 0.5),
+        **dict.fromkeys(["r.wav", "n.wav", "o.wav"], wav(1, 0.5)),
+    }
+
+
+@pytest.mark.parametrize("times", [{"duration": 1.0}, {"start": 0.0, "end": 1.0}])
+def test_a_file_that_was_mended_to_be_longer_is_not_unchanged(lab, times):
+    line = {"id": "a", "audio_filepath": "a.wav"}
+    rows = lab.load({"t.csv": as_csv([line | times]), "a.wav": wav(0, 1)}, "t.csv")
+    (lab.folder / "a.wav").write_bytes(wav(0, 2))
+    assert correct(lab, [line], "fix.csv") == rows
+    assert (lab.report.left_out, lab.report.unchanged) == (1, 0)
+    longer = {name: 2 * time for name, time in times.items()}
+    assert correct(lab, [line | longer], "fix.csv")["a"]["payload"] == wav(0, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump is taken for NeMo's, and is cut")
+def test_a_json_dump_of_a_table_whose_ids_are_paths_is_not_cut(lab):
+    rows = lab.load({"t.csv": "audio_filepath,duration,text\nr.wav,0.5,helo\n"} | AUDIO, "t.csv")
+    assert correct(lab, dump(rows))["r.wav"]["payload"] == rows["r.wav"]["payload"]
 
 
 @pytest.mark.parametrize("sample", ["u", "r.wav"])

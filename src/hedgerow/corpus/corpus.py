@@ -11,10 +11,9 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from hedgerow.corpus import id_columns, partitions
+from hedgerow.corpus import dumps, id_columns, partitions
 from hedgerow.corpus.chunks import chunks
 from hedgerow.corpus.detect import Source, find_sources, kind_of_unread
-from hedgerow.corpus.dumps import is_dump
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
@@ -59,12 +58,20 @@ class Corpus:
         options = replace(options, skip=anchored(options.skip, {*tops, *filter(None, [options.audio_root])}))
         corrected = held.types if corrects else ()
         self._reading = Reading(options, Path(), {}, keys=keys, corrected=corrected, naming=naming)
+        self._dumps: set[Path] = set()  # NeMo manifests whose `id` says nothing more
         self._sources = [
             source._replace(format="jsonl")
-            if is_dump(source, self._reading_of(source, False), held)
+            if dumps.is_dump_of_cuts(source, self._reading_of(source, False))
             else source
             for source in find_sources(named, self._reading)
         ]
+        self._with_spare_ids: set[str] = set()
+        for source in self._sources if held.exists else ():
+            if dumps.has_spare_ids(source, reading := self._reading_of(source, False)):
+                if dumps.repeats_ids(source, reading, held):
+                    self._dumps.add(source.path)
+                else:
+                    self._with_spare_ids.add(str(source.path))
         self._reading.manifests.extend(source.path for source in self._sources)
         self._reading.partitions.update(*map(partitions.filled_in, self._reading.manifests))
         self.repeats = repeats = Repeats(self._reading)
@@ -133,6 +140,13 @@ class Corpus:
             columns={name: str(kind) for name, kind in self._types.settled.items()},
             notes=self.notes(),
         )
+
+    def require_clear_ids(self, held: Held) -> None:
+        """Call it once `known` has matched the rows."""
+        for chunk in self.preview() if self._with_spare_ids else ():
+            if isinstance(chunk, Chunk) and chunk.file in self._with_spare_ids:
+                ids, prefix = self.known.ids(chunk), self._reading.options.prefix_for(Path(chunk.file))
+                dumps.require_no_other_rows(chunk, ids, prefix, self._reading, held, self.bounds)
 
     def is_in_named_folder(self, file: str) -> bool:
         return file in self._in_folders
@@ -203,8 +217,12 @@ class Corpus:
             self._types.exact.update(reading.exact)
 
     def _reading_of(self, source: Source, final: bool) -> Reading:
+        options = self._reading.options
+        if source.path in self._dumps:
+            options = replace(options, types={**options.types, "id": "skip"})
         return replace(
             self._reading,
+            options=options,
             root=source.root,
             in_folder=source.in_folder,
             final=final,

@@ -34,6 +34,11 @@ class _Part(NamedTuple):
     columns: list[str]  # those that say so
     is_stated: bool = True  # A duration alone may as well be out of date.
 
+    @property
+    def is_head(self) -> bool:
+        """A payload that is the file's beginning may as well be all that the file was before it was mended."""
+        return isinstance(self.audio, Segment) and not (self.audio.start or self.audio.channels)
+
 
 def without_wider_audio(
     items: Iterable[Chunk | Problem], held: Held, corpus: Corpus, options: Options
@@ -70,7 +75,8 @@ def _checked(chunk: Chunk, held: Held, corpus: Corpus, columns: list[str]) -> It
         if (old := theirs.get(ids[row])) and _repeats_path(audio[row], old, lines[row]):
             cleared = {name for name, cell in lines[row].items() if cell is None} - chunk.places
             old = {name: old[name] for name in columns if old.get(name) is not None and name not in cleared}
-            if part := _part(audio[row], old, lines[row], chunk.places):
+            part = _part(audio[row], old, lines[row], chunk.places)
+            if part and not _is_lengthened(part, lines[row]):
                 parts[row] = part
     asked = {ids[row] for row in parts}
     payloads = held.payloads(asked)
@@ -82,11 +88,18 @@ def _checked(chunk: Chunk, held: Held, corpus: Corpus, columns: list[str]) -> It
     for at, row in enumerate(rows):
         part, old, payload = parts[row], theirs[ids[row]], payloads[ids[row]]
         is_moved = any(lines[row].get(name, old[name]) != old[name] for name in part.columns)
-        if cut.get(at) == payload and (not is_moved or whole.get(at) == payload):
+        if cut.get(at) == payload and (not (is_moved or part.is_head) or whole.get(at) == payload):
             audio[row] = None
         elif whole.get(at, payload) != payload and (part.is_stated or cut.get(at) == payload):
             causes[row] = _MORE.format(" and ".join(map(repr, part.columns)))
     yield from replace(chunk, audio=audio).without(causes)
+
+
+def _is_lengthened(part: _Part, line: Cells) -> bool:
+    """Whether the line gives a row that had a duration alone the length of all of its file."""
+    if part.is_stated or not part.is_head or any(line.get(name) is None for name in part.columns):
+        return False
+    return not _timed(str(recording_of(part.audio)), {name: line[name] for name in part.columns})
 
 
 def _repeats_path(audio: Audio, old: Cells, line: Cells) -> bool:

@@ -76,6 +76,7 @@ def import_corpus(
     corpus = _corpus(held, path if isinstance(path, str | os.PathLike) else list(path), settings, replace)
     report = corpus.settle()
     corpus.known.match(corpus.repeats.ids, corpus)
+    corpus.require_clear_ids(held)
     if replace:
         require_same_spelling(corpus, report.columns, held)
     branch = store.create_branch(into, exist_ok=True)
