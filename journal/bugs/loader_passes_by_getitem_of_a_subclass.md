@@ -1,13 +1,11 @@
-# A loader passed by the `__getitem__` of a subclass of `MapDataset`
+# A loader passes by the `__getitem__` of a subclass of `MapDataset` (open)
 
 **Found by** a model that tested the product, as a lead.
 
-**How it showed.** `dataset[3]` went through the subclass's method, but a `DataLoader` gave the plain rows.
+**How it shows.** `dataset[3]` goes through the subclass's method, but a `DataLoader` gives the plain rows. `transform=` and a subclass's `__getitems__` work.
 
-**Cause.** PyTorch prefers `__getitems__`, which the subclass inherited.
+**Cause.** PyTorch prefers `__getitems__`, which the subclass inherits.
 
-**Fix.** A subclass with only its own `__getitem__` has `__getitems__ = None`, so loaders ask for each row. Calling that method from `__getitems__` would loop if it used `super().__getitems__`.
+**Tried.** Setting it to `None` in such a subclass [broke others](map_dataset_subclass_cannot_call_getitems.md), and was undone. Calling `__getitem__` from `__getitems__` would loop, or change a row twice, in a subclass that calls the second from the first.
 
-**Cost.** Such a subclass makes a request for each row. `transform=` keeps it to one for each batch.
-
-**Test.** `test_a_loader_goes_through_the_methods_of_a_subclass` in `tests/pytorch/test_torch_datasets.py`.
+**Test.** `test_a_loader_goes_through_the_getitem_of_a_subclass` in `tests/pytorch/test_torch_datasets.py`, an expected failure.

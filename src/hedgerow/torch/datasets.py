@@ -186,17 +186,11 @@ class MapDataset(_Filtered, torch.utils.data.Dataset):  # type: ignore[misc]
         self._where = frozen(where)
         self._transform = transform
 
-    def __init_subclass__(cls, **options: Any) -> None:
-        """A loader prefers `__getitems__`, and so would pass by a subclass's own `__getitem__`."""
-        super().__init_subclass__(**options)
-        if cls.__getitem__ is not MapDataset.__getitem__ and cls.__getitems__ is MapDataset.__getitems__:
-            cls.__getitems__ = None  # type: ignore[method-assign, assignment]
-
     def __len__(self) -> int:
         return self._count
 
     def __getitem__(self, index: int) -> Any:
-        return (type(self).__getitems__ or MapDataset.__getitems__)(self, [index])[0]  # type: ignore[truthy-function]
+        return self.__getitems__([index])[0]
 
     def __getitems__(self, indexes: Sequence[int]) -> list[Any]:
         for index in indexes:
