@@ -21,3 +21,6 @@ A refusal deletes the copy's branches, as others do. The 88 leaks are the same w
 
 **Cost.** For the rows of a revert, a merge or a whole history, if their payloads are neither the pin's nor the twin's, it reads each one's history.
 Doing so for plain imports too took 36 s of CPU in place of 1 s, for 5,000 rows that were replaced twice. So an import that writes an old payload again, or restores it, counts as new work.
+
+One seeded history of `tests/model` met the refusal: a column had changed its type, and the copy that the test demanded sent a replaced payload.
+The model now accepts the refusal only if it finds, by scans of its own, that neither the pin nor any commit of the receiver shows that payload. It then sends the named commit, and demands that the copy succeed.

@@ -6,6 +6,7 @@ A history is a list of seeds, one for each step, so a failure can be shortened b
 
 import os
 import random
+import re
 from collections import Counter
 from dataclasses import dataclass, field
 from itertools import chain, permutations
@@ -68,6 +69,11 @@ def check_refusal(answer, clashes):
     assert total == len(named)
     stood_for = {(producer, producer and key) for _, producer, key in columns}
     assert {place[1:] for place in clashes - of_types - named} <= stood_for
+
+
+def payloads(store, ref, id):
+    rows = store.snapshot(ref).scan().read_all().to_pylist()
+    return [row.get("payload") for row in rows if row["id"] == id]
 
 
 class History:
@@ -403,7 +409,25 @@ class History:
         for id in self.some(point.content.ids)[:3]:
             self.check_history(point, id)
         self.store.pin(point.id, pin := f"pin{len(self.told)}")
-        assert self.store.copy(pin, self.other_store).digest() == point.digest
+        assert self.copy(pin).digest() == point.digest
+
+    def copy(self, pin):
+        """It may be refused only for audio that would leak, and must go through once the receiver has that."""
+        before = self.other_store.refs()
+        try:
+            return self.store.copy(pin, self.other_store)
+        except hedgerow.HedgerowError as error:
+            if not (named := re.search(r"never had: the one that '(\w+)' has in commit (\w+)", str(error))):
+                raise
+        id, commit = named.groups()
+        assert self.other_store.refs() == before
+        (payload,) = payloads(self.store, commit, id)
+        received = {each.id for ref in before for each in self.other_store.log(ref.name, merged=True)}
+        assert payload not in payloads(self.store, pin, id)
+        assert not any(payload in payloads(self.other_store, each, id) for each in received)
+        self.store.pin(commit, given := f"{pin}-needs-{len(before)}")
+        self.store.copy(given, self.other_store)
+        return self.copy(pin)
 
     def check_history(self, point, id):
         origins = self.store.history(point.id, id)
