@@ -1,4 +1,4 @@
-# Older metadata freed the tables and blocks that the newer needs
+# Older metadata freed the tables and blocks that the newer needs (open for a folder that lost no rows, and is short of room)
 
 **Found by** a model that read the collector, and repeated in the simulator.
 
@@ -13,7 +13,7 @@
 **Fix.** A look notes its epoch. For a week, the collector writes `collector/spared/OBJECT` before it replaces an object of its own from that epoch or earlier, or from one that is spared whole.
 Parking waits for the look. A table, block or ledger that the metadata does not know is now a sign of a loss too.
 
-**Cost.** For a week after a cluster's cold start, or after a folder's look found a sign, the replaced tables and blocks stay: at most one more copy of both for each look. `accept-refs` and `gc` free them sooner.
+**Cost.** For a week after a cluster's cold start, or after a folder's look found a sign, the replaced tables and blocks stay: at most one more copy of both for each look. They stay even on a full disk. `accept-refs` ends that, and `gc` then frees them if it is short of room.
 
 A folder's look does this only if it finds a sign, and a lost pin, branch or delete leaves none. That case rests on [what every store keeps](older_metadata_after_a_gc_loses_every_pin.md), within its limits.
 Every opening is a look, so sparing at each would make `gc` of a full folder need room for a second log.
@@ -22,4 +22,4 @@ Every opening is a look, so sparing at each would make `gc` of a full folder nee
 | --- | --- |
 | Listing all tables and blocks in the look's record | The record would grow with the log, until it could not be written. |
 
-**Test.** `tests/simulation/test_upkeep_of_newer_refs.py`.
+**Test.** `tests/simulation/test_upkeep_of_newer_refs.py`. The folder that lost a pin, and is past those limits, is an expected failure.

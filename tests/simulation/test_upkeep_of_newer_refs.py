@@ -1,6 +1,7 @@
 """Older refs replace tables of refs and blocks of the log, which the newer refs need when they are put back."""
 
 import asyncio
+from itertools import product
 
 import pyarrow as pa
 import pytest
@@ -14,10 +15,11 @@ from hedgerow.collect.routine import Collector
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
 from hedgerow.service import messages
+from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import Life
 
-ONLY_SPARING = [(replaced, "keeping", lambda *_: {})]
-"""As if so much was replaced that none of it is kept for its own sake."""
+LIMITS = pytest.mark.parametrize("most_kept", [replaced.MOST_KEPT, 0])
+"""With the second, more was replaced than is kept for older refs, so only sparing can save it."""
 
 
 async def rounds(process, count=6):
@@ -52,6 +54,10 @@ async def start_cold(world, refs, is_folder=False):
     return process
 
 
+def run_short_of_room(process):
+    process.engine.objects.is_short_of_room = lambda: asyncio.sleep(0, True)
+
+
 async def replace_tables(history, process):
     for number in range(8):
         await history.pin(f"later{number}", "main", on=process)
@@ -77,9 +83,22 @@ async def verify(world, newer):
 
 
 @pytest.mark.parametrize("use", [replace_tables, replace_blocks])
-@pytest.mark.parametrize("lost", ["rows", "pin"])
-@pytest.mark.parametrize("is_folder", [False, True])
-def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost):
+@pytest.mark.parametrize(
+    ("is_folder", "lost", "most_kept"),
+    [
+        *product([False, True], ["rows", "pin"], [replaced.MOST_KEPT]),
+        *[(False, "rows", 0), (False, "pin", 0), (True, "rows", 0)],
+        pytest.param(
+            True,
+            "pin",
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=Absent, reason="no object tells a folder of the loss"
+            ),
+        ),
+    ],
+)
+def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost, most_kept):
     async def story(world):
         history, process = await fill(world)
         older, needed = dict(world.refs.entries), await upkeep(process)
@@ -93,13 +112,13 @@ def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost):
         assert not (await check.check(process.engine)).orphaned
         await verify(world, newer)
 
-    has_no_sign = is_folder and lost == "pin"
-    simulate(0, story, EAGER_PARKING + NO_RIDING * is_folder + ONLY_SPARING * (not has_no_sign))
+    simulate(0, story, [*EAGER_PARKING, *NO_RIDING * is_folder, (replaced, "MOST_KEPT", most_kept)])
 
 
 @pytest.mark.parametrize("most_named", [4096, 0])
 @pytest.mark.parametrize("lost", ["rows", "nothing else"])
-def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost):
+@LIMITS
+def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost, most_kept):
     """The older refs make it again, under the same name, and then replace it."""
 
     async def story(world):
@@ -118,10 +137,11 @@ def test_a_block_that_only_the_newer_refs_had_made_is_kept(most_named, lost):
         assert not made & await upkeep(process)
         await verify(world, newer)
 
-    simulate(0, story, [*ONLY_SPARING, (sparing, "_MOST_NAMED", most_named)])
+    simulate(0, story, [(replaced, "MOST_KEPT", most_kept), (sparing, "_MOST_NAMED", most_named)])
 
 
-def test_a_table_that_only_the_newer_refs_had_made_is_kept():
+@LIMITS
+def test_a_table_that_only_the_newer_refs_had_made_is_kept(most_kept):
     async def story(world):
         _, process = await fill(world, settled=1)
         await Collector(process.engine).round()
@@ -132,10 +152,11 @@ def test_a_table_that_only_the_newer_refs_had_made_is_kept():
         await collect(process)
         await verify(world, newer)
 
-    simulate(0, story, EAGER_PARKING + ONLY_SPARING)
+    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", most_kept)])
 
 
-def test_no_table_is_replaced_before_the_look():
+@LIMITS
+def test_no_table_is_replaced_before_the_look(most_kept):
     async def story(world):
         history, process = await fill(world)
         for number in range(8):
@@ -149,10 +170,10 @@ def test_no_table_is_replaced_before_the_look():
         await rounds(process)
         await verify(world, newer)
 
-    simulate(0, story, EAGER_PARKING + ONLY_SPARING)
+    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", most_kept)])
 
 
-@pytest.mark.parametrize("ending", ["a week", "accept-refs"])
+@pytest.mark.parametrize("ending", ["a week", "accept-refs and no room"])
 def test_they_are_freed_in_the_end(ending):
     async def story(world):
         history, process = await fill(world)
@@ -165,6 +186,9 @@ def test_they_are_freed_in_the_end(ending):
             await asyncio.sleep(5000)
             await full.collect_if_due(process.engine)
         else:
+            run_short_of_room(process)
+            await collect(process)
+            assert old <= world.objects.stored.keys()
             await process.request(messages.AcceptRefs())
             await collect(process)
         assert not old & world.objects.stored.keys()
@@ -172,10 +196,10 @@ def test_they_are_freed_in_the_end(ending):
         checked = await check.check(process.engine)
         assert not (checked.findings or checked.orphaned)
 
-    simulate(0, story, [*EAGER_PARKING, *ONLY_SPARING, (sparing, "SPARED_SECONDS", 5000)])
+    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000), (sparing, "SPARED_SECONDS", 5000)])
 
 
-def test_a_store_that_was_started_cold_keeps_none_that_it_made_later():
+def test_a_store_that_was_started_cold_spares_none_that_it_made_later():
     async def story(world):
         await world.start()
         process = await start_cold(world, world.refs.entries)
@@ -185,7 +209,10 @@ def test_a_store_that_was_started_cold_keeps_none_that_it_made_later():
         await replace_tables(history, process)
         await replace_blocks(history, process)
         old = needed - await upkeep(process)
-        assert old and not old & world.objects.stored.keys()
+        assert old and old <= await replaced.kept(process.engine)
+        await asyncio.sleep(5000)
+        await rounds(process, 3)
+        assert not old & world.objects.stored.keys()
         assert not world.refs.under(records.RETIRED)
 
-    simulate(0, story, EAGER_PARKING + ONLY_SPARING)
+    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])

@@ -5,7 +5,15 @@ import asyncio
 import pytest
 from history import collect
 from test_cold_starts import run_on
-from test_upkeep_of_newer_refs import fill, replace_blocks, replace_tables, rounds, upkeep, verify
+from test_upkeep_of_newer_refs import (
+    fill,
+    replace_blocks,
+    replace_tables,
+    rounds,
+    run_short_of_room,
+    upkeep,
+    verify,
+)
 from world import EAGER_PARKING, simulate
 
 from hedgerow.collect import check, deletion, epochs, keys, parking, replaced
@@ -100,16 +108,37 @@ def test_a_table_whose_replacement_failed_stays(monkeypatch):
     simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
 
 
-def test_a_collection_without_room_frees_the_old_blocks():
+@USES
+@pytest.mark.parametrize("ending", ["time", "no room"])
+def test_a_full_collection_frees_them(use, ending):
+    async def story(world):
+        history, process, needed = await begin(world)
+        await use(history, process)
+        old = needed - await upkeep(process)
+        assert old and old <= world.objects.stored.keys()
+        if ending == "time":
+            await asyncio.sleep(5000)
+        else:
+            run_short_of_room(process)
+        await collect(process)
+        assert not old & world.objects.stored.keys() and not world.refs.under(keys.REPLACED)
+        await verify(world, world.refs.entries)
+
+    simulate(0, story, [*EAGER_PARKING, (replaced, "KEPT_SECONDS", 5000)])
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+def test_a_collection_whose_puts_fail_frees_the_old_blocks_only_for_lack_of_room(has_room):
     def refuse(*_):
-        raise Unavailable("the disk is full")
+        raise Unavailable("the put failed")
 
     async def story(world):
         history, process, needed = await begin(world)
         await history.delete("job")
         process.before_call = lambda method, *_: asyncio.sleep(0, method == "put" and refuse())
+        process.engine.objects.is_short_of_room = lambda: asyncio.sleep(0, not has_room)
         await collect(process)
         old = needed - await upkeep(process)
-        assert old and not old & world.objects.stored.keys()
+        assert old and old & world.objects.stored.keys() == (old if has_room else set())
 
     simulate(0, story)

@@ -11,7 +11,19 @@ from contextlib import suppress
 from datetime import datetime
 
 from hedgerow.api.outcomes import Collected
-from hedgerow.collect import deletion, epochs, holds, keys, ledger, logparts, mark, parts, sparing, survivors
+from hedgerow.collect import (
+    deletion,
+    epochs,
+    holds,
+    keys,
+    ledger,
+    logparts,
+    mark,
+    parts,
+    replaced,
+    sparing,
+    survivors,
+)
 from hedgerow.collect.archive import move_packs
 from hedgerow.collect.ledger import Names
 from hedgerow.collect.retries import with_retries
@@ -257,6 +269,7 @@ class _Collection:
             else:
                 dead.append(number)
         await logparts.erase(engine, sorted(dead))
+        await replaced.make_room(engine, self._objects)
         swept, _ = await keys.load(self._refs, keys.SWEPT, Swept())
         async for name in mark.upkeep(engine, swept.epoch):
             kept.add(name)

@@ -98,8 +98,6 @@ async def erase(engine: Engine, dead: Sequence[int]) -> None:
                     break
         if not changes or await engine.refs.commit(guards, changes | {keys.LOG_MOVED: encode(moved)}):
             start = key + "\0"
-            if returned_bytes:  # There is no room to keep old blocks.
-                await replaced.release(engine, most=0)
 
 
 async def move_out(engine: Engine, before: int) -> None:

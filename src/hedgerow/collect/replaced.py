@@ -12,8 +12,9 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
 from hedgerow.format.records import decode, encode
-from hedgerow.storage.objects import epoch_of
+from hedgerow.storage.objects import Objects, epoch_of
 from hedgerow.storage.refs import BULK_KEYS
+from hedgerow.storage.reserve import Filling
 
 KEPT_SECONDS = 7 * 86400
 MOST_KEPT = 4096
@@ -30,6 +31,12 @@ async def kept(engine: Engine, start: str = "") -> set[str]:
     """Those whose names have this start."""
     found = await keys.suffixes(engine.refs, keys.REPLACED + start) if engine.lives else {}
     return {start + rest for rest in found}
+
+
+async def make_room(engine: Engine, objects: Objects) -> None:
+    """A full collection calls it before it deletes. Its own puts tell nothing, since they may use the reserve."""
+    is_short = await kept(engine) and isinstance(objects, Filling) and await objects.is_short_of_room()
+    await release(engine, 0 if is_short else None)
 
 
 async def release(engine: Engine, most: int | None = None) -> None:

@@ -6,11 +6,23 @@ Half of it is for the refs and the index. A full collection may use the rest, si
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import Protocol, runtime_checkable
 
 RESERVE_BYTES = 1 << 30
 """Or a tenth of a small disk."""
+_SHORT_BYTES = 64 << 20
 
 _is_open = ContextVar("reserve_is_open", default=False)
+
+
+@runtime_checkable
+class Filling(Protocol):
+    async def is_short_of_room(self) -> bool:
+        """Whether some disk, or the bucket, is known to refuse ordinary objects, or to be about to."""
+
+
+def is_nearly_full(disk_bytes: int, free_bytes: int) -> bool:
+    return free_bytes - reserve_bytes(disk_bytes) < _SHORT_BYTES
 
 
 def reserve_bytes(disk_bytes: int) -> int:

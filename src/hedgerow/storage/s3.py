@@ -231,6 +231,19 @@ class S3Objects(Lagging):
                     self._refusal.unlink()
         await self._delete([key])
 
+    async def is_short_of_room(self) -> bool:
+        """Only a put can tell. Its key is not named like a mark, so it says nothing."""
+        key = f"{_MARKS}/room"
+        try:
+            async with self._calling():
+                await self._store.put_async(key, bytes(_MOST_TRIED_BYTES), use_multipart=False)
+        except Unavailable as error:
+            return _is_quota(error) or "insufficient storage" in str(error).lower()
+        finally:
+            with suppress(Unavailable):
+                await self._delete([key])
+        return False
+
     @asynccontextmanager
     async def _writing(self, size_bytes: int) -> AsyncIterator[None]:
         try:

@@ -17,6 +17,7 @@ from hedgerow.cluster.replicas.messages import (
     MARKS,
     NAMES,
     PUT_MARK,
+    STATUS,
     Listed,
     N,
 )
@@ -30,6 +31,7 @@ from hedgerow.storage.copies import Copies, Verdict
 from hedgerow.storage.gathering import Gathering, Wanted
 from hedgerow.storage.naming import Choosing
 from hedgerow.storage.objects import Bytes, Local, Objects, Partial, Place, Span
+from hedgerow.storage.reserve import is_nearly_full
 
 DELETE_BATCH = 5000
 VERIFY_BATCH = 256
@@ -146,6 +148,10 @@ class ReplicatedObjects(Local, Choosing, Gathering):
 
     async def judge_losses(self, verdicts: Mapping[str, Verdict]) -> None:
         await self._stragglers.each(JUDGE_LOSSES, self._placement.nodes, dict(verdicts))
+
+    async def is_short_of_room(self) -> bool:
+        replies = await self._stragglers.each(STATUS, self._placement.nodes, None)
+        return any(is_nearly_full(it.disk_total_bytes, it.disk_free_bytes) for it in replies.values())
 
     def are_enough(self, holders: Collection[str]) -> bool:
         return len({n.zone for n in self._placement.nodes if n.name in holders}) >= self._placement.majority
