@@ -25,6 +25,7 @@ from hedgerow.format import records
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.records import Ended, Holders, Ref, decode, encode, name_of, ref_in
 from hedgerow.format.states import LIVE, SEEN
+from hedgerow.storage.objects import Lost
 
 _OUTER_ORIGINS = 16
 _MAX_LINES_READ = 256
@@ -75,6 +76,24 @@ async def is_merged(engine: Engine, ref: Ref) -> bool:
 
 
 async def ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
+    try:
+        return await _ending(attempt, ref, force)
+    except Lost:
+        if not force:
+            raise
+    # It counts as unheld. Its depth is unknown, so it vouches only for merges at a known one.
+    record_key = records.MERGED + ref.line
+    (record,) = await attempt.engine.refs.get(record_key)
+    holders = merge_records.joined(ref.merged, merge_records.stored(record))
+    changes = {
+        record_key: None,
+        records.UNHELD + ref.line: encode(datetime.now(UTC)),
+        records.DROPPED + ref.line: encode(Ended(_ANY_DEPTH, holders)),
+    }
+    return Ending(False, {record_key: record.revision if record else 0}, changes)
+
+
+async def _ending(attempt: Attempt, ref: Ref, force: bool) -> Ending:
     engine, record_key = attempt.engine, records.MERGED + ref.line
     head = await engine.commits.get(ref.head)
     changes: dict[str, bytes | None] = {record_key: None}

@@ -16,6 +16,7 @@ from hedgerow.errors import AlreadyExists, NotFound, NotMerged
 from hedgerow.format import records
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.format.records import Ref, decode, encode
+from hedgerow.storage.objects import Lost
 from hedgerow.storage.refs import prefix_end
 from hedgerow.util.tasks import map_limited
 
@@ -113,7 +114,10 @@ async def list_refs(engine: Engine, after: str, with_state: bool) -> list[RefInf
 
     async def describe(item: tuple[str, Ref]) -> RefInfo:
         name, ref = item
-        is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
+        try:
+            is_merged = with_state and ref.kind == "branch" and await merged.is_merged(engine, ref)
+        except Lost as error:
+            raise type(error)(f"cannot tell whether the branch {name!r} is merged: {error}") from None
         is_untouched = is_merged and merged.is_untouched(ref, await engine.commits.get(ref.head))
         return RefInfo(
             name, ref.kind, ref.head, ref.updated, is_merged, ref.message, is_untouched, ref.protected
