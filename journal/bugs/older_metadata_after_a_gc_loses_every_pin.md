@@ -9,7 +9,10 @@ With over 50,000 refs, metadata of a few minutes ago was enough, with no collect
 `accept-refs` checked nothing, and made garbage of their successors, which the newer metadata needed.
 
 **Fix.** What is replaced is kept for a week (`collect/replaced.py`), so older metadata reads. Only the last 4,096 objects are kept, since each has a key in the metadata.
-A full collection that is [short of room](gc_fills_a_full_disk_with_kept_blocks.md) frees them all. If a block or table is gone even so, `accept-refs` refuses and changes nothing.
+A full collection that is [short of room](gc_fills_a_full_disk_with_kept_blocks.md) frees them all. If a block or table is gone even so, `accept-refs` refuses, and deletes nothing.
+
+At first it refused every time. A model that tested this found that a folder with one table gone could then not be read at all, though `main` and the resident pins were sound: reads, `check` and `backup` all refuse a folder until it is accepted.
+So it refuses once, as a restore in place does. The note has the call's id, or a retry after a lost answer would pass for the operator's repetition.
 
 **Cost.** Up to 4,096 more keys and objects. One more scan in each round, and before each deletion. Under heavy parking the limit comes within hours.
 

@@ -20,6 +20,7 @@ from hedgerow.collect import check, deletion, epochs, keys, parking, replaced
 from hedgerow.engine import identity
 from hedgerow.errors import Unavailable, WrongStore
 from hedgerow.service import messages
+from hedgerow.storage.objects import Lost
 from hedgerow.storage.refs import Life
 
 USES = pytest.mark.parametrize("use", [replace_tables, replace_blocks])
@@ -60,13 +61,41 @@ def test_those_that_are_too_old_are_refused_and_the_newer_still_serve(use, cause
     async def story(world):
         process, newer = await go_back(world, use)
         before = dict(world.refs.entries), dict(world.objects.stored), world.objects.marks()
-        with pytest.raises(WrongStore, match=f"cannot be accepted, since the objects lack {cause}"):
-            await process.request(messages.AcceptRefs())
+        for _ in range(2):  # The first answer may be lost.
+            with pytest.raises(WrongStore, match=f"not accepted, since the objects lack {cause}"):
+                await process.request(messages.AcceptRefs(call_id="first"))
+        del world.refs.entries[keys.REFUSED]
         assert (world.refs.entries, world.objects.stored, world.objects.marks()) == before
         assert await deletion.why_kept(process.engine)
         await verify(world, newer)
 
     simulate(0, story, [*EAGER_PARKING * (use is replace_tables), (replaced, "MOST_KEPT", 0)])
+
+
+def test_a_repetition_accepts_them_and_what_is_sound_reads():
+    async def story(world):
+        history, process, needed = await begin(world)
+        await history.pin("resident", "main")
+        older = dict(world.refs.entries)
+        await replace_tables(history, process)
+        await collect(process)
+        await identity.stamp(process.engine.refs, process.engine.objects, process.engine.store)
+        assert needed - world.objects.stored.keys()
+        world.refs.entries = older
+        process = await world.start()
+        with pytest.raises(WrongStore, match="repeat this command"):
+            await process.request(messages.AcceptRefs(call_id="first"))
+        assert await process.request(messages.AcceptRefs(call_id="second"))
+        process = await world.start()
+        assert not await deletion.why_kept(process.engine) and keys.REFUSED not in world.refs.entries
+        stored = set(world.objects.stored)
+        with pytest.raises(Lost):  # It cannot know what the parked refs hold.
+            await collect(process)
+        assert {name for name in stored if name in needed} <= world.objects.stored.keys()
+        assert (await process.request(messages.Describe("resident"))).rows == 8
+        assert (await check.check(process.engine)).missing
+
+    simulate(0, story, [*EAGER_PARKING, (replaced, "MOST_KEPT", 0)])
 
 
 @USES

@@ -36,7 +36,7 @@ _LEFT_BEHIND = (
     *(records.ROLE, UNTIDY, records.LEASE, keys.FULL_LEASE, keys.TURN, "enrich/"),  # They speak of processes.
     *(records.UPLOAD, records.BARRED, records.LOG_WAITING, RESERVED, keys.HOLD),
     *(CHECKED, LACKING, LACKING_OBJECTS, FOUND_BROKEN),  # They speak of the files beside them.
-    *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED),  # So do these.
+    *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED, keys.REFUSED),  # So do these.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
     keys.UNCHANGED,  # It means something only by its revision.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.

@@ -62,7 +62,7 @@ def accept_refs(
     """
     session = _session(target, token, timeout, ca_file)
     kept = session.call(messages.AcceptRefs(only_asks=True))
-    return session.call(messages.AcceptRefs(keeps_records=bool(kept))) or kept
+    return session.call(messages.AcceptRefs(keeps_records=bool(kept), call_id=os.urandom(8).hex())) or kept
 
 
 def restore(

@@ -33,6 +33,8 @@ UNCHANGED = "collector/unchanged"
 """Empty. A restore writes it, and a round deletes it before it archives the record of a later operation."""
 REPLACED = "collector/replaced/"
 """For each table's object or block that is kept for older refs, when it was replaced."""
+REFUSED = "collector/refused"
+"""The id of the call of `accept-refs` that was refused, since a table or a block is lost. Any other goes through."""
 PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 

@@ -412,6 +412,8 @@ class AcceptRefs(Request[str], frozen=True):
     only_asks: bool = False
     keeps_records: bool = False
     """Whether lost op records stay reported even if no objects are kept, as they are not after a first try."""
+    call_id: str = ""
+    """It tells the operator's repetition from a retry after a lost answer."""
 
     @property
     def access(self) -> Access:

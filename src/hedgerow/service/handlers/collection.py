@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
-from hedgerow.collect import check, deletion, epochs, full, mark, sparing
+from hedgerow.collect import check, deletion, epochs, full, keys, mark, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.cells.index_check import Unanswered
 from hedgerow.engine.core import Engine
@@ -50,18 +50,27 @@ async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
     kept = await deletion.why_kept(engine)
     if request.only_asks:
         return kept
-    if kept and (lost := await mark.lost_upkeep(engine)):
-        raise WrongStore(
-            f"these refs cannot be accepted, since the objects lack {lost}. Newer refs may have replaced it. "
-            "Nothing was deleted: put newer refs back, or restore a backup"
-        )
-    given_up = await sparing.giving_up(engine.refs, engine.objects)
+    if kept:
+        await _refuse_once_if_broken(engine, request.call_id)
+    given_up = {**await sparing.giving_up(engine.refs, engine.objects), keys.REFUSED: None}
     found = await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, beside=given_up)
     # Whoever decides about a mix-up has not decided about these.
     if found.kept or request.keeps_records or not (op_ids := await check.give_up_lost_records(engine)):
         return found.kept
     named = ", ".join(map(repr, op_ids[:_NAMED_OP_IDS])) + ", ..." * (len(op_ids) > _NAMED_OP_IDS)
     return f"the records of op ids are gone, {len(op_ids):,} in all, so do not resubmit those: {named}"
+
+
+async def _refuse_once_if_broken(engine: Engine, call_id: str) -> None:
+    """An operator who has nothing newer must still get at what is sound."""
+    refused, _ = await keys.load(engine.refs, keys.REFUSED, call_id)
+    if refused == call_id and (lost := await mark.lost_upkeep(engine)):
+        await engine.refs.commit({}, {keys.REFUSED: records.encode(call_id)})
+        raise WrongStore(
+            f"these refs were not accepted, since the objects lack {lost}. Newer refs may have replaced it. "
+            "Nothing was deleted: put newer refs back, or restore a backup. "
+            "To give up the newer refs for good, and read what is left, repeat this command"
+        )
 
 
 @handler
