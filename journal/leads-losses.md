@@ -7,7 +7,7 @@
 - **One proposal's error is every proposal's.** By reading: a batch fails only on a read or a commit, with `Unavailable`, which is saved for nobody and tried again.
 - **A backup is refused if a block of its log is damaged, and the store has replaced that block.** By reading: only the block says which op records the backup holds, so nothing can show that the store has them all. The refusal says to keep it, and to use a new folder.
 - **A node that runs on, cut off, while the members are restarted with another bucket** keeps writing to the old one when it returns. By reading: a process compares buckets only as it starts. The move is documented as a stop of every node, and `status` names that one.
-- By reading: [older metadata](bugs/older_metadata_frees_the_tables_and_blocks_of_the_newer.md) may also free bundles that the newer names. They are caches, so reads fall back on the segments, but `check` might report them as missing.
+- By reading: [older metadata](bugs/older_metadata_frees_the_tables_and_blocks_of_the_newer.md) may also free bundles that the newer names. They are caches, so reads fall back on the segments, but `check` might report them as missing until `accept-refs` settles a mix-up.
 - **If an op record of an unswept epoch is deleted by hand, `gc` erases a segment that a branch holds**, since the sweep marks from op records alone. A model that tested disks did that with SQL.
   By reading, [the loss of op records in 0.3.0 to 0.5.0](bugs/gc_beside_a_round_forgets_op_ids.md) cannot leave that state. Its step was wrong about what had been archived, but right about its revision and its epoch.
   The round took that revision before it opened that epoch, so a record up to the revision names only objects of earlier epochs. In all three releases, `evict` deleted a step's keys only once `step.epoch - 1 <= swept.epoch`.

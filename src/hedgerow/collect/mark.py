@@ -98,17 +98,18 @@ async def lost_upkeep(engine: Engine) -> str:
     """Which of the objects that every read may need is lost, if any."""
     what = "a table of their parked refs"
     try:
-        for name in await _unlisted(engine, await directory.objects(engine)):
+        for name in await unlisted(engine, await directory.objects(engine)):
             await engine.objects.get(name)
         what = "a block of their log"
-        for name in await _unlisted(engine, await logparts.objects(engine)):
+        for name in await unlisted(engine, await logparts.objects(engine)):
             await engine.objects.get(name)
     except Lost as error:
         return f"{what} ({error})"
     return ""
 
 
-async def _unlisted(engine: Engine, names: list[str]) -> list[str]:
+async def unlisted(engine: Engine, names: Sequence[str]) -> list[str]:
+    """Those that may be lost. Only a read can show it."""
     left = set(names)
 
     async def cross_off(epoch: int) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from hedgerow.api.outcomes import Checked, Collected, Failure
-from hedgerow.collect import check, deletion, epochs, full, keys, mark, sparing
+from hedgerow.collect import check, deletion, epochs, full, keys, lost_bundles, mark, sparing
 from hedgerow.engine import identity
 from hedgerow.engine.cells.index_check import Unanswered
 from hedgerow.engine.core import Engine
@@ -52,6 +52,7 @@ async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
         return kept
     if kept:
         await _refuse_once_if_broken(engine, request.call_id)
+        await lost_bundles.forget(engine)
     given_up = {**await sparing.giving_up(engine.refs, engine.objects), keys.REFUSED: None}
     found = await identity.stamp(engine.refs, engine.objects, engine.store, accept=True, beside=given_up)
     # Whoever decides about a mix-up has not decided about these.
