@@ -7,9 +7,9 @@
 **Cause.** `POSIX_FADV_DONTNEED` silently spares pages that are mapped, in use or being fetched.
 
 **Fix.** On a shared file system, a reader of a copy reads with `O_DIRECT`. To see whether its copy is current it compares the file's first pages, up to the clock's, where it had asked SQLite.
-The first process of a turn compares the cached main file and WAL with such a read. It writes the server's bytes over what differs, since a write reaches pages that are in use. It refuses if they still differ.
+The first process of a turn compares the cached main file and WAL with such a read. It refuses while they differ.
 
-**Weighed.** A refusal alone would stop a host's writes for as long as a backup runs.
+**Weighed.** The refusal stops a host's writes for as long as a backup holds old pages. Writing the server's bytes over them avoided that, but [could undo another host's writes](paused_opener_writes_old_refs_over_another_hosts.md).
 
 **Cost.** Each turn begins by fetching the refs twice. A reader with old pages in use and no room in `TMPDIR` is refused. A file system that rejects or ignores `O_DIRECT` is read as before. Only `bindfs` was tried.
 

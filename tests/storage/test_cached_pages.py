@@ -25,7 +25,7 @@ def test_a_file_is_read_exactly_and_not_written(tmp_path, monkeypatch, size, is_
         assert cached_pages.read_past(file.fileno()) == data
         for count in SIZES[1:]:
             assert cached_pages.read_past(file.fileno(), count) == data[:count]
-        cached_pages.renew(file.fileno(), path)
+        cached_pages.require_current(file.fileno(), path)
         assert not fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT
 
 
@@ -34,14 +34,14 @@ def test_a_cache_that_stays_old_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(cached_pages, "_read_directly", lambda *_: b"new")
     monkeypatch.setattr(os, "pread", lambda *_: b"old")
     with path.open("r+b") as file, pytest.raises(Unavailable, match="cache"):
-        cached_pages.renew(file.fileno(), path)
+        cached_pages.require_current(file.fileno(), path)
     assert path.read_bytes() == b"new"
 
 
-def test_a_file_that_another_host_changes_meanwhile_is_not_written(tmp_path, monkeypatch):
+def test_a_file_that_another_host_changes_meanwhile_is_not_refused(tmp_path, monkeypatch):
     (path := tmp_path / "file").write_bytes(b"new")
     answers = iter([b"old", b"new"])
     monkeypatch.setattr(cached_pages, "_read_directly", lambda *_: next(answers))
     with path.open("r+b") as file:
-        cached_pages.renew(file.fileno(), path)
+        cached_pages.require_current(file.fileno(), path)
     assert path.read_bytes() == b"new"

@@ -511,7 +511,8 @@ def hold_old_pages(lab, hold, first="None"):
     ash(first)
     assert ash("add('a'), sqlite._disconnect_all(), ids()") == "(1, None, ['a'])"
     refs = lab.root / "ash1/mount/store/refs.sqlite"
-    cached = lab.enter_context(hold(refs))
+    lab.holding = lab.enter_context(contextlib.ExitStack())
+    cached = lab.holding.enter_context(hold(refs))
     assert elm("add('b'), sqlite._disconnect_all()") == "(1, None)"
     if refs.read_bytes() != cached:
         pytest.skip("the kernel has dropped the pages by itself")
@@ -525,7 +526,12 @@ def test_nor_does_one_where_another_program_holds_those_pages(mounted, hold, the
     if then == "reads":
         assert ash("ids()") == "['a', 'b']"
     else:
-        added = ash("add('c', timeout=0)")
+        refs = mounted.disk / "store/refs.sqlite"
+        before = refs.stat().st_mtime_ns, refs.read_bytes()
+        assert "has old pages" in ash("add('c', timeout=0)")
+        assert (refs.stat().st_mtime_ns, refs.read_bytes()) == before
+        mounted.holding.close()
+        added = ash("add('c')")
         ash.exit()
         assert (added, mounted.host("oak")("ids()")) == ("1", "['a', 'b', 'c']")
 

@@ -27,27 +27,21 @@ def read_past(descriptor: int, count: int = -1) -> bytes:
 
 
 def are_current(descriptor: int) -> bool:
-    return not any(_outdated(descriptor))
-
-
-def renew(descriptor: int, path: Path) -> None:
-    """Write the server's own bytes over the old pages, since a write reaches every page. Nobody else may be writing."""
-    has_written = False
-    for start, piece in _outdated(descriptor):
-        os.pwrite(descriptor, piece, start)
-        has_written = True
-    if has_written:
-        os.fsync(descriptor)
-        if not are_current(descriptor):
-            raise Unavailable(f"this host's cache of {path} differs from the file. Mount the folder again")
-
-
-def _outdated(descriptor: int) -> Iterator[tuple[int, bytes]]:
-    """Where the cache differs, and what the server has there. A piece that changes meanwhile proves nothing."""
+    """A piece that changes meanwhile proves nothing."""
     for number, piece in enumerate(_pieces(descriptor)):
         cached = os.pread(descriptor, _PIECE_BYTES, start := number * _PIECE_BYTES)
         if cached != piece == _read_directly(descriptor, start, _PIECE_BYTES):
-            yield start, piece
+            return False
+    return True
+
+
+def require_current(descriptor: int, path: Path) -> None:
+    """A write would reach the old pages, but after a pause it might undo another host's."""
+    if not are_current(descriptor):
+        raise Unavailable(
+            f"this host's cache has old pages of {path}, which another program keeps in use. "
+            "Wait for it or end it, or mount the folder again"
+        )
 
 
 def _pieces(descriptor: int) -> Iterator[bytes]:

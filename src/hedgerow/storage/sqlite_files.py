@@ -129,7 +129,7 @@ class Database:
             with suppress(FileNotFoundError):
                 cached_pages.forget(descriptor := self._open(path))
                 if not is_in_use:  # Otherwise a process of this host has done it, and may be writing.
-                    cached_pages.renew(descriptor, path)
+                    cached_pages.require_current(descriptor, path)
         if wal.exists():
             if not is_in_use:  # SQLite is about to recover, from a cache that may hold what the disk refused.
                 _write_again(self._open(wal))
