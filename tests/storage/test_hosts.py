@@ -21,7 +21,7 @@ import pytest
 import hedgerow
 
 HOST = """
-import os, socket, sys, time
+import errno, os, socket, sys, time
 import hedgerow
 from hedgerow.storage import host_lock, mounts, sqlite, sqlite_commits
 folder, name, boot, kind = sys.argv[1:]
@@ -40,6 +40,14 @@ def add(*ids, timeout=60):
 
 def ids():
     return sorted(store().snapshot("main").scan(["id"]).read_all()["id"].to_pylist())
+
+def leave_no_room(real=os.pwrite):
+    def write(descriptor, content, start):
+        if not os.readlink(f"/proc/self/fd/{descriptor}").endswith("refs.sqlite"):
+            return real(descriptor, content, start)
+        real(descriptor, content[:-5000], start)
+        raise OSError(errno.ENOSPC, "no room")
+    os.pwrite = write
 
 for line in sys.stdin:
     try:
@@ -545,3 +553,71 @@ def test_a_reader_with_no_room_for_a_copy_does_not_answer_from_old_pages(mounted
     ash = hold_old_pages(mounted, mapped)
     ash("setattr(hedgerow.storage.sqlite_copy.tempfile, 'TemporaryDirectory', lambda prefix: os.stat(''))")
     assert "has old pages" in ash("store(0).snapshot('main')")
+
+
+def read_through(old):
+    for file in old:
+        Path(file.name).open("rb").close()  # On most mounts this drops even the mapped pages.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with contextlib.suppress(OSError):
+            while os.read(file.fileno(), 4096):
+                pass
+
+
+def read_late(lab, ash, old, *rows):
+    """Ash writes, and in the middle of its turn a program there reads files that it opened long before."""
+    ash("setattr(sqlite, 'IDLE_SECONDS', 600)")
+    if (added := ash(f"add(*{rows})")) != str(len(rows)):
+        pytest.fail(added)
+    read_through(old)
+    ash("add('last'), sqlite._disconnect_all()")
+    return lab.host("oak")("ids()")
+
+
+def open_in_elms_turn(lab, *names):
+    elm, ash = lab.founder("elm"), lab.host("ash")
+    elm("sqlite._disconnect_all(), setattr(sqlite, 'IDLE_SECONDS', 600), add(*'abcdefgh')")
+    old = [lab.enter_context((lab.root / "ash1/mount/store" / name).open("rb")) for name in names]
+    elm("sqlite._disconnect_all()")
+    return elm, ash, old
+
+
+@pytest.mark.parametrize("option", ["", ",kernel_cache"])
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("name", ["refs.sqlite-wal", "refs.sqlite-shm"])
+def test_a_late_read_of_a_file_that_another_host_deleted_harms_no_new_one(mounted, name, is_killed, option):
+    mounted.mount_options += option
+    elm, ash, old = open_in_elms_turn(mounted, name)
+    elm.crash_while_writing("i") if is_killed else elm("add('i'), sqlite._disconnect_all()")
+    assert read_late(mounted, ash, old, "j", "k") == str([*"abcdefghijk", "last"])
+
+
+def test_a_killed_writers_wal_is_recovered_with_no_room_to_empty_it(mounted):
+    elm, ash, _ = open_in_elms_turn(mounted)
+    elm.crash_while_writing("i")
+    assert ash("leave_no_room()") == "None"
+    assert read_late(mounted, ash, [], "j") == str([*"abcdefghij", "last"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new WAL shares the old one's cache")
+def test_nor_does_a_late_read_harm_a_wal_that_there_was_no_room_to_empty(mounted):
+    elm, ash, old = open_in_elms_turn(mounted, "refs.sqlite-wal")
+    elm.crash_while_writing("i")
+    ash("leave_no_room()")
+    assert read_late(mounted, ash, old, "j", "k") == str([*"abcdefghijk", "last"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new main file shares the old one's cache")
+def test_nor_does_a_late_read_of_a_main_file_that_another_host_replaced(mounted):
+    elm, ash, old = open_in_elms_turn(mounted, "refs.sqlite")
+    mounted.go_down(elm, "i")
+    rebooted = mounted.host("elm", boot="2")
+    if (added := rebooted("add(*[f'j{i:02}' for i in range(20)]), sqlite._disconnect_all()")) != "(20, None)":
+        pytest.fail(added)
+    ash("setattr(sqlite, 'IDLE_SECONDS', 600), add('k')")
+    ash("[each._database.checkpoint(5) for each in sqlite._all if each._database]")  # As a long turn does.
+    read_through(old)
+    mounted.host("ash")("add('last', timeout=1), sqlite._disconnect_all()")
+    ash("sqlite._disconnect_all()")
+    expected = [*"abcdefghi", *(f"j{i:02}" for i in range(20)), "k", "last"]
+    assert mounted.host("oak")("ids()") == str(expected)

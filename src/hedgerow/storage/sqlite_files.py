@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import byte_locks, cached_pages, rights
+from hedgerow.storage import byte_locks, cached_pages, rights, sqlite_turns
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.byte_locks import Range
 from hedgerow.storage.mounts import forget_names, refresh
@@ -122,16 +122,19 @@ class Database:
     def _join(self, prepare: Callable[[sqlite3.Connection], None]) -> None:
         main, wal, index = self._paths
         is_in_use = False
-        with suppress(FileNotFoundError):
-            if is_in_use := bool(byte_locks.held(descriptor := self._open(index), layout.INDEX_USERS)):
+        with suppress(FileNotFoundError), ExitStack() as probe:
+            probe.callback(os.close, descriptor := os.open(index, os.O_RDWR))
+            if is_in_use := bool(byte_locks.held(descriptor, layout.INDEX_USERS)):
+                self._descriptors.push(probe.pop_all())
                 self._share(descriptor, layout.INDEX_USERS)
         for path in () if self._is_local else (main, wal):  # Another host may have written since.
-            with suppress(FileNotFoundError):
-                cached_pages.forget(descriptor := self._open(path))
-                if not is_in_use:  # Otherwise a process of this host has done it, and may be writing.
-                    cached_pages.require_current(descriptor, path)
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                cached_pages.forget(file.fileno())
+        if not (self._is_local or is_in_use):  # Otherwise a process of this host has, and may be writing.
+            self._start_turn()
         if wal.exists():
-            if not is_in_use:  # SQLite is about to recover, from a cache that may hold what the disk refused.
+            if self._is_local and not is_in_use:
+                # SQLite is about to recover, from a cache that may hold what the disk refused.
                 _write_again(self._open(wal))
                 sync_folder(wal.parent)
         elif is_in_use:
@@ -155,6 +158,17 @@ class Database:
         for made in wal, index:  # SQLite gives them the main file's mode, but not its group.
             rights.match_path(made, main)
         self._inodes = [_inode(self._main), _inode(wal), _inode(self._index)]
+
+    def _start_turn(self) -> None:
+        main, wal, _ = self._paths
+        cached_pages.require_current(self._main, main)
+        if byte_locks.try_lock(self._main, layout.MAIN_USERS):  # A release before 0.6.0 may be opening it.
+            try:
+                sqlite_turns.clear_wal(main, self._main)
+            finally:
+                byte_locks.unlock(self._main, layout.MAIN_USERS)
+        if wal.exists():
+            sqlite_turns.secure_wal(wal)
 
     def _open(self, path: Path, flags: int = 0) -> int:
         descriptor = os.open(path, os.O_RDWR | flags, 0o666)
