@@ -621,3 +621,14 @@ def test_nor_does_a_late_read_of_a_main_file_that_another_host_replaced(mounted)
     ash("sqlite._disconnect_all()")
     expected = [*"abcdefghi", *(f"j{i:02}" for i in range(20)), "k", "last"]
     assert mounted.host("oak")("ids()") == str(expected)
+
+
+@pytest.mark.parametrize("option", ["", ",ro"])
+def test_a_host_that_remembers_an_absent_wal_reads_beside_a_writer(mounted, option):
+    elm = mounted.founder("elm")
+    elm("add('a'), sqlite._disconnect_all(), setattr(sqlite, 'IDLE_SECONDS', 600)")
+    mounted.mount_options += ",negative_timeout=600" + option
+    ash = mounted.host("ash")
+    assert ash("ids()") == "['a']"
+    assert elm("add('b')") == "1"
+    assert ash("store(0).snapshot('main').scan(['id']).read_all().num_rows") == "2"

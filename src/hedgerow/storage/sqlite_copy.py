@@ -14,7 +14,7 @@ from pathlib import Path
 from hedgerow.errors import Unavailable
 from hedgerow.storage import cached_pages, rights
 from hedgerow.storage import sqlite_layout as layout
-from hedgerow.storage.mounts import refresh
+from hedgerow.storage.mounts import forget_names, refresh
 from hedgerow.storage.sqlite_layout import WAL_HEADER_BYTES, Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -134,6 +134,8 @@ class SqliteCopy:
         # A failed look-up may be remembered, where a listing is not.
         if path.name not in os.listdir(path.parent):
             return b""
+        if not (self._is_local or path.exists()):
+            forget_names(path)
         try:
             with path.open("rb") as file:
                 cached_pages.forget(file.fileno())
