@@ -1,4 +1,4 @@
-# A slow copy of a shared folder destroyed its refs (two narrow cases are open)
+# A slow copy of a shared folder destroyed its refs (a narrow case is open)
 
 **Found by** a model that tested folders on two hosts. 0.5.0 has it too.
 
@@ -15,9 +15,8 @@ Renaming a copy onto the name is not atomic: such a server first hides a file th
 
 **Cost.** Each turn makes and deletes two empty files. The turn after a kill writes the whole main file.
 
-**Open.** Both need such a server, and a program that reads late a file that another host has since deleted.
+**Open.** With no room to apply a leftover WAL, or no right to delete it, SQLite recovers it in place, under the old node. A refusal would keep a full disk from ever being collected.
 
-- With no room to apply a leftover WAL, or no right to delete it, SQLite recovers it in place, under the old node. A refusal would keep a full disk from ever being collected.
-- The main file cannot be deleted. So it shares its cache with one that another host has replaced, as a host does that went down in its turn.
+**A lead.** The main file cannot be deleted, so it shares its cache with one that another host replaced after a reboot. A late read did make that cache differ from the server, but four tries lost no row.
 
-**Tests.** `test_a_late_read_of_a_file_that_another_host_deleted_harms_no_new_one`, in `tests/storage/test_hosts.py`. Six of its eight cases failed before. Each open case has an expected failure after it.
+**Tests.** `test_a_late_read_of_a_file_that_another_host_deleted_harms_no_new_one`, in `tests/storage/test_hosts.py`. Six of its eight cases failed before. The open case has an expected failure after it.

@@ -607,22 +607,6 @@ def test_nor_does_a_late_read_harm_a_wal_that_there_was_no_room_to_empty(mounted
     assert read_late(mounted, ash, old, "j", "k") == str([*"abcdefghijk", "last"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new main file shares the old one's cache")
-def test_nor_does_a_late_read_of_a_main_file_that_another_host_replaced(mounted):
-    elm, ash, old = open_in_elms_turn(mounted, "refs.sqlite")
-    mounted.go_down(elm, "i")
-    rebooted = mounted.host("elm", boot="2")
-    if (added := rebooted("add(*[f'j{i:02}' for i in range(20)]), sqlite._disconnect_all()")) != "(20, None)":
-        pytest.fail(added)
-    ash("setattr(sqlite, 'IDLE_SECONDS', 600), add('k')")
-    ash("[each._database.checkpoint(5) for each in sqlite._all if each._database]")  # As a long turn does.
-    read_through(old)
-    mounted.host("ash")("add('last', timeout=1), sqlite._disconnect_all()")
-    ash("sqlite._disconnect_all()")
-    expected = [*"abcdefghi", *(f"j{i:02}" for i in range(20)), "k", "last"]
-    assert mounted.host("oak")("ids()") == str(expected)
-
-
 @pytest.mark.parametrize("option", ["", ",ro"])
 def test_a_host_that_remembers_an_absent_wal_reads_beside_a_writer(mounted, option):
     elm = mounted.founder("elm")

@@ -45,7 +45,9 @@ class Writer:
 @pytest.mark.parametrize("is_local", [False, True], ids=["shared", "local"])
 @pytest.mark.parametrize("version", [0, 1], ids=["by the WAL", "by its index"])
 @pytest.mark.parametrize("seed", range(4))
-def test_a_copy_is_a_state_that_the_database_had_during_the_call(tmp_path, monkeypatch, seed, version, is_local):
+def test_a_copy_is_a_state_that_the_database_had_during_the_call(
+    tmp_path, monkeypatch, seed, version, is_local
+):
     chance = random.Random(seed)
     writer = Writer(tmp_path / "db", chance, version)
     copy, answered = sqlite_copy.SqliteCopy(writer.path, "PRAGMA page_count", is_local), 0
