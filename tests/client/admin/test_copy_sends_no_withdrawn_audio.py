@@ -183,7 +183,7 @@ def test_no_audio_travels_that_the_pin_lacks(tmp_path, audio, holders, story):
 CAUSES = [an_undone_revert, a_second_redaction, a_new_type]
 
 
-@pytest.mark.filterwarnings("ignore:the copy 'advised'")
+@pytest.mark.filterwarnings("ignore:the copy 'older'")
 @pytest.mark.parametrize(
     ("cause", "where"), [*product(CAUSES, [None, "id != 'nobody'"]), (a_new_type, "id != 'x'")]
 )
@@ -196,8 +196,12 @@ def test_a_pin_that_needs_audio_from_before_the_first_is_refused(tmp_path, audio
     assert_same(sender.copy("next", hedgerow.connect(tmp_path / "new")), pin)
     assert (heads(receiver), holders()) == (before, {"sender"})
 
-    sender.pin(re.search(r"has in commit (\w+)", str(refusal.value))[1], "advised")
-    sender.copy("advised", receiver)
+    advice = r"Nothing was copied\. Make them in that store\. To read the pin, copy it to a new store"
+    needed = re.search(rf"has in commit (\w+)\. {advice}$", str(refusal.value))
+    assert needed
+
+    sender.pin(needed[1], "older")
+    sender.copy("older", receiver)
     assert_same(sender.copy("next", receiver), pin)
 
 

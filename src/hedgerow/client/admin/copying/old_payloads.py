@@ -39,7 +39,7 @@ def require_none_kept_back(route: Route, commit: Snapshot, ids: pa.Array, target
             return
     raise KeptBack(
         f"that would send a payload which the pin does not show and that store never had: the one that "
-        f"{min(payloads)[0]!r:.80} has in commit {commit.id}. If it may go there, pin that commit and copy it first"
+        f"{min(payloads)[0]!r:.80} has in commit {commit.id}"
     )
 
 
