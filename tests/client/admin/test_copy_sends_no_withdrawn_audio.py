@@ -183,6 +183,12 @@ def test_no_audio_travels_that_the_pin_lacks(tmp_path, audio, holders, story):
 CAUSES = [an_undone_revert, a_second_redaction, a_new_type]
 
 
+def require_merges(sender, receiver, cause):
+    if cause is not a_new_type:  # That merge has an expected failure of its own.
+        receiver.merge("next", "main")
+        assert rows(receiver) == rows(sender)
+
+
 @pytest.mark.filterwarnings("ignore:the copy 'older'")
 @pytest.mark.parametrize(
     ("cause", "where"), [*product(CAUSES, [None, "id != 'nobody'"]), (a_new_type, "id != 'x'")]
@@ -203,6 +209,7 @@ def test_a_pin_that_needs_audio_from_before_the_first_is_refused(tmp_path, audio
     sender.pin(needed[1], "older")
     sender.copy("older", receiver)
     assert_same(sender.copy("next", receiver), pin)
+    require_merges(sender, receiver, cause)
 
 
 @pytest.mark.parametrize("cause", CAUSES)
@@ -215,6 +222,7 @@ def test_old_audio_that_the_receiver_has_is_no_reason_to_refuse(tmp_path, cause,
     cause(sender, redaction)
     pin = sender.pin("main", "next")
     assert_same(sender.copy("next", receiver), pin)
+    require_merges(sender, receiver, cause)
 
 
 def test_old_audio_that_the_pin_shows_is_sent(tmp_path):
