@@ -116,6 +116,16 @@ def a_second_subset(folder, audio):
     return sender, receiver
 
 
+def an_older_job_merged_later(folder, audio):
+    sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
+    sender.create_branch("main").import_rows(row(b"1", "a"))
+    redact(sender.create_branch("job", "main"), audio)
+    send(sender, receiver, "first")
+    receiver.create_branch("main", "first")
+    sender.merge("job", "main")
+    return sender, receiver
+
+
 def a_pin_that_came_back_unchanged(folder, audio):
     vendor = hedgerow.connect(folder / "vendor")
     sender, receiver = (hedgerow.connect(folder / name) for name in ("sender", "receiver"))
@@ -158,6 +168,7 @@ STORIES = {
     **{f"{work}, onward": between_two_pins("sender", work) for work in WORK},
     **{f"{work}, back": between_two_pins("receiver", work) for work in WORK},
     "a second subset": a_second_subset,
+    "an older job merged later": an_older_job_merged_later,
     "a pin that came back unchanged": a_pin_that_came_back_unchanged,
 }
 TIGHT = ["withdrawn, onward", "reverted, onward"]
