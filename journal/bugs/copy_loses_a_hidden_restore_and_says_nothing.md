@@ -8,6 +8,6 @@
 
 **Fix.** They are looked for unless the reverted commit is such a write. `left_behind.py` also compares the hidden values of every revert now, in case of another gap.
 
-**Cost.** A few more diffs for each revert since the last copy.
+**Cost.** A few more diffs for each revert since the last copy. The revert of a merge can cost [much more](copy_after_a_small_revert_reads_every_removed_rows_history.md).
 
 **Test.** `test_the_revert_of_copied_work_reaches_a_hidden_value`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`.

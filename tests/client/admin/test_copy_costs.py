@@ -133,3 +133,29 @@ def test_no_history_is_read_for_each_payload_that_was_replaced_twice(stores, mon
     monkeypatch.setattr(hedgerow.Store, "history", lambda *args: asked.append(args) or history(*args))
     send(lab, "next", laptop)
     assert len(asked) < 5
+
+
+class Slow(Exception):
+    """No failed assertion can pass for this."""
+
+
+@pytest.mark.xfail(strict=True, raises=Slow, reason="each row that the trunk removed counts as hidden")
+def test_the_revert_of_a_merge_reads_no_history_of_rows_that_it_never_touched(stores, monkeypatch):
+    lab, laptop = stores
+    main, gone = lab.create_branch("main"), [f"gone-{n}" for n in range(20)]
+    main.import_rows({"id": ["kept", *gone]})
+    main.attach("p", {"id": gone, "k": [1] * len(gone)})
+    send(lab, "first", laptop)
+    lab.create_branch("job", "main").attach("q", {"id": ["kept"], "k": [1]})
+    main.remove(gone)
+    lab.revert(lab.merge("job", "main").id, "main")
+    asked, history = set(), hedgerow.Store.history
+
+    def counted(store, ref, id):
+        asked.add(id)
+        return history(store, ref, id)
+
+    monkeypatch.setattr(hedgerow.Store, "history", counted)
+    send(lab, "next", laptop)
+    if asked.issuperset(gone):
+        raise Slow
