@@ -45,5 +45,5 @@ def copy(
     said = f"Copied {rows:,} rows, and pinned {copied.id} as {safe(name)}. The digests match."
     [message] = (ref.message for ref in receiver.refs() if ref.name == name)
     echo_result(as_json, {"pin": name, "commit": copied.id, "rows": rows}, said)
-    if left := left_behind.said(name, message):
+    if left := left_behind.said(name, receiver, message):
         raise hedgerow.HedgerowError(left)

@@ -1,5 +1,7 @@
 """The command ends with status 1 where a copy leaves a removal or a correction behind, and only there."""
 
+import warnings
+
 import pytest
 from click.testing import CliRunner
 
@@ -175,3 +177,18 @@ def test_a_program_is_warned_of_what_the_command_says(stores, recwarn):
     stores.lab.pin("main", "last")
     stores.lab.copy("last", stores.laptop)
     assert not [each for each in recwarn if "left behind" in str(each.message)]
+
+
+def test_a_loop_is_warned_of_each_store_by_name(stores):
+    assert not stores.send("first") and not stores.copy("first", to="third")
+    stores.main.import_rows(row("x"))
+    stores.main.remove(["x"])
+    stores.lab.pin("main", "next")
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("default", UserWarning)  # It drops a repeat of the same text.
+        for target in stores.laptop, stores.third:
+            stores.lab.copy("next", target)
+    said = [str(each.message) for each in caught if each.category is UserWarning]
+    assert [each.partition(" is pinned")[0] for each in said] == [
+        f"the copy 'next' in {str(stores.folder / name)!r}" for name in ("laptop", "third")
+    ]

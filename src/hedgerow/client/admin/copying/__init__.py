@@ -43,7 +43,7 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     snapshot = source.snapshot(pin)
     if target.session.call(messages.GetRef(name)):
         if name in theirs and _match(snapshot, existing := target.snapshot(name)):
-            _warn(name, theirs[name].message)
+            _warn(name, target, theirs[name].message)
             return existing
         raise AlreadyExists(f"the other store already has a {name!r}, which is not a copy of this pin")
 
@@ -64,13 +64,13 @@ def copy(source: Store, pin: str, target: Store, name: str, progress: Callable[[
     message = note(source, ours[pin], ours.values(), route, left)
     copied = target.pin(copied.id, name, message=message)
     scratch.tidy()
-    _warn(name, message)
+    _warn(name, target, message)
     return copied
 
 
-def _warn(name: str, message: str) -> None:
+def _warn(name: str, target: Store, message: str) -> None:
     """The warning points at the caller of `Store.copy`."""
-    if said := left_behind.said(name, message):
+    if said := left_behind.said(name, target, message):
         warnings.warn(said, stacklevel=4)
 
 

@@ -35,13 +35,13 @@ SAID = "the copy .* is pinned and can be read, but it left behind"
 """A pattern for the start of what is `said`."""
 
 
-def said(name: str, message: str) -> str:
+def said(name: str, target: Store, message: str) -> str:
     """What to tell of the copy that has this message. Nothing, if it left nothing behind."""
     if not (left := LEFT_BEHIND.findall(message)):
         return ""
     return (
-        f"the copy {name!r} is pinned and can be read, but it left behind {', and '.join(left)}. A merge in the "
-        "other store will not make them, so make them there too"
+        f"the copy {name!r} in {target.session.target!r} is pinned and can be read, but it left behind "
+        f"{', and '.join(left)}. A merge in the other store will not make them, so make them there too"
     )
 
 
