@@ -6,6 +6,7 @@
 
 **Cause.** `tgt_text` is a usual name, so it ranked before those, and was compared only with earlier ones. Any character counted as words.
 
-**Fix.** It is compared with them too. A column with an unusual name is a rival only where it holds two words. It costs nothing more.
+**Fix.** It is compared with them too. A column whose name has a word such as `version` or `author` is no rival. It costs nothing more.
+The first mend asked for two words in the rival's cell. A second model showed that this exported "Yes." as silence, took "Ann Lee" for a transcript, and missed `source_transcript`.
 
 **Test.** New cases of the two tests of transcripts in `tests/corpus/test_export_is_right.py`.

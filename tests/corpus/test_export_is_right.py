@@ -358,6 +358,8 @@ def transcribed(lab, columns):
         {"src_text": ["Hello.", None], "tgt_text": ["Hallo.", "Guten Tag."]},
         {"tgt_text": ["Hallo.", "Guten Tag."], "text_tn": ["Hello.", "Good day."]},
         {"tgt_text": ["Hallo.", "Guten Tag."], "source_text": ["Hello.", "Good day."]},
+        {"tgt_text": ["Ja.", "Nein."], "source_transcript": ["Yes.", "No."]},
+        {"text": ["Hello.", ""], "text_tn": ["Hello.", "Yes."]},
         {"sentence": ["Hello.", None], "TGT_TEXT": ["Hallo.", "Guten Tag."]},
     ],
 )
@@ -379,6 +381,7 @@ def test_a_transcript_that_is_unclear_for_some_rows_stops_a_manifest(lab, format
         ({"src_text": ["Hello.", "Good day."], "tgt_text": ["Hallo.", None]}, ["Hello.", "Good day."]),
         ({"text": ["Hello.", ""], "transcript_version": ["v1", "v1"]}, ["Hello.", ""]),
         ({"tgt_text": ["Hello.", "Good day."], "text_source": ["A show"] * 2}, ["Hello.", "Good day."]),
+        ({"tgt_text": ["Hello.", "Yes."], "transcript_author": ["Ann Lee"] * 2}, ["Hello.", "Yes."]),
         ({"text": ["Hello.", None], "normalized_text": ["hello", "good day"]}, ["Hello.", "good day"]),
         ({"text": ["Hello.", ""], "normalized_text": ["hello", ""], "title": ["A show"] * 2}, ["Hello.", ""]),
     ],

@@ -18,6 +18,8 @@ from hedgerow.format.claims import Mask
 
 # Two words, or two letters of a script that has no spaces. Not JSON.
 _WORDS = r"^[^{]*\pL[\pP\pM]* +[\pP<]*\pL|^[^{]*[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}\p{Lao}\p{Khmer}]{2}"
+_LABELS = frozenset(("version", "license", "licence", "author", "annotator", "status", "quality", "format"))
+"""A column with one of these words in its name is about a transcript."""
 _TRANSLATION = "tgt_text"
 """It is the transcript of a corpus that has no other."""
 
@@ -31,9 +33,13 @@ def transcript_columns(
     others = [
         name for name in names if name not in usual and (is_named_text(name) or not is_text_column(name))
     ]
-    rivals = [it for it in others if is_named_text(it) and not is_key_column(it)]
+    rivals = [
+        it
+        for it in others
+        if is_named_text(it) and _LABELS.isdisjoint(words_of(it)) and not is_key_column(it)
+    ]
     if _TRANSLATION in map(str.lower, usual):
-        rivals += (name for name in names if words_of(name) == ["source", "text"])
+        rivals += filter(_is_source_text, names)
     _require_clear(snapshot, usual, rivals, where)
     filled, worded, beside = Counter[str](), Counter[str](), set()
     for batch in snapshot.scan(usual + others, where=where) if others else ():
@@ -63,8 +69,7 @@ def _require_clear(snapshot: Snapshot, columns: list[str], named: list[str], whe
     """A row's transcript is in the first of `columns` that is not null. Raises where that could be the wrong one."""
     stands_in, differs_from = None, None
     for batch in snapshot.scan(columns + named, where=where) if columns and (columns + named)[1:] else ():
-        has_words = {name: _matching(batch[name], r"\S") for name in columns}
-        has_words |= {name: _matching(batch[name], _WORDS) for name in named}  # Not `transcript_version`.
+        has_words = {name: _has_words(batch[name]) for name in columns + named}
         bare = np.ones(len(batch), bool)
         for at, name in enumerate(columns):
             chosen = bare & batch[name].is_valid().to_numpy(zero_copy_only=False)
@@ -85,8 +90,13 @@ def _require_clear(snapshot: Snapshot, columns: list[str], named: list[str], whe
             raise _unclear([differs_from, stands_in], f"some samples have no {differs_from!r}, so ")
 
 
-def _matching(texts: pa.Array, pattern: str) -> Mask:
-    return np.asarray(pc.match_substring_regex(texts, pattern).fill_null(False))
+def _is_source_text(name: str) -> bool:
+    words = words_of(name)
+    return len(words) == 2 and words[0] == "source" and is_named_text(words[1])
+
+
+def _has_words(texts: pa.Array) -> Mask:
+    return np.asarray(pc.match_substring_regex(texts, r"\S").fill_null(False))
 
 
 def _unclear(names: list[str], reason: str = "") -> InvalidInput:

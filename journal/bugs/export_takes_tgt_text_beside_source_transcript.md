@@ -1,0 +1,3 @@
+# Export takes `tgt_text` beside source transcript
+
+See [the export that took `tgt_text`](export_takes_tgt_text_beside_a_named_transcript.md).
