@@ -273,6 +273,13 @@ def test_nor_does_any_rolling_result_land_under_other_ids_of_a_list(store, n, k)
         assert all(row in FRAME.to_dict("records") for row in scan(store, n.main).to_pylist())
 
 
+def test_a_rolling_result_with_no_names_is_refused_beside_a_series_of_ids(store, n):
+    ids, k = pd.Series(list("abc")), pd.Series([1.0, 2, 3], pd.date_range("2020", periods=3))
+    with pytest.raises(hedgerow.InvalidInput, match="order of its groups"):
+        rows = {"id": ids, "k": k.groupby(np.array(list("xyx"))).rolling("1h").max()}
+        store.create_branch(n.main).import_rows(rows)
+
+
 @pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])
 def test_a_series_of_polars_loses_no_nanoseconds_and_has_one_type(store, n, kind):
     fine, whole = (pl.Series("t", [ticks]).cast(kind) for ticks in (1001, 1000))

@@ -375,6 +375,12 @@ def test_a_first_end_is_reported_where_only_cut_clips_have_one(lab):
     assert correct(lab, "cue_out", "0.75") == before
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duration is taken for the row's length")
+def test_a_first_end_is_reported_for_a_lone_row_with_a_duration(lab):
+    before = load_parts(lab, "cue_in,cue_out,duration", "0.25,,3.75", time_columns=("cue_in", "cue_out"))
+    assert correct(lab, "cue_out", "0.75") == before
+
+
 def test_so_it_does_in_a_column_of_text(lab):
     load_parts(lab, "cue_in,cue_out,speaker", "0.25,,", "1.0,,ann", time_columns=("cue_in", "cue_out"))
     assert correct(lab, "speaker", "3")["a"]["speaker"] == "3"

@@ -117,12 +117,12 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
 def _may_be_regrouped(index: Any, is_mixed: bool) -> bool:
     """Whether it is like that of `groupby(...).rolling(...)`: runs of named groups, and then the rows' labels.
 
-    `concat` with keys names no level. `set_index` names all, as `on=` does, so that counts only if `is_mixed`:
+    `concat` with keys names no level. `set_index` names all, as `on=` does, so those count only if `is_mixed`:
     a Series with one level shows that the columns are not of one frame.
     """
-    if index.nlevels == 1 or index.empty or all(name is None for name in index.names):
+    if index.nlevels == 1 or index.empty:
         return False
-    if index.names[-1] is not None and not is_mixed:
+    if not is_mixed and (index.names[-1] is not None or all(name is None for name in index.names)):
         return False
     starts = np.zeros(len(index) - 1, bool)
     for depth, codes in enumerate(index.codes[:-1], 1):
