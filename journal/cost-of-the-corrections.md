@@ -19,6 +19,13 @@ A folder now [syncs twice for each commit](a-folder-without-sqlites-locks.md), w
 Five local nodes at 33 cycles a second had a merge p99 of 41 ms, in one run of 15 s that compared every cell.
 Errands and the stricter look for lost segments showed no cost, in four alternate runs of 8 s on 200,000 rows. The medians before and after were 116 and 115 in a folder, and 332 and 328 on three nodes, with no wrong answer.
 
+The last corrections were timed at `85ac4630`, on an idle machine of 32 cores, with `--seconds 8 --rows 200000 --check-fraction 0.1`. The releases alternated, and no answer was wrong.
+
+| store | 0.5.0 | 0.6.0 | of the medians |
+| --- | --- | --- | --- |
+| a folder, `--saturate 16` | 121, 125, 130 | 99, 105, 103 | 0.82 |
+| five local nodes, `--saturate 24 --nodes 5 --cores 2` | 254, 309, 331 | 287, 289, 334 | 0.94, within the noise |
+
 ## More zones
 
 A new cluster of seven or more machines [keeps more copies](bugs/three_machines_of_seven_lose_acknowledged_data.md) than it did. Each release made its default cluster, on one idle machine of 32 cores:
