@@ -72,6 +72,24 @@ def test_those_that_are_too_old_are_refused_and_the_newer_still_serve(use, cause
     simulate(0, story, [*EAGER_PARKING * (use is replace_tables), (replaced, "MOST_KEPT", 0)])
 
 
+def test_a_refusal_does_not_count_in_a_later_mix_up():
+    async def story(world):
+        process, newer = await go_back(world, replace_blocks)
+        with pytest.raises(WrongStore, match="not accepted"):
+            await process.request(messages.AcceptRefs(call_id="first"))
+        older, world.refs.entries = world.refs.entries, newer
+        engine = (await world.start()).engine
+        await identity.stamp(engine.refs, engine.objects, engine.store)
+        world.refs.entries = older
+
+        process = await world.start()
+        with pytest.raises(WrongStore, match="not accepted"):
+            await process.request(messages.AcceptRefs(call_id="second"))
+        assert await process.request(messages.AcceptRefs(call_id="third"))
+
+    simulate(0, story, [(replaced, "MOST_KEPT", 0)])
+
+
 def test_a_repetition_accepts_them_and_what_is_sound_reads():
     async def story(world):
         history, process, needed = await begin(world)

@@ -34,7 +34,8 @@ UNCHANGED = "collector/unchanged"
 REPLACED = "collector/replaced/"
 """For each table's object or block that is kept for older refs, when it was replaced."""
 REFUSED = "collector/refused"
-"""The id of the call of `accept-refs` that was refused, since a table or a block is lost. Any other goes through."""
+"""The id of the call of `accept-refs` that was refused, since a table or a block is lost, and then the
+marks that the refs did not know. Any other call goes through while those are the same."""
 PUBLISHED = "published/"
 """An empty value for each object of the collector's own, until its epoch is swept."""
 

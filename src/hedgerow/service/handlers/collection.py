@@ -64,13 +64,17 @@ async def accept_refs(engine: Engine, request: messages.AcceptRefs) -> str:
 
 async def _refuse_once_if_broken(engine: Engine, call_id: str) -> None:
     """An operator who has nothing newer must still get at what is sound."""
-    refused, _ = await keys.load(engine.refs, keys.REFUSED, call_id)
-    if refused == call_id and (lost := await mark.lost_upkeep(engine)):
-        await engine.refs.commit({}, {keys.REFUSED: records.encode(call_id)})
+    if not (lost := await mark.lost_upkeep(engine)):
+        return
+    found = await identity.survey(engine.refs, engine.objects, engine.store)
+    strangers = sorted(each.name for each in found.strangers)
+    refused, _ = await keys.load(engine.refs, keys.REFUSED, [call_id])
+    if refused[0] == call_id or refused[1:] != strangers:
+        await engine.refs.commit({}, {keys.REFUSED: records.encode([call_id, *strangers])})
         raise WrongStore(
             f"these refs were not accepted, since the objects lack {lost}. Newer refs may have replaced it. "
             "Nothing was deleted: put newer refs back, or restore a backup. "
-            "To give up the newer refs for good, and read what is left, repeat this command"
+            "To give up the newer refs for good, and read what little may be left, repeat this command"
         )
 
 
