@@ -425,6 +425,11 @@ class History:
         received = {each.id for ref in before for each in self.other_store.log(ref.name, merged=True)}
         assert payload not in payloads(self.store, pin, id)
         assert not any(payload in payloads(self.other_store, each, id) for each in received)
+        sent = (ref.name for ref in before if ref.name in self.store.pins())
+        earlier = {each.id for name in sent for each in self.store.log(name, merged=True)}
+        assert any(payload in payloads(self.store, each, id) for each in earlier), (
+            "it is new since the last copy"
+        )
         self.store.pin(commit, given := f"{pin}-needs-{len(before)}")
         self.store.copy(given, self.other_store)
         return self.copy(pin)
