@@ -6,7 +6,7 @@
 
 **Cause.** The format was told by the keys alone. NeMo's reader ignores `id`, and Lhotse's the columns that it makes itself.
 
-**Fix.** `corpus/dumps.py` asks the branch. If `id` may name another row than the line's path does, the import stops and names the options. An `id` that only repeats the path is dropped. Under `--replace`, cuts with those columns and no recording are a table, and Lhotse's reader takes JSON text for what it encodes.
+**Fix.** `corpus/dumps.py` asks the branch. If `id` may name another row than the line's path does, the import stops and names the options. An `id` that only repeats the path is dropped. Under `--replace`, Lhotse's reader takes JSON text for what it encodes. The lost edit of `text` [stays open](dump_of_cuts_trims_whole_files_and_drops_keys.md).
 
 **What failed.** Reading such a file as a table [replaced payloads](text_fix_in_a_nemo_dump_replaces_the_audio.md).
 

@@ -130,7 +130,7 @@ def test_a_dump_changes_only_what_was_edited(lab, corpus, whole):
         assert correct(lab, dump(rows)) == rows
         assert "not found" in lab.complaints()
         options = {"audio": False}
-    as_table = {"format": "jsonl"} if corpus == "table" else {}
+    as_table = {"format": "jsonl"} if corpus in ("table", "lhotse cuts", "shar") else {}
     with suppress(InvalidInput):  # A list does not fit in a cell.
         correct(lab, dump(rows), "fix.csv")
     assert lab.rows() == rows
@@ -171,7 +171,7 @@ def test_a_dump_restores_a_row_with_its_own_audio(lab, corpus):
 )
 def test_a_table_that_moves_one_channel_is_reported(lab, corpus, edit):
     rows = load(lab, corpus)
-    assert correct(lab, [dump(rows)[0] | edit]) == rows
+    assert correct(lab, [dump(rows)[0] | edit], format="jsonl") == rows
     assert "'channel'" in lab.complaints()
 
 
@@ -318,3 +318,48 @@ def test_an_id_of_the_branch_with_another_path_has_two_readings(lab):
 def test_supervisions_keep_their_json_text(lab):
     rows = lab.load({"s.jsonl": jsonl(said("a", 0.25, 0))}, "s.jsonl", audio=False)
     assert correct(lab, dump(rows), audio=False) == rows
+
+
+def test_a_dump_of_cuts_trims_no_file_that_is_a_little_longer_than_stated(lab):
+    recording = CALL | {"sources": [{"type": "file", "channels": [0], "source": "r.wav"}], "duration": 1.875}
+    whole = cut("a", 0, 0) | {"duration": 1.875, "recording": recording}
+    rows = lab.load({"cuts.jsonl": jsonl(whole)} | AUDIO, "cuts.jsonl")
+    assert correct(lab, dump(rows))["a"]["payload"] == rows["a"]["payload"] == AUDIO["r.wav"]
+
+
+def test_a_dump_restores_the_last_cuts_with_their_own_channels(lab):
+    rows = load(lab, "lhotse cuts")
+    lab.store.branch("main").import_rows({"id": ["other"], "payload": [wav()]})
+    lab.store.branch("main").remove(list(rows))
+    restored = correct(lab, dump(rows))
+    assert all(
+        restored[sample][name] == rows[sample][name] for sample in rows for name in ("payload", "p/f0")
+    )
+
+
+def test_a_new_start_in_a_dump_of_cuts_does_not_land_beside_the_old_place(lab):
+    rows = load(lab, "lhotse cuts", whole_recordings=True)
+    row = correct(lab, [dump(rows)[0] | {"start": 0.5}])["a"]
+    assert row["start"] == row["payload_start"]
+
+
+def test_a_rerun_with_whole_recordings_replaces_the_clips(lab):
+    load(lab, "table parts")
+    rows = lab.load({}, "t.csv", replace=True, whole_recordings=True)
+    assert [(row["payload"], row["payload_start"]) for row in rows.values()] == [
+        (AUDIO["r.wav"], at) for at in (0.25, 1)
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lhotse's reader makes the column anew")
+def test_an_edit_of_text_in_a_json_dump_of_cuts_lands_or_is_reported(lab):
+    rows = load(lab, "lhotse cuts")
+    assert correct(lab, [dump(rows)[0] | {"text": "hello"}])["a"]["text"] == "hello" or lab.complaints()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duration is detached by an earlier commit")
+def test_the_revert_of_a_correction_brings_back_the_measured_duration(lab):
+    rows = lab.load({"t.csv": "id,wav\na,r.wav\n"} | AUDIO, "t.csv")
+    correct(lab, [{"id": "a", "wav": "r.wav", "start": 1, "end": 1.5}], "fix.csv", whole_recordings=True)
+    lab.store.revert(lab.store.snapshot("main").id, on="main")
+    assert lab.rows()["a"].get("import/duration") == rows["a"]["import/duration"]

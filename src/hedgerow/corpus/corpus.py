@@ -59,12 +59,7 @@ class Corpus:
         corrected = held.types if corrects else ()
         self._reading = Reading(options, Path(), {}, keys=keys, corrected=corrected, naming=naming)
         self._dumps: set[Path] = set()  # NeMo manifests whose `id` says nothing more
-        self._sources = [
-            source._replace(format="jsonl")
-            if dumps.is_dump_of_cuts(source, self._reading_of(source, False))
-            else source
-            for source in find_sources(named, self._reading)
-        ]
+        self._sources = find_sources(named, self._reading)
         self._with_spare_ids: set[str] = set()
         for source in self._sources if held.exists else ():
             if dumps.has_spare_ids(source, reading := self._reading_of(source, False)):

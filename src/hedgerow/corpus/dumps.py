@@ -14,21 +14,10 @@ from hedgerow.corpus.held import Cells, Held, cells_of
 from hedgerow.corpus.model import Chunk, Reading, Row, recording_of
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.payloads import digests
-from hedgerow.corpus.supervisions import SAID_COLUMNS
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.errors import InvalidInput
 
-_MADE_FROM_CUTS = {*SAID_COLUMNS, "recording_id", "sampling_rate", "source"}
 _CLIP = ("audio_filepath", "offset")
-
-
-def is_dump_of_cuts(source: Source, reading: Reading) -> bool:
-    """That is a table, since Lhotse's reader would ignore the columns that it makes."""
-    if source.format != "lhotse" or not reading.corrected:
-        return False
-    with reading_of(source.path):
-        keys = set(first_keys(source.path, reading))
-    return "supervisions" in keys and not keys & {"type", "recording"} and bool(keys & _MADE_FROM_CUTS)
 
 
 def has_spare_ids(source: Source, reading: Reading) -> bool:

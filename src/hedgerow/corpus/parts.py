@@ -67,7 +67,7 @@ def _checked(chunk: Chunk, held: Held, corpus: Corpus, columns: list[str]) -> It
     names = [
         field.name
         for field in chunk.table.schema
-        if field.name in columns or (field.type == "string" and field.name in held.types)
+        if field.name in (*columns, "payload_start") or (field.type == "string" and field.name in held.types)
     ]
     theirs = last_seen(held, {ids[row] for row in rows}, list({*columns, *names}))
     lines, parts = cells_of(chunk.table.select(names)) if theirs else [], {}

@@ -1,0 +1,3 @@
+# A dump restored removed cuts with both channels
+
+See [the dump of cuts](dump_of_cuts_trims_whole_files_and_drops_keys.md), which has the same cause. With `--format jsonl`, or from CSV, this case was not tried again.
