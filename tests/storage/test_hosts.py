@@ -599,6 +599,45 @@ def test_a_killed_writers_wal_is_recovered_with_no_room_to_empty_it(mounted):
     assert read_late(mounted, ash, [], "j") == str([*"abcdefghij", "last"])
 
 
+def test_so_it_is_with_room_for_a_copy_but_not_for_its_growth(mounted):
+    elm, ash, _ = open_in_elms_turn(mounted)
+    elm.crash_while_writing("i")
+    full = "(db := __import__('sqlite3').connect(':memory:'), db.execute('PRAGMA max_page_count = 1'))[0]"
+    fill = f"lambda *_: {full}.execute('CREATE TABLE t (c)')"
+    assert ash(f"setattr(hedgerow.storage.sqlite_turns, 'closing', {fill})") == "None"
+    assert read_late(mounted, ash, [], "j") == str([*"abcdefghij", "last"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a turn starts by deleting files by their paths"
+)
+def test_a_writer_that_is_paused_as_its_turn_starts_harms_nothing_if_the_turn_is_deleted(mounted):
+    close = "lambda db, real=sqlite.Database.close, **_: real(db, may_checkpoint=False)"
+    leaves_a_wal = f"setattr(sqlite.Database, 'close', {close}), sqlite._disconnect_all()"
+    ash, _ = pause_before(
+        mounted, "hedgerow.storage.sqlite_turns._write", f"{leaves_a_wal}, add('late', timeout=2)"
+    )
+    shutil.rmtree(mounted.disk / "store/writer/lock")
+    if (added := (elm := mounted.host("elm"))("add('b', 'c', timeout=20)")) != "2":
+        pytest.fail(added)
+    elm.exit()
+    wake(ash)
+    ash.exit()
+    assert mounted.host("oak")("{'b', 'c'} <= set(ids())") == "True"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file is made before it is given its rights")
+def test_a_kill_as_a_turn_starts_leaves_no_file_that_the_group_cannot_write(tmp_path):
+    with Lab(tmp_path, "pretended") as lab:
+        ash = lab.founder("ash")
+        ash("add('a'), sqlite._disconnect_all(), os.umask(0o022), os.chmod(folder + '/refs.sqlite', 0o664)")
+        die = "lambda *_: os.kill(os.getpid(), 9)"
+        ash(f"setattr(hedgerow.storage.sqlite_turns, 'rights', type('', (), {{'match': {die}}})), add('b')")
+        if ash.process.wait() != -signal.SIGKILL:
+            pytest.fail("it was not killed")
+        assert all(file.stat().st_mode & 0o020 for file in lab.disk.glob("store/refs.sqlite*"))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new WAL shares the old one's cache")
 def test_nor_does_a_late_read_harm_a_wal_that_there_was_no_room_to_empty(mounted):
     elm, ash, old = open_in_elms_turn(mounted, "refs.sqlite-wal")

@@ -41,6 +41,9 @@ def clear_wal(main: Path, descriptor: int) -> None:
     except OSError as error:
         if not (isinstance(error, PermissionError) or error.errno in _NO_ROOM):
             raise
+    except sqlite3.OperationalError as error:  # The copy grows as the WAL is applied.
+        if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+            raise
 
 
 def secure_wal(wal: Path) -> bytes:
