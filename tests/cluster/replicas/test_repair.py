@@ -280,3 +280,22 @@ async def test_an_emptied_node_stores_each_copy_once(rig, monkeypatch):
     await rig.until("a", lambda status: status.whole)
     sizes = {(rig.folder / node / "objects" / "00000001" / "log").stat().st_size for node in "abc"}
     assert rig.held("a") == set(stored) and len(sizes) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="it waits for two scans of each node that answers"
+)
+@with_rig
+async def test_one_of_five_becomes_whole_while_another_answers_but_can_save_no_scan(rig, monkeypatch):
+    """So it is with a disk that has turned read-only."""
+    rig.describe("a b c d e")
+    await rig.start()
+    await rig.settled(await rig.fill(20))
+    scan, read_only = Catalog.scan, rig.folder / "e/repair"
+    monkeypatch.setattr(
+        Catalog, "scan", lambda it, followed: it._disk.notes == read_only or scan(it, followed)
+    )
+
+    await rig.start("a")
+
+    await asyncio.wait_for(rig.until("a", lambda status: status and status.whole), 10)

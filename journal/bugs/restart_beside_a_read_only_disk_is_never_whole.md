@@ -1,0 +1,11 @@
+# A node that restarts beside a read-only disk does not become whole (open)
+
+**Found by** a model that recorded five nodes under faults. The run failed for it, though nothing was lost and no answer was wrong. 0.5.0 was not tried.
+
+**How it showed.** Failed syncs left one node's ext4 read-only, and its processes ran on. Another node restarted, and stayed `repairing`, so `status` allowed no failure. Killing the read-only node freed it at once. After all four sound nodes had restarted, that no longer helped, since no majority was whole.
+
+**Cause.** By reading: `Follower._fetch_spares` waits for two more scans of every node that answers, and a read-only node can save none. Only a cluster with spares takes that path.
+
+**Fix.** None was tried. A node whose keeper has failed could refuse its feed, and so count as silent.
+
+**Test.** `test_one_of_five_becomes_whole_while_another_answers_but_can_save_no_scan`, in `tests/cluster/replicas/test_repair.py`, is expected to fail.
