@@ -20,7 +20,7 @@ from hedgerow.cluster import local
 from hedgerow.cluster.replicas.store import open_bucket
 from hedgerow.cluster.settings import ports, setup
 from hedgerow.cluster.settings.config import Cluster
-from hedgerow.format import records
+from hedgerow.format import pack, records
 from hedgerow.metadata.files import Files
 from hedgerow.metadata.key_map import KeyMap
 from hedgerow.service.messages import GetEpoch
@@ -91,6 +91,13 @@ class Lab:
     def held(self, node="node1"):
         disk = LoggedObjects(self.folder / node / "objects")
         return {name for epoch in disk.list_epochs() for name in disk.list_names(epoch)}
+
+    def count_packs(self):
+        disk, count = LoggedObjects(self.folder / "node1/objects"), 0
+        for name in self.held():
+            with suppress(msgspec.DecodeError, hedgerow.HedgerowError):
+                count += bool(pack.decode(name, asyncio.run(disk.get(name))).commits)
+        return count
 
     def held_anywhere(self):
         return set().union(*(self.held(node.name) for node in self.folder.glob("node?")))
@@ -301,13 +308,15 @@ def test_a_front_that_is_paused_across_a_restore_spoils_nothing(lab, tmp_path):
 
 def test_a_salvage_needs_no_other_step(lab, tmp_path):
     (three := lab(3)).write("a")
+    eventually(lambda: three.count_packs() >= 2)  # Or the one that rode would count as newer.
     three.down()
     older = three.held_anywhere()
     # Only a majority must have the pin, so the journal that survives is one that does.
     survivor = next(node for node in sorted(three.folder.glob("node?")) if has_pin(node, "a"))
     shutil.copytree(survivor, tmp_path / "old")
     three.write("lost")
-    eventually(lambda: len(three.held() - older) == 2)
+    # A try that failed as the nodes started may have left a further segment.
+    eventually(lambda: three.count_packs() >= 3 and len(three.held() - older) >= 2)
     three.down()
     newer = three.held() - older
     for part in three.folder.glob("node?/*"):
