@@ -2,7 +2,7 @@
 
 from hedgerow.errors import HedgerowError
 
-VERSION = 4
+VERSION = 5
 """What this release writes. It reads every earlier format as it is."""
 
 
