@@ -55,6 +55,7 @@ def _names(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> lis
     "--fn", required=True, metavar="MODULE:FUNCTION", help="From a table of rows to one of id and keys."
 )
 @click.option("--columns", multiple=True, callback=_names, help="What fn is given. Default: no attached key.")
+@click.option("--types", multiple=True, callback=_names, help="Of the keys: f0=float32,codes=list<int16>.")
 @click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
 @click.option(
     "--workers", type=click.IntRange(1), default=1, show_default=True, help="Processes to run here."
@@ -70,6 +71,7 @@ def enrich(
     keys: list[str],
     fn: str,
     columns: list[str],
+    types: list[str],
     where: str | None,
     workers: int,
     batch_size: int,
@@ -100,6 +102,7 @@ def enrich(
         where=where,
         batch_size=batch_size,
         batch_bytes=batch_mb << 20,
+        types=dict(each.rpartition("=")[::2] for each in types),
     )
     rows, before = store.snapshot(trunk).count(), covered()
     with tqdm(

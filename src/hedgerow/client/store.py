@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from numbers import Real
@@ -300,17 +300,19 @@ class Store:
         where: "Where | None" = None,
         batch_size: int = 1024,
         batch_bytes: int = 64 << 20,
+        types: Mapping[str, pa.DataType | str] | None = None,
     ) -> EnrichmentReport:
         """Compute missing keys with `fn`, which takes a table of `columns` and returns one of `id` and the keys.
 
-        By default, `columns` are the rows' own, with no attached key.
+        By default, `columns` are the rows' own, with no attached key. `types` maps keys to Arrow types.
         Any number of workers may run this at once. It returns when no key is missing among the rows that were
         there at its start and have the keys in `columns`, or raises `EnrichmentFailed` if `fn` kept failing on some.
         """
         from hedgerow.client.enrich.order import Order
         from hedgerow.client.enrich.worker import enrich
 
-        return enrich(self.session, Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes))
+        order = Order(trunk, producer, keys, fn, columns, where, batch_size, batch_bytes, types)
+        return enrich(self.session, order)
 
     def enrichments(self) -> list[RunInfo]:
         """The enrichment runs that are under way."""

@@ -5,6 +5,7 @@ Nothing here does I/O. Arrays must be valid: check those from outside with `vali
 
 from hedgerow.values.assembly import Page, allocate, as_page, assemble
 from hedgerow.values.compare import differ, equal
+from hedgerow.values.conversion import converted
 from hedgerow.values.decimals import as_decimal
 from hedgerow.values.expansion import expanded_bytes, fixed_bytes, is_flat, padding_bytes, varies
 from hedgerow.values.hashing import (
@@ -40,6 +41,7 @@ __all__ = [
     "bare_type",
     "canonical",
     "content_names",
+    "converted",
     "differ",
     "equal",
     "expanded_bytes",

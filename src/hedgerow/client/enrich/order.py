@@ -1,6 +1,6 @@
 """What a worker is asked to do."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,6 +8,7 @@ import pyarrow as pa
 
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.client.enrich.key_types import named_type
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput
@@ -28,6 +29,7 @@ class Order:
     where: "Where | None"
     batch_size: int
     batch_bytes: int
+    types: Mapping[str, pa.DataType | str] | None
 
     def __post_init__(self) -> None:
         _ = self.filter  # Bad text is refused even if nothing is missing.
@@ -39,6 +41,7 @@ class Order:
             limits.check_name("the key", key, limits.MAX_COLUMN_NAME_BYTES)
         if "id" in keys or len(set(keys)) < len(keys):
             raise InvalidInput(f"the keys must differ from each other and from 'id', unlike {keys!r:.200}")
+        _ = self.key_types
         if not callable(self.fn):
             raise InvalidInput(f"fn must be a function, not {self.fn!r:.80}")
         if not isinstance(self.batch_size, int) or not 1 <= self.batch_size <= protocol.MAX_BATCH_ROWS:
@@ -53,6 +56,13 @@ class Order:
     @cached_property
     def filter(self) -> Filter | None:
         return None if self.where is None else Filter(frozen(self.where))
+
+    @cached_property
+    def key_types(self) -> dict[str, pa.DataType]:
+        given = {} if self.types is None else self.types
+        if not isinstance(given, Mapping) or not set(given) <= set(self.keys):
+            raise InvalidInput(f"types must map some of the keys to Arrow types, unlike {given!r:.200}")
+        return {key: named_type(key, type) for key, type in given.items()}
 
     def input_columns(self, snapshot: Snapshot) -> list[str]:
         if self.columns is None:

@@ -17,6 +17,7 @@ from blake3 import blake3
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
 from hedgerow.api.report import EnrichmentReport
+from hedgerow.client.enrich import key_types
 from hedgerow.client.enrich.compute import Computed, Computer
 from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
@@ -26,7 +27,7 @@ from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
 from hedgerow.enrich.protocol import ADDRESS, READY, SIZE, Batch, Done, Job, Samples, Scope, Survey
-from hedgerow.errors import EnrichmentFailed, InvalidInput, NotFound, Unavailable
+from hedgerow.errors import Conflict, EnrichmentFailed, InvalidInput, NotFound, Unavailable
 from hedgerow.filters.bits import are_narrow
 from hedgerow.format.claims import I64, Mask
 from hedgerow.service import messages, wire
@@ -81,6 +82,11 @@ class _Worker:
         self._filter = order.filter
         if self._filter:
             self._filter.check(snapshot.schema)
+        for key, theirs in self._stored_types(snapshot).items():
+            if values.unify(ours := order.key_types.get(key, theirs), theirs) is None:
+                raise InvalidInput(
+                    f"types gives {ours} for {key!r}, whose values are {theirs}; detach them first"
+                )
         self._tested = self._filter.columns if self._filter else []
         self._inputs = list(dict.fromkeys(self._columns + self._tested))
         self._link = Link(snapshot.session, job, start, order.batch_size)
@@ -122,7 +128,9 @@ class _Worker:
             if saving:
                 saving.result()
             overlap = self._save_seconds < _WORTH_OVERLAPPING * fn_seconds
-            result = _joined(computed.parts)
+            result = key_types.joined(
+                self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
+            )
             self._computed += len(result)
             saving = pool.submit(self._save, loaded, computed, result)
             # The next batch starts only once this result would survive us, so a death costs one batch.
@@ -261,11 +269,22 @@ class _Worker:
         """How many samples got values, and whether none was dropped as outdated."""
         job, read = self._job, (reading.commit, reading.columns)
         request = messages.Attach(job.trunk, job.producer, "fill", *read, job.line, **signed(None))
-        commit = self._session.operate(request, result)
+        try:
+            commit = self._session.operate(request, result)
+        except (InvalidInput, Conflict):  # Another worker may give a key its type at any moment.
+            stored = self._stored_types(Snapshot.at(self._session, job.trunk))
+            if (retyped := key_types.beside(job.producer, result, stored)).schema == result.schema:
+                raise
+            return self._fill(retyped, reading)
         offered, filled = len(result) * len(job.keys), commit.added // len(job.keys)
         if len(job.keys) > 1 and 0 < commit.added < offered:  # Some may have had one of the keys.
             filled = self._session.call(protocol.CountFilled(job, commit.id))
         return filled, commit.added + commit.unchanged == offered
+
+    def _stored_types(self, snapshot: Snapshot) -> dict[str, pa.DataType]:
+        schema = snapshot.schema
+        columns = {key: key_column(self._job.producer, key) for key in self._job.keys}
+        return {key: schema.field(name).type for key, name in columns.items() if name in schema.names}
 
     def _overtaken(self, loaded: _Loaded, ids: pa.ChunkedArray) -> tuple[list[I64], int]:
         """Of these samples that are still missing, those to compute again, and how many wait for a later run.
@@ -324,10 +343,3 @@ def _cut(addresses: I64, sizes: I64, max_rows: int, max_bytes: int) -> Iterator[
         stop = min(max(fitting, start + 1), start + max_rows)
         yield addresses[start:stop]
         start = stop
-
-
-def _joined(parts: list[pa.Table]) -> pa.Table:
-    try:
-        return pa.concat_tables(parts, promote_options="permissive") if parts else pa.table({})
-    except pa.ArrowException as error:
-        raise InvalidInput(f"fn returned different types for parts of one batch: {error}") from None
