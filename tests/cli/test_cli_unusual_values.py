@@ -56,11 +56,20 @@ def test_json_has_it_as_text_and_the_rest_as_ever(value, tmp_path):
 @pytest.mark.parametrize(
     ("value", "kind", "text"),
     [
-        (2**128 - 1, "uhugeint", str(2**128 - 1)),
-        (f"[{2**127}]", "uhugeint[]", f"[{2**127}]"),
-        (f"(1, {2**127})", "tuple(int, uhugeint)", f"(1, {2**127})"),
+        (2**128 - 1, "uhugeint", 2**128 - 1),
+        (f"[{2**127}]", "uhugeint[]", [2**127]),
+        (f"(1, {2**127})", "tuple(int, uhugeint)", {"element1": 1, "element2": 2**127}),
         ("word", "variant", "word"),
-        (10**50, "bignum", str(10**50)),
+        (10**50, "bignum", 10**50),
+        (-(2**127), "hugeint", -(2**127)),
+        ("{1=[2, NULL], 3=NULL}", "map(hugeint, hugeint[])", [[1, [2, None]], [3, None]]),
+        ("2666666 hours", "interval", "2666666:00:00"),
+        ("[2666666 hours]", "interval[]", ["2666666:00:00"]),
+        ("2666666 hours", "interval::union(u interval)", "2666666:00:00"),
+        ("40000-01-01", "date", "40000-01-01"),
+        ("infinity", "timestamp_ns", "infinity"),
+        ("-infinity", "timestamptz", "-infinity"),
+        ("2020-01-02 03:04:05.123456789", "timestamp_ns", "2020-01-02T03:04:05.123456789"),
         ("101", "bit", "101"),
         ("24:00:00", "time", "24:00:00"),
         ("01:00:00.123456789", "time_ns", "01:00:00.123456789"),
@@ -123,7 +132,7 @@ def test_a_query_may_give_an_infinite_date(tmp_path):
     done = CliRunner().invoke(main, ["sql", "main", query, "--json", "--store", str(tmp_path)])
 
     first, second = map(json.loads, done.output.splitlines())
-    assert first == {"day": "2020-01-02"} and "out of range" in second["day"]
+    assert first == {"day": "2020-01-02"} and second == {"day": "infinity"}
 
 
 @pytest.mark.parametrize("options", [[], ["--json"]])
@@ -136,3 +145,38 @@ def test_a_conflict_shows_it(tmp_path, options):
     done = CliRunner().invoke(main, ["merge", "job", "--into", "main", *options, "--store", str(tmp_path)])
 
     assert done.exit_code == 3 and "22926-" in done.output
+
+
+def printed(tmp_path, cell, *command):
+    hedgerow.connect(tmp_path).create_branch("main").import_rows({"id": ["a"], "v": cell})
+    return CliRunner().invoke(main, [*command, "--store", str(tmp_path)])
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+@pytest.mark.parametrize(
+    ("query", "cell", "shown"),
+    [
+        ("select sum(v) as v from samples", [7], r"\s7\b"),
+        ("select to_hours(v) as v from samples", [2_666_666], '"2666666:00:00"'),
+        ("select v from samples", pa.array([2**62], pa.duration("us")), '"1281023894:00:27.387904"'),
+        ("select v from samples", pa.array([0], pa.timestamp("s", "UTC")), r'"1970-01-01T00:00:00\+00:00"'),
+        ("select v from samples", pa.array([2**62], pa.timestamp("us", "UTC")), '"148108-07-06 '),
+        ("select v from samples", pa.array([86_400_000], pa.date64()), '"1970-01-02"'),
+    ],
+)
+def test_a_query_prints_no_overflowed_value(tmp_path, query, cell, shown, options):
+    done = printed(tmp_path, cell, "sql", "main", f"set timezone = 'UTC'; {query}", *options)
+
+    assert done.exit_code == 0 and re.search(shown, done.output), done.output
+
+
+def test_a_date_that_duckdb_would_overflow_is_refused(tmp_path):
+    done = printed(tmp_path, pa.array([86_400_000 << 32], pa.date64()), "sql", "main", "from samples")
+
+    assert done.exit_code == 1 and "1970" not in done.output
+
+
+def test_a_far_time_with_a_zone_is_not_printed_as_another(tmp_path):
+    done = printed(tmp_path, pa.array([1_200_110_860_800], pa.timestamp("s", "UTC")), "head", "main")
+
+    assert "out of range: 1200110860800" in done.output

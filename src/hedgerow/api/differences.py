@@ -40,3 +40,5 @@ class Origin(msgspec.Struct, frozen=True):
     """The merges that stored it again, oldest first."""
     value: Any = None
     is_removal: bool = False
+    merged_by: Commit | None = None
+    """The merge that brought it to the ref's branch, if one did."""

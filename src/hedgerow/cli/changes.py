@@ -11,7 +11,7 @@ import pyarrow as pa
 from hedgerow import Commit, Snapshot, Store
 from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
-from hedgerow.cli.output import describe, echo_json, echo_table, exact, exact_time, safe
+from hedgerow.cli.output import describe, echo_json, echo_table, exact, exact_time, safe, signer
 from hedgerow.values import as_objects
 
 _CHANGES = {"added": "+", "removed": "-", "changed": "~"}
@@ -67,8 +67,8 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
         click.echo(f"  written by {_signature(origin.commit)}")
         if origin.commit.message:
             click.echo(f"             {safe(origin.commit.message)}")
-        for merge in origin.rewritten_by:
-            click.echo(f"  merged by  {_signature(merge)}")
+        if origin.merged_by:
+            click.echo(f"  merged by  {_signature(origin.merged_by)}")
 
 
 def _column(producer: str | None, key: str | None) -> str:
@@ -93,4 +93,4 @@ def _counts(batch: pa.RecordBatch) -> Iterator[tuple[str, str, int]]:
 
 
 def _signature(commit: Commit) -> str:
-    return f"{commit.id}  {exact_time(commit.time)}  {safe(commit.author)}  op {exact(commit.op_id)}"
+    return f"{commit.id}  {exact_time(commit.time)}  {signer(commit)}  op {exact(commit.op_id)}"

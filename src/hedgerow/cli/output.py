@@ -10,9 +10,12 @@ import re
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date, datetime, time
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
+
+if TYPE_CHECKING:
+    from hedgerow import Commit
 
 JSON_MODE = "hedgerow.json"  # the key in click's `Context.meta` that says whether --json was given
 
@@ -38,6 +41,11 @@ def exact(name: str) -> str:
 def exact_time(when: datetime) -> str:
     """To the microsecond, since commits may be no further apart."""
     return when.isoformat(" ", "microseconds")
+
+
+def signer(commit: Commit) -> str:
+    """The token comes first, since the author is whatever the client said."""
+    return f"token {exact(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
 
 
 def describe(value: object, width: int | None = None) -> str:

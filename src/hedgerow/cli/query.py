@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from typing import Any
 
 import click
 import pyarrow as pa
@@ -12,17 +12,11 @@ import pyarrow as pa
 from hedgerow import InvalidInput, Store
 from hedgerow.cli.options import columns_option, json_option, store_option
 from hedgerow.cli.output import describe, echo_json, echo_table
+from hedgerow.cli.sql_values import from_text, with_text
 from hedgerow.util.threads import Pool
-from hedgerow.values import as_objects, as_rows
-
-if TYPE_CHECKING:
-    from duckdb import DuckDBPyRelation
-    from duckdb.sqltypes import DuckDBPyType
+from hedgerow.values import as_objects
 
 _ROWS_A_TABLE = 10_000
-_NOT_IN_ARROW = {"uhugeint", "bignum", "bit", "time with time zone", "variant"}
-_NESTED = {"list", "array", "struct", "tuple", "map", "union"}
-_TIMES = {"time", "time_ns"}
 
 
 @click.command()
@@ -41,16 +35,18 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
         snapshot = store.snapshot(ref)
         samples = snapshot.to_dataset()
 
-        def answer() -> Iterator[pa.RecordBatch]:
+        def answer() -> Iterator[tuple[list[str], list[list[Any]]]]:
             connection.register("samples", samples)
             if (result := connection.sql(query)) is not None:
-                yield from _exact(result).to_arrow_reader(_ROWS_A_TABLE)
+                kinds = result.types
+                for batch in with_text(result).to_arrow_reader(_ROWS_A_TABLE):
+                    yield batch.column_names, list(map(from_text, map(as_objects, batch.columns), kinds))
 
         batches, goes_on = answer(), False
         try:
             # A thread that waits inside DuckDB does not hear Ctrl-C.
             while (batch := pool.submit(next, batches, None).result()) is not None:
-                _echo_rows(pa.table(batch), as_json, None, goes_on)
+                _echo_rows(*batch, as_json, goes_on=goes_on)
                 goes_on = True
         except KeyboardInterrupt:
             connection.interrupt()
@@ -66,33 +62,6 @@ def sql(store: Store, ref: str, query: str, as_json: bool) -> None:
             raise InvalidInput(f"the query failed: {error!s:.1000}{hint * bool(renamed)}") from None
 
 
-def _exact(result: DuckDBPyRelation) -> DuckDBPyRelation:
-    """With text for the columns whose values DuckDB would change on their way to Arrow."""
-    plain = [f"#{at}" for at in range(1, len(result.types) + 1)]
-    exact = list(map(_cast, plain, result.types))
-    if exact == plain:
-        return result
-    names = (name.replace('"', '""') for name in result.columns)
-    return result.project(", ".join(f'{each} as "{name}"' for each, name in zip(exact, names, strict=True)))
-
-
-def _cast(column: str, kind: DuckDBPyType) -> str:
-    """Python has no time of 24:00:00, so a time becomes text too, and a column around it keeps its shape."""
-    kinds = {part.id for part in _parts(kind)}
-    if kinds & _NOT_IN_ARROW:
-        return f"{column}::text"
-    for time in sorted(kinds & _TIMES):
-        column = f"replace_type({column}, null::{time}, null::text)"
-    return column
-
-
-def _parts(kind: DuckDBPyType) -> Iterator[DuckDBPyType]:
-    yield kind
-    for _, child in kind.children if kind.id in _NESTED else ():
-        if isinstance(child, type(kind)):  # An array's size is among its children.
-            yield from _parts(child)
-
-
 @click.command()
 @click.argument("ref")
 @click.option("-n", "--limit", type=click.IntRange(0), default=10, help="How many samples. Default: 10.")
@@ -104,18 +73,21 @@ def head(
     store: Store, ref: str, limit: int, columns: list[str] | None, where: str | None, as_json: bool
 ) -> None:
     """Print the first samples of REF. With --json, one object a line."""
-    _echo_rows(store.snapshot(ref).head(limit, columns, where=where), as_json, None if columns else 60)
+    rows = store.snapshot(ref).head(limit, columns, where=where)
+    _echo_rows(rows.column_names, list(map(as_objects, rows.columns)), as_json, None if columns else 60)
 
 
-def _echo_rows(table: pa.Table, as_json: bool, width: int | None, goes_on: bool = False) -> None:
+def _echo_rows(
+    names: list[str], columns: list[list[Any]], as_json: bool, width: int | None = None, goes_on: bool = False
+) -> None:
     if as_json:
-        if twice := [name for name, count in Counter(table.column_names).items() if count > 1]:
+        if twice := [name for name, count in Counter(names).items() if count > 1]:
             raise InvalidInput(f"JSON cannot have two columns named {twice[0]!r}: rename one with AS")
-        for row in as_rows(table):
-            echo_json(row)
+        for row in zip(*columns, strict=True):
+            echo_json(dict(zip(names, row, strict=True)))
     else:
         cells = (
-            [describe(value, None if name == "id" else width) for value in as_objects(column)]
-            for name, column in zip(table.column_names, table.columns, strict=True)
+            [describe(value, None if name == "id" else width) for value in column]
+            for name, column in zip(names, columns, strict=True)
         )
-        echo_table(table.column_names, zip(*cells, strict=True), goes_on)
+        echo_table(names, zip(*cells, strict=True), goes_on)

@@ -10,13 +10,22 @@ import click
 from hedgerow import Commit, NotFound, Store
 from hedgerow.api.limits import short_commit_id
 from hedgerow.cli.options import Callback, columns_option, json_option, parse_time, store_option
-from hedgerow.cli.output import describe, describe_counts, echo_json, echo_table, exact, exact_time, safe
+from hedgerow.cli.output import (
+    describe,
+    describe_counts,
+    echo_json,
+    echo_table,
+    exact,
+    exact_time,
+    safe,
+    signer,
+)
 from hedgerow.values import as_rows
 
 
 def _echo_commit(commit: Commit) -> None:
     click.echo(f"commit {commit.id}{f' ({what})' if (what := _merge_of(commit)) else ''}")
-    click.echo(f"  {exact_time(commit.time)}  {_signer(commit)}  op {exact(commit.op_id)}")
+    click.echo(f"  {exact_time(commit.time)}  {signer(commit)}  op {exact(commit.op_id)}")
     click.echo(f"  {describe_counts(commit)}")
     for line in commit.message.split("\n") if commit.message else ():
         click.echo(f"    {safe(line)}")
@@ -26,7 +35,7 @@ def _one_line(commit: Commit) -> str:
     parts = (
         short_commit_id(commit.id),
         exact_time(commit.time),
-        _signer(commit),
+        signer(commit),
         _merge_of(commit),
         describe_counts(commit),
         safe(commit.message.partition("\n")[0]),
@@ -38,11 +47,6 @@ def _merge_of(commit: Commit) -> str:
     if len(commit.parents) < 2:
         return f"subset of {exact(commit.source)}" if commit.is_subset else ""
     return f"merge of {exact(commit.source)}" if commit.source else "merge"
-
-
-def _signer(commit: Commit) -> str:
-    """The token comes first, since the author is whatever the client said."""
-    return f"token {exact(commit.token)}  as {safe(commit.author)}" if commit.token else safe(commit.author)
 
 
 def _time_option(name: str, meaning: str) -> Callback:

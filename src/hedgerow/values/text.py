@@ -13,6 +13,9 @@ from hedgerow.values.layout import canonical, split
 from hedgerow.values.logical import bare_type, logical_type
 
 _CUT = "…"
+_UNITS = "s", "ms", "us", "ns"
+_LAST_SECOND = 253_402_300_799
+"""Of the year 9999."""
 
 
 def as_text(array: pa.Array | pa.ChunkedArray, limit: int) -> pa.StringArray:
@@ -75,6 +78,8 @@ def _leaf(one: pa.Array, limit: int) -> str:
         # NaNs with different bits conflict, so they must not look alike.
         unusual = np.isnan(number) and bits != number.dtype.type("nan").tobytes()
         return f"nan(0x{bits[::-1].hex()})" if unusual else str(number)
+    if types.is_timestamp(t) and t.tz and abs(one[0].value) > _LAST_SECOND * 1000 ** _UNITS.index(t.unit):
+        return _leaf(one.view(pa.timestamp(t.unit)), limit) + " UTC"  # In a zone, Arrow's year would wrap.
     try:
         return str(one.cast(pa.string())[0].as_py())
     except pa.ArrowException:  # An interval, or a time zone that this machine does not know.

@@ -1,8 +1,10 @@
 """Which commits gave a sample its row and values."""
 
 import pytest
+from click.testing import CliRunner
 
 import hedgerow
+from hedgerow import cli
 
 
 def told(store, ref, sample):
@@ -85,3 +87,43 @@ def test_removals_corrections_and_reverts_are_listed_and_copies_keep_their_origi
         ("j", 1, False, "equal", keys, []),
         ("k", 2, False, "current", keys, []),
     ]
+
+
+def test_only_the_merge_that_brought_a_value_is_named(store, n):
+    def brought():
+        return {(o.key, o.value): o.merged_by for o in store.history(n.main, "a")}
+
+    (main := store.create_branch(n.main)).import_rows({"id": ["a"]})
+    team, job, rival = (store.create_branch(name, n.main) for name in (n.team, n.job, n.rival))
+    main.attach("p", {"id": ["a"], "kept": [1], "equal": [1], "lost": [1]})
+    job.attach("p", {"id": ["a"], "new": [1], "equal": [1]})
+    job.attach("p", {"id": ["a"], "new": [2]}, replace=True)
+    team.attach("p", {"id": ["a"], "kept": [2]})
+    rival.attach("p", {"id": ["a"], "lost": [2]})
+    store.merge(n.job, n.team)
+    first = store.merge(n.team, n.main, prefer="into")
+    second = store.merge(n.rival, n.main, prefer="source")
+    store.merge(n.main, n.job)
+    store.merge(n.job, n.main)
+
+    assert {cell: merge for cell, merge in brought().items() if merge} == {
+        ("new", 2): first,
+        ("lost", 2): second,
+    }
+    assert not any(o.merged_by for o in store.history(n.main, "a") if o.key == "equal")
+
+
+def test_the_command_names_the_token_and_that_merge(store, address, n):
+    store.create_branch(n.main).import_rows({"id": ["a"]})
+    store.create_branch(n.job, n.main).attach("p", {"id": ["a"], "j": [2], "k": [2]})
+    store.branch(n.main).attach("p", {"id": ["a"], "k": [1]})
+    merge = store.merge(n.job, n.main, prefer="into")
+
+    environment = {"HEDGEROW_STORE": address[0], "HEDGEROW_TOKEN": address[1]}
+    lines = (
+        CliRunner().invoke(cli.main, ["history", "a", "--ref", n.main], env=environment).output.splitlines()
+    )
+
+    [at] = [at for at, line in enumerate(lines) if "merged by" in line]
+    assert merge.id in lines[at] and lines[at - 2].startswith("p/j = 2")
+    assert {f"token {merge.token}  as " in line for line in lines if " by " in line} == {bool(address[1])}

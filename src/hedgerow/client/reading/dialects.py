@@ -10,6 +10,8 @@ from pyarrow import types
 from hedgerow import values
 
 _DECIMAL_DIGITS = 38
+_FOR_DUCKDB = {pa.float16(): pa.float32(), pa.date64(): pa.date32()}
+"""It would overflow a far date, which Arrow refuses."""
 
 
 @dataclass(frozen=True)
@@ -79,6 +81,6 @@ def _for_polars(type: pa.DataType) -> pa.DataType:
 DUCKDB = Dialect(
     lambda names: _numbered(names, lambda name: name.encode().lower()),
     lambda type: type,
-    lambda type: pa.float32() if types.is_float16(type) else _usual_decimal(type),
+    lambda type: _FOR_DUCKDB.get(type) or _usual_decimal(type),
 )
 POLARS = Dialect(lambda names: _numbered(names, str), _for_polars, _usual_decimal)

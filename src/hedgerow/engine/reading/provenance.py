@@ -1,6 +1,7 @@
 """Which commits gave a sample its row and its values. The index finds them, so the log of commits is not walked."""
 
 from collections.abc import AsyncIterator, Sequence
+from datetime import datetime
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.intake import checked_ids
 from hedgerow.engine.operations.operation import writers
-from hedgerow.engine.reading.ancestry import entrance, knows, turns
+from hedgerow.engine.reading.ancestry import earliest, entrance, knows, turns
 from hedgerow.format import records
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, Matches, claim_addresses, claim_ids
 from hedgerow.format.pack import Pointer
@@ -63,7 +64,7 @@ async def history(
     origins = [
         each
         async for cell, writes in pace.each(cells.items())
-        for each in await sample.origins(version, cell, writes, cuts)
+        for each in await sample.origins(head, version, cell, writes, cuts)
     ]
     origins.sort(key=lambda each: each[0].commit.time, reverse=True)
     return sorted(origins, key=lambda each: (each[0].producer or "", each[0].key or ""))
@@ -73,6 +74,7 @@ class _Sample:
     def __init__(self, engine: Engine, claims: Claims, matches: Matches) -> None:
         self.engine, self.claims, self._matches = engine, claims, matches
         self._anchors: dict[int, Anchors] = {}
+        self._arrivals: dict[int, Commit] = {}
 
     async def find(self, version: Version) -> Found:
         return await lookup.find(version, self._matches, 1)
@@ -114,7 +116,7 @@ class _Sample:
         return versions
 
     async def origins(
-        self, version: Version, cell: _Cell, writes: list[_Write], cuts: Sequence[Version]
+        self, head: Pointer, version: Version, cell: _Cell, writes: list[_Write], cuts: Sequence[Version]
     ) -> list[tuple[Origin, pa.Array]]:
         """Credit what a merge or a moving row stored again to the write that it came from."""
         first: dict[int, _Write] = {}
@@ -137,16 +139,44 @@ class _Sample:
                 state = (
                     "removed" if not is_shown else "current" if first[standing.stored] is write else "equal"
                 )
-            merges = [
-                w.commit for w in writes if w is not write and first[w.stored] is write and _is_merge(w)
-            ]
-            merges = sorted(set(merges), key=lambda commit: commit.time)
+            copies = [each for each in writes if first[each.stored] is write]
+            merges = sorted({w.commit for w in copies if w is not write and _is_merge(w)}, key=_time)
+            bringers = [await self._bringer(head, cell, writes, each) for each in copies]
+            merged_by = max(filter(None, bringers), key=_time, default=None)
             is_removal = write.content is None
             origin = Origin(
-                cell.producer or None, cell.key or None, state, write.commit, merges, None, is_removal
+                cell.producer or None,
+                cell.key or None,
+                state,
+                write.commit,
+                merges,
+                None,
+                is_removal,
+                merged_by,
             )
             origins.append((origin, write.content if cell.producer and not is_removal else pa.nulls(1)))
         return origins
+
+    async def _bringer(
+        self, head: Pointer, cell: _Cell, writes: list[_Write], write: _Write
+    ) -> Commit | None:
+        """The merge by which a write came to the head's line, if it changed the cell there to what was written."""
+
+        async def is_known(commit_id: Pointer) -> bool:
+            return bool((await knows(await self._version(commit_id), np.array([write.stored])))[0])
+
+        async def stands(commit_id: Pointer) -> bool:
+            standing = await self._standing(await self._version(commit_id), cell, writes)
+            return bool(standing and _same(standing, write))
+
+        if write.stored not in self._arrivals:
+            if not await is_known(head):
+                return None
+            commits = self.engine.commits
+            self._arrivals[write.stored] = await commits.describe(await earliest(commits, head, is_known))
+        merge = self._arrivals[write.stored]
+        is_change = len(merge.parents) > 1 and await stands(merge.id) and not await stands(merge.parents[0])
+        return merge if is_change else None
 
     async def _standing(self, version: Version, cell: _Cell, writes: Sequence[_Write]) -> _Write | None:
         found = await self.find(version)
@@ -252,6 +282,10 @@ async def _earlier(commits: Commits, head: Pointer, addresses: I64) -> AsyncIter
             heads += commit.parents[1:]
             for each in commit.id, *commit.parents:
                 yield each
+
+
+def _time(commit: Commit) -> datetime:
+    return commit.time
 
 
 def _is_merge(write: _Write) -> bool:
