@@ -80,7 +80,7 @@ class Draft:
         self.before, self.change, self.choose, self.size = head.state, change, choose, size
         self.samples: dict[Block, Sample] = {}
         self.rivals: list[Rivals] = []
-        self.is_not_found = self.recalls = False
+        self.is_not_found = self.lacks_some = False
         self.equal, self.overrules = 0, Due.NOT
         self.source: State | None = None
         self.head, self.wholes = head, head.wholes
@@ -102,47 +102,17 @@ class Draft:
         knowing = (whole for whole in reversed(self.wholes) if whole[block].get(slot, EMPTY) != EMPTY)
         return next(knowing, None)
 
-    def _recall(self, block: Block, is_revert: bool = False) -> None:
-        """A write starts from what was removed before a subset, and a revert also from what that left out."""
-        whole = self._whole_with(block, ROW) if self.before[block].get(ROW, EMPTY) == EMPTY else None
-        if whole is not None and (is_revert or value(whole[block][ROW]) is None):
-            self.samples[block] = {ROW: whole[block][ROW]}
-            self.recalls = True
-
-    def _refuse_without_keys(self, block: Block, is_revert: bool = False) -> None:
-        """A row is not restored while a subset has left out some of its keys."""
-        before, whole = self.before[block], self._whole_with(block, ROW)
-        old, new = value(before.get(ROW, EMPTY)), value(self._sample(block).get(ROW, EMPTY))
-        if whole is None or new is None or (old is not None and payload_of(old) == payload_of(new)):
-            return
-        if value(whole[block][ROW]) is not None and not (is_revert and before.get(ROW, EMPTY) == EMPTY):
-            return
-        had = (slot for each in self.wholes for slot, cell in each[block].items() if cell != EMPTY)
-        if any(s != ROW and s.payload == payload_of(new) and before.get(s, EMPTY) == EMPTY for s in had):
-            self.rivals.append(Rivals(block, ROW.key, None, new))
-
     def _is_behind_a_subset(self, block: Block, slot: Slot, theirs: Cell, shared: Sequence[State]) -> bool:
-        """What was removed or replaced before a subset was made comes to its branches by no merge.
-
-        A branch of the same subset is held only to the removals of rows of which this one knows nothing.
-        """
+        """What was removed or replaced in a row that a subset rejected comes to its branches from no other."""
         if (whole := self._whole_with(block, slot)) is None or value(theirs) is None:
             return False
         past, ours = whole[block][slot], self.before[block].get(slot, EMPTY)
-        if whole in shared and (slot != ROW or value(past) is not None or ours != EMPTY):
+        if whole in shared:
             return False
         if value(theirs) in cells.standing(past.union(theirs)) or ours.knows(past):
             return False
         is_taken = value(ours) != value(ours.union(theirs)) == value(theirs)
         return is_taken and not cells.is_contested(ours, theirs, self.choose)
-
-    def _write(self, block: Block, slot: Slot, new: Content, cell: Cell) -> Cell:
-        written = cells.write(cell, new, self.change.replace, self.change.moment)
-        whole = self._whole_with(block, ROW) if slot == ROW and not self.change.replace else None
-        past = EMPTY if whole is None else whole[block][ROW]
-        if written is not cell and value(past) is None and cells.in_force(past, new):
-            raise cells.Refused
-        return written
 
     def _sample(self, block: Block) -> Sample:
         return self.samples.get(block, self.before[block])
@@ -154,13 +124,10 @@ class Draft:
                 any(s.has_had(key) for s in (self.before, *self.wholes)) for key in change.keys
             )
         for block, given in change.blocks.items():
-            if change.kind == "import":
-                self._recall(block)
             sample = self._sample(block)
             row = sample.get(ROW, EMPTY)
             if change.kind == "import":
                 self._put(block, ROW, self._row(block, row, given))
-                self._refuse_without_keys(block)
             elif (value(row) is None) if change.kind == "attach" else (row == EMPTY):
                 self.is_not_found = True
             elif change.kind == "attach":
@@ -171,7 +138,9 @@ class Draft:
                     self.rule(block, slot, None, lambda cell: cells.remove(cell, value(cell), change.moment))
 
     def _put(self, block: Block, slot: Slot, new: Content) -> None:
-        self.rule(block, slot, new, partial(self._write, block, slot, new))
+        self.rule(
+            block, slot, new, lambda cell: cells.write(cell, new, self.change.replace, self.change.moment)
+        )
 
     def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
         """A replace changes only the columns that it gives, of the row that is there or was removed."""
@@ -180,16 +149,14 @@ class Draft:
 
     def revert(self, old: State, new: State) -> None:
         for block in new.differences(old):
-            if ROW in shown(old[block]) and ROW not in shown(new[block]):
-                self._recall(block, is_revert=True)
             for slot, cell in new[block].items():
                 before, after = value(old[block].get(slot, EMPTY)), value(cell)
+                self.lacks_some |= before != after and not self.before[block].get(slot, EMPTY).knows(cell)
                 if slot == ROW or self._has_had(block, slot.payload):
                     undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
                     self.rule(block, slot, before, undo)
                     if slot not in self._sample(block) and cell is not old[block].get(slot):  # for `detach`
                         self.samples[block] = self._sample(block) | {slot: EMPTY}
-            self._refuse_without_keys(block, is_revert=True)
 
     def _has_had(self, block: Block, payload: Content) -> bool:
         """A key belongs to an id and a payload, so a commit from elsewhere may have keys that have no row here."""
@@ -240,7 +207,7 @@ class Draft:
             isinstance(r.into, Typed) and isinstance(r.source, Typed) and r.into.type != r.source.type
             for r in self.rivals
         )
-        if self._gives_another_type():
+        if self.lacks_some or self._gives_another_type():
             yield Outcome("InvalidInput")
             return
         is_refused = self._types_clash(after)
@@ -254,7 +221,7 @@ class Draft:
             source = None if self.source is None else self.source[block]
             sides = self.before[block], after[block], source
             counts.add(*sides, self.size(block), kept_out.get(block, {}), self.change.is_protected)
-        counts.needs_right |= self.recalls or self.overrules is Due.MUST
+        counts.needs_right |= self.overrules is Due.MUST
         counts.may_need_right = self.overrules is Due.MAY
         if other:
             if self.source is None:
@@ -279,7 +246,7 @@ class Model:
     def add_subset(self, commit: str, source: str, passes: Callable[[dict[str, Content]], bool]) -> None:
         whole = self.commits[source].state
         rows: dict[Block, Any] = {block: shown(whole[block]).get(ROW) for block in whole}
-        kept = {block: whole[block] for block, row in rows.items() if row is not None and passes(dict(row))}
+        kept = {block: whole[block] for block, row in rows.items() if row is None or passes(dict(row))}
         of = self.commits[source]
         self.commits[commit] = Commit(
             state := State().updated(kept),

@@ -63,7 +63,7 @@ def read(store, commit):
     return cells, {(field.name, field.type) for field in table.schema if field.type != pa.null()}
 
 
-def observe(store, commit, clips, columns, is_of_a_subset=False):
+def observe(store, commit, clips, columns):
     """`clips` are the (id, payload) that may have keys. Each one that is not shown is restored on a fork."""
     shown, types = read(store, commit)
     state = State(dict(shown), shown, types)
@@ -77,8 +77,6 @@ def observe(store, commit, clips, columns, is_of_a_subset=False):
 
     visible = {(place.id, payload_of(row)) for place, row in shown.items() if not place.column}
     hidden = [(id, payload) for id, payload in clips if (id, repr(payload)) not in visible]
-    if hidden and is_of_a_subset:  # Its forks may refuse a restore, but a branch that merges it does not.
-        commit = store.merge(commit, fork(store, None).name).id
     for payload in sorted({payload for _, payload in hidden}, key=repr):
         ids = sorted(id for id, other in hidden if other == payload)
         try:

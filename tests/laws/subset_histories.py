@@ -34,7 +34,7 @@ class Team:
 
     def run(self):
         weights = {
-            (TRUNK, JOB): {self.attach: 4, self.detach: 1, self.revert: 1, self.merge: 2, self.remove: 0.3},
+            (TRUNK, JOB): {self.attach: 4, self.detach: 1, self.revert: 1, self.merge: 2, self.remove: 1},
             (TEAM, FORK): {
                 self.attach: 1,
                 self.detach: 3,

@@ -10,8 +10,7 @@ from subset_histories import try_seed
 from witness import Broken, Witness, is_mirrored
 
 import hedgerow
-from hedgerow.engine.graph.switches import Switches
-from hedgerow.engine.writing import missed, newer_subsets, revivals
+from hedgerow.engine.writing import revivals, subsets, whole_commits
 from hedgerow.engine.writing.conflicts import Conflicts
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
@@ -27,7 +26,7 @@ def values(ids, value):
 
 
 class History:
-    """Each story ends in a refusal on a branch of a subset that leaves b out."""
+    """Its subsets reject b."""
 
     def __init__(self, path):
         self.witness = witness = Witness(hedgerow.connect(path))
@@ -41,9 +40,6 @@ class History:
     def merge(self, head, source):
         return self.witness.merge_in_every_order([head, source, self.witness.root])[0, 1]
 
-    def a_removed_row(self):
-        return self.merge(self.part(self.witness.remove(self.both, ["b"])), self.both)
-
     def a_replaced_row(self):
         return self.merge(self.part(self.witness.import_rows(self.both, rows("b", b"B"), True)), self.both)
 
@@ -53,150 +49,88 @@ class History:
     def a_replaced_value(self):
         return self.merge(self.part(self.witness.attach(self.keyed, "p", values("b", 2), True)), self.keyed)
 
-    def a_removed_row_and_a_rival(self):
+    def a_replaced_row_and_a_rival(self):
         """The rival is named in both directions, and the row in one."""
         job = self.witness.attach(self.both, "p", values("a", 2))
-        part = self.part(self.witness.remove(self.both, ["b"]))
+        part = self.part(self.witness.import_rows(self.both, rows("b", b"B"), True))
         return self.merge(self.witness.attach(part, "p", values("a", 3)), job)
 
-    def an_import_after_a_jobs_own_removal(self):
-        job = self.witness.import_rows(self.only_a, rows("b", b"B"))
-        part = self.part(self.witness.remove(self.both, ["b"]))
-        return self.witness.import_rows(self.witness.merge(part, self.witness.remove(job, ["b"])), rows("b"))
+    def an_import_that_was_left_out(self):
+        return self.witness.revert(self.part(self.both), self.both)
 
-    def a_restore_without_keys(self):
-        return self.witness.import_rows(self.part(self.witness.remove(self.keyed, ["b"])), rows("b"), True)
+    def an_attach_that_was_left_out_in_part(self):
+        return self.witness.revert(self.part(self.keyed), self.keyed)
 
-    def a_revert_without_keys(self):
-        return self.witness.revert(self.part(removal := self.witness.remove(self.keyed, ["b"])), removal)
-
-    def a_row_that_a_revert_missed(self):
-        return self.merge(self.witness.revert(self.part(self.both), self.both), self.both)
-
-    def a_value_that_a_revert_missed(self):
-        return self.merge(self.witness.revert(self.part(self.keyed), self.keyed), self.keyed)
-
-    def a_value_that_a_detach_missed(self):
-        return self.merge(self.witness.detach(self.part(self.keyed), "p"), self.keyed)
-
-    def a_detach_after_a_reverted_one(self):
-        first = self.witness.detach(self.part(self.keyed), "p")
-        return self.merge(self.witness.detach(self.witness.revert(first, first), "p"), self.keyed)
-
-    def a_detach_beside_a_siblings_reverted_one(self):
-        own, siblings = (self.witness.detach(self.part(self.keyed), "p") for _ in range(2))
-        return self.merge(self.witness.revert(self.witness.merge(own, siblings), siblings), self.keyed)
-
-    def a_detach_after_a_siblings_reverted_merge(self):
-        merge = self.witness.merge(self.part(self.keyed), self.witness.detach(self.part(self.keyed), "p"))
-        return self.merge(self.witness.detach(self.witness.revert(merge, merge), "p"), self.keyed)
-
-    def refreshed(self):
+    def an_attach_that_a_newer_subset_left_out_in_part(self):
         part, keyed = self.part(self.keyed), self.witness.attach(self.keyed, "p", values("ab", 2), True)
-        return self.witness.merge(part, self.part(keyed)), keyed
+        return self.witness.revert(self.witness.merge(part, self.part(keyed)), keyed)
 
-    def a_newer_value_that_a_revert_missed(self):
-        part, keyed = self.refreshed()
-        return self.merge(self.witness.revert(part, keyed), keyed)
-
-    def a_newer_value_that_a_detach_missed(self):
-        part, keyed = self.refreshed()
-        return self.merge(self.witness.detach(part, "p"), keyed)
+    def a_removal_that_the_branch_only_repeated(self):
+        own, other = (self.witness.remove(self.keyed, ["b"]) for _ in range(2))
+        return self.witness.revert(own, other)
 
 
-class Spared(History):
-    """Each story ends in a merge that an undo which missed b must not refuse."""
-
-    def __init__(self, path):
-        super().__init__(path)
-        self.start = self.part(self.keyed)
-        self.detached = self.witness.detach(self.start, "p")
-
-    def a_reverted_detach(self):
-        return self.merge(self.witness.revert(self.detached, self.detached), self.keyed)
-
-    def the_detach_of_another_subset(self):
-        return self.merge(self.witness.merge(self.part(self.keyed), self.detached), self.keyed)
-
-    def a_value_that_was_written_again(self):
-        gone = self.witness.detach(self.keyed, "p", ids=["b"])
-        return self.merge(self.detached, self.witness.attach(gone, "p", values("b", 1), True))
-
-    def a_jobs_own_value(self):
-        job = self.witness.import_rows(self.detached, rows("b"))
-        return self.merge(self.detached, self.witness.attach(job, "p", values("b", 1)))
-
-    def a_value_that_the_target_has(self):
-        own = self.witness.import_rows(self.detached, rows("b"))
-        return self.merge(self.witness.attach(own, "p", values("b", 1)), self.keyed)
+async def refuse_nothing(*_):
+    return np.zeros(0, np.int64)
 
 
-STORIES = [
-    (History.a_removed_row, {ROW}, (revivals, "check_rows")),
-    (History.a_replaced_row, {ROW}, (revivals, "check_rows")),
-    (History.a_detached_value, {KEY}, (revivals, "check_values")),
-    (History.a_replaced_value, {KEY}, (revivals, "check_values")),
-    (History.a_removed_row_and_a_rival, {ROW, ("a", "p", "k")}, (revivals, "check_rows")),
-    (History.an_import_after_a_jobs_own_removal, {ROW}, (revivals, "check_import")),
-    (History.a_restore_without_keys, {ROW}, (revivals, "check_keys")),
-    (History.a_revert_without_keys, {ROW}, (revivals, "check_keys")),
-    (History.a_row_that_a_revert_missed, {ROW}, (missed, "check")),
-    (History.a_value_that_a_revert_missed, {KEY}, (missed, "check")),
-    (History.a_value_that_a_detach_missed, {KEY}, (missed, "check")),
-    (History.a_detach_after_a_reverted_one, {KEY}, (missed, "check")),
-    (History.a_detach_beside_a_siblings_reverted_one, {KEY}, (missed, "check")),
-    (History.a_detach_after_a_siblings_reverted_merge, {KEY}, (missed, "check")),
-    (History.a_newer_value_that_a_revert_missed, {KEY}, (missed, "check")),
-    (History.a_newer_value_that_a_detach_missed, {KEY}, (newer_subsets, "note_merge")),
+MERGES = [
+    (History.a_replaced_row, {ROW}, "check_rows"),
+    (History.a_detached_value, {KEY}, "check_values"),
+    (History.a_replaced_value, {KEY}, "check_values"),
+    (History.a_replaced_row_and_a_rival, {ROW, ("a", "p", "k")}, "check_rows"),
 ]
 
 
-@pytest.mark.parametrize(("story", "named", "check"), STORIES, ids=[it[0].__name__ for it in STORIES])
-def test_the_witness_allows_the_refusal_and_demands_it(tmp_path, monkeypatch, story, named, check):
-    async def refuse_nothing(*_):
-        return np.zeros(0, np.int64)
-
+@pytest.mark.parametrize(("story", "named", "check"), MERGES, ids=[it[0].__name__ for it in MERGES])
+def test_the_witness_allows_the_refusal_of_a_merge_and_demands_it(tmp_path, monkeypatch, story, named, check):
     assert story(History(tmp_path / "sound")).named == named
-    monkeypatch.setattr(*check, refuse_nothing)
+    monkeypatch.setattr(revivals, check, refuse_nothing)
     with pytest.raises(Broken, match=r"^law"):
         story(History(tmp_path / "planted"))
 
 
-async def every_undo(_, undos, origins):
-    return {undo: np.ones(len(origins), bool) for undo in undos}
+@pytest.mark.parametrize(
+    "story",
+    [
+        History.an_import_that_was_left_out,
+        History.an_attach_that_was_left_out_in_part,
+        History.an_attach_that_a_newer_subset_left_out_in_part,
+        History.a_removal_that_the_branch_only_repeated,
+    ],
+)
+def test_the_witness_allows_the_refusal_of_a_revert_and_demands_it(tmp_path, monkeypatch, story):
+    assert isinstance(story(History(tmp_path / "sound")).answer, hedgerow.InvalidInput)
+    monkeypatch.setattr(whole_commits, "require", refuse_nothing)
+    with pytest.raises(Broken, match=r"^law 6: a revert lacks some of its commit"):
+        story(History(tmp_path / "planted"))
 
 
-async def any_subset(_):
-    return ["one subset"]
+def test_the_witness_demands_the_revert_of_a_commit_that_the_branch_has_had(tmp_path, monkeypatch):
+    witness = (history := History(tmp_path)).witness
+    part = history.part(witness.remove(history.both, ["b"]))
+    assert witness.revert(part, history.both)
+    monkeypatch.setattr(whole_commits, "_lacks", lambda *_: True)
+    with pytest.raises(Broken, match=r"^law 6: a commit that the branch has had is refused"):
+        witness.revert(part, history.both)
 
 
-OVERZEAL = [
-    (Spared.a_reverted_detach, (Switches, "turned", lambda it, _, name, __: it.notes({name: 1}))),
-    (Spared.the_detach_of_another_subset, (missed, "_subsets", any_subset)),
-    (Spared.a_value_that_was_written_again, (missed, "_is_as_then", lambda *_: True)),
-    (Spared.a_jobs_own_value, (missed, "_concerned", every_undo)),
-    (Spared.a_value_that_the_target_has, (missed, "_follows", lambda *_: True)),
-]
+def test_the_witness_demands_that_a_subset_keeps_removals(tmp_path, monkeypatch):
+    async def none(_, live):
+        return np.zeros(live.segment.size, bool)
 
-
-@pytest.mark.parametrize(("story", "fault"), OVERZEAL, ids=[it[0].__name__ for it in OVERZEAL])
-def test_the_witness_allows_no_other_refusal(tmp_path, monkeypatch, story, fault):
-    assert story(Spared(tmp_path / "sound"))
-    monkeypatch.setattr(*fault)
-    with pytest.raises(Broken, match=r"^law 8: refused without cause"):
-        story(Spared(tmp_path / "planted"))
-
-
-def test_a_missed_value_that_prefer_took_gives_way_to_the_sources_correction(tmp_path):
-    witness = (history := Spared(tmp_path)).witness
-    taken = witness.merge(history.detached, history.keyed, "source")
-    assert witness.merge(taken, witness.attach(history.keyed, "p", values("b", 2), True))
+    witness = (history := History(tmp_path)).witness
+    removal = witness.remove(history.both, ["b"])
+    assert witness.merge(history.both, history.part(removal)).counts[2] == 1
+    monkeypatch.setattr(subsets._Subset, "_revisions", none)
+    with pytest.raises(Broken, match=r"^law 6: it returns unrestored"):
+        witness.merge(history.both, history.part(removal))
 
 
 def rivals(path, beside):
-    """Two sides with rivals for b's key, which a detach on the first had missed, and a conflict in another key."""
-    witness = (history := Spared(path)).witness
-    own = witness.attach(witness.import_rows(history.detached, rows("b")), "p", values("b", 2))
+    """Two sides with rivals for b's key, the first of them from a subset, and a conflict in another key."""
+    witness = (history := History(path)).witness
+    own = witness.attach(witness.import_rows(history.part(history.keyed), rows("b")), "p", values("b", 2))
     sides = [(own, 1), (history.keyed, beside)]
     return witness, [witness.attach(side, "q", values("a", value)) for side, value in sides]
 

@@ -6,16 +6,7 @@ from itertools import count, permutations
 
 import pyarrow as pa
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
-from before_subsets import (
-    forgotten,
-    is_kept_out,
-    may_be_kept_out,
-    recalled,
-    removed_row,
-    wholes,
-    without_their_keys,
-)
-from missed_undos import is_missed, may_be_missed
+from before_subsets import forgotten, is_kept_out, may_be_kept_out
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
 from reverted_merges import concerns_a_merge, left_out, lineage, may_refuse, refusing_reverts
 
@@ -46,10 +37,6 @@ class Point:
     """The branch that it was made on."""
     state: State | None = None
     acts: dict = field(default_factory=dict)
-    recalled: dict = field(default_factory=dict)
-    """The cells that the call took from the source of a subset, and started from."""
-    detached: tuple = ()
-    """The producer and keys of a detach without ids."""
 
     def __post_init__(self):
         self.history = {self}.union(*(parent.history for parent in self.parents))
@@ -158,10 +145,15 @@ def are_rivals(head, source, place):
     return len(values - {None}) == 2 and all(must_stand(acts, value) for value in values)
 
 
+def never_had(known, acts):
+    """For certain: each removal is new, and a write is another's only if their values are equal (law 4)."""
+    return any(act.is_sure and (act.removes or not writes(known, act.new)) for act in acts)
+
+
 def one_way(merge):
     """What it may be refused for, though the merge the other way round is not, since its target is of a subset."""
     head, source = merge.parents
-    places = [p for p in source.acts if may_be_kept_out(head, source, p) or may_be_missed(head, source, p)]
+    places = [p for p in source.acts if may_be_kept_out(head, source, p)]
     return {p.name for p in places} - {p.name for p in source.acts if are_rivals(head, source, p)}
 
 
@@ -201,20 +193,14 @@ class Witness:
         self.payloads |= {repr(row.get("payload")): row.get("payload") for row in rows.values()}
         self.columns |= set(data.column_names) - {"id", "payload"}
         call = f"import_rows({spelled(data)}, {replace=})"
-        past = recalled(head, [place.id for place in rows])
-        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head, past=past)
+        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head)
         given = {place: row_value(row) for place, row in rows.items()}
-        named = point.named if isinstance(point.answer, Conflict) else ()
         for place, row in rows.items() if replace else ():
             now = head.state.cells.get(place)
             starts = [now] if now is not None else [act.old for act in point.at(place) if act.old is not None]
             kept = [tuple(pair for pair in start if pair[0] not in row) for start in starts or [()]]
             if not point:
-                offers = [tuple(sorted(rest + given[place])) for rest in kept]
-                given[place] = max(
-                    offers,
-                    key=lambda it: (place.name in named) == bool(without_their_keys(head, {place: it})),
-                )
+                given[place] = tuple(sorted(kept[0] + given[place]))
                 continue
             made = point.state.cells.get(place)
             is_right = made in [tuple(sorted(rest + given[place])) for rest in kept]
@@ -255,7 +241,6 @@ class Witness:
                 isinstance(point.answer, NotFound) and not meant, "law 1: detach is refused", meant, point
             )
             return point
-        point.detached = () if ids else (producer, keys)
         return self._check_changes(point, dict.fromkeys(meant), "remove", "law 1: detach")
 
     def revert(self, head, undone):
@@ -264,26 +249,15 @@ class Witness:
 
         before = undone.parents[0].state
         changes = differences(before.cells, undone.state.cells)
-        gone = [place.id for place, (_, new) in changes.items() if not place.column and new is None]
-        point = self._run(f"revert({undone})", revert, head, undone=undone, past=recalled(head, gone, True))
-        now = head.state.cells | point.recalled
-        wanted = {place: old for place, (old, _) in changes.items()}
-        clips = {
-            (place.id, payload_of(act.new))
-            for place in point.acts
-            if not place.column
-            for act in point.at(place)
-            if act.new is not None
-        }
-        clips |= {
-            (place.id, payload_of(row))
-            for place, row in wanted.items()
-            if not place.column and row is not None
-        }
-        # A commit from elsewhere may have had keys for a row that this branch never had.
-        wanted = {p: value for p, value in wanted.items() if not p.column or (p.id, p.payload) in clips}
+        point = self._run(f"revert({undone})", revert, head, undone=undone)
+        lacked = {place: undone.at(place) - head.at(place) for place in changes}
+        if isinstance(point.answer, InvalidInput):
+            require(any(lacked.values()), "law 6: a commit that the branch has had is refused", "", point)
+            return point
+        missed = [place for place, acts in lacked.items() if never_had(head.at(place), acts)]
+        require(not missed, "law 6: a revert lacks some of its commit", missed, point)
+        now, wanted = head.state.cells, {place: old for place, (old, _) in changes.items()}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
-        since |= without_their_keys(head, wanted, True)
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
@@ -325,8 +299,6 @@ class Witness:
                 self._check_settled(point, place, prefer, place.name in settled)
             else:
                 self._check_merged(point, place)
-        lost = [p for p in source.acts if prefer != "source" and is_missed(head, source, p)]
-        require(not lost, "law 6: it returns past an undo that missed it", lost, point)
         require(not any(refusing_reverts(head, source)), "a reverted merge is made again", "", point)
         self._check_counts(point)
         self._check_protection(point, merge)
@@ -334,12 +306,12 @@ class Witness:
 
     def subset(self, head, ids):
         pin = self.store.pin(head.id, uuid.uuid4().hex[:20] + "/subset", where=f"id in {ids}")
-        chosen = {id for id in ids if Place(id) in head.state.cells}
+        rejected = {place.id for place in head.state.shown} - set(ids)
         point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id, line=pin.id)
-        point.acts = {place: acts for place, acts in head.acts.items() if place.id in chosen}
+        point.acts = {place: acts for place, acts in head.acts.items() if place.id not in rejected}
         point.state = self._observe(point, head)
-        expected = {place: value for place, value in head.state.cells.items() if place.id in chosen}
-        require(point.outcome == expected, "a subset holds its rows", point.outcome, point)
+        expected = {place: value for place, value in head.state.cells.items() if place.id not in rejected}
+        require(point.outcome == expected, "a subset is its source less the rejected", point.outcome, point)
         return point
 
     def retry(self, head):
@@ -382,10 +354,10 @@ class Witness:
             require(end.outcome == ends[0].outcome, "law 3: the order matters", end.outcome, ends[0], end)
         return results
 
-    def _run(self, call, operation, head, *source, undone=None, past=({}, {})):
+    def _run(self, call, operation, head, *source, undone=None):
         """The first call from a point goes on its own branch, and later ones on forks."""
         point = Point(next(self.turns), f"{head}.{call}", (head, *source), undone)
-        point.acts, point.recalled = head.acts | past[0], past[1]
+        point.acts = head.acts
         branch = self.branches.pop(head, None) or fork(self.store, head.id)
         try:
             point.answer = operation(branch)
@@ -406,7 +378,7 @@ class Witness:
     def _observe(self, point, *others):
         places = {place for each in (point, *others) for place in each.acts if place.column}
         clips = {(place.id, self.payloads[place.payload]) for place in places}
-        return observe(self.store, point.id, clips, self.columns, bool(wholes(point)))
+        return observe(self.store, point.id, clips, self.columns)
 
     def _act(self, point, place, old, new, by, is_sure=True):
         """A scan does not tell a null's own type, so acts on the nulls of a mixed key are not sure."""
@@ -415,7 +387,7 @@ class Witness:
 
     def _check_changes(self, point, wanted, by, law):
         """Just the `wanted` places have changed."""
-        before = point.parents[0].state.cells | point.recalled
+        before = point.parents[0].state.cells
         wrong = differences(before | wanted, point.state.cells)
         require(not wrong, law, f"(expected, found): {wrong}", point)
         point.acts = point.acts | {
@@ -431,9 +403,9 @@ class Witness:
         if isinstance(point.answer, InvalidInput):
             require(clashing(types, head.state.types), "a write is refused", given, point)
             return point
-        certain, possible = without_their_keys(head, given), set()
+        certain, possible = set(), set()
         for place, value in () if replace else given.items():
-            acts = point.at(place) | removed_row(head, place)
+            acts = point.at(place)
             cuts = removals(acts, value) if place not in now else []
             if now.get(place, value) != value:
                 certain.add(place.name)
@@ -481,11 +453,9 @@ class Witness:
                 for side, other, value in [(ours, theirs, values[0]), (theirs, ours, values[1])]
             )
             is_lost = vanishes(head, source, place)
-            heeds_undos = prefer != "source"
-            if may_be_kept_out(head, source, place) or (heeds_undos and may_be_missed(head, source, place)):
+            if may_be_kept_out(head, source, place):
                 unexplained.discard(place.name)
-            is_out = is_kept_out(head, source, place) or (heeds_undos and is_missed(head, source, place))
-            if is_out:
+            if is_kept_out(head, source, place):
                 require(place.name in point.named, "law 6: a conflict omits what would return", place, point)
             if not prefer and are_rivals(head, source, place) and not point.has_a_clash_at(place):
                 require(place.name in point.named, "law 2: a conflict omits rivals", place, point)
@@ -537,8 +507,6 @@ class Witness:
         else:
             is_right = result == winner if is_meant else result in (winner, loser, None)
             require(is_right, "prefer keeps that side's state", seen, point)
-        if not head.at(place) and may_be_missed(head, source, place):
-            return  # It had no rival, and is taken as it is.
         is_sure = is_meant and result == winner and not any(act.removes for act in acts)
         others = [loser] if is_sure else {act.new for act in acts} - {None}
         point.acts[place] |= {self._act(point, place, old, result, "prefer", is_sure) for old in others}
@@ -599,8 +567,6 @@ class Witness:
         changed = [str(merge) for merge, (before, after) in refusals.items() if before != after]
         is_undoing = point.undone and point.changes_something
         if isinstance(answer, Commit):
-            past_an_undo = [p for it in point.parents[1:] for p in it.acts if is_missed(head, it, p)]
-            require(not past_an_undo, "law 5: a plain writer overrules an undo", past_an_undo, point)
             require(not is_undoing, "law 5: a plain writer's revert removes or restores", "", point)
             require(not changed, "law 5: a plain writer changes what may be merged", changed, point)
             require(head.state.cells.items() <= point.state.cells.items(), "law 5: protection", "", point)
@@ -615,5 +581,4 @@ class Witness:
             # A conflict names one revert. If that is another merge's, it does not show whether this one stands.
             is_masked = any(all(both) and undone_merges(both) != {m} for m, both in refusals.items())
             only_adds &= not (changed or is_masked or is_undoing)
-            only_adds &= not any(may_be_missed(head, it, p) for it in point.parents[1:] for p in it.acts)
             require(not only_adds, "law 8: a plain writer may add", "", point)

@@ -145,42 +145,26 @@ class Content:
         """The nearest that has this cell."""
         return next((each for each in self.wholes if place in each.cells), None)
 
-    def recalling(self, ids, is_revert=False):
-        """With the cells that these rows had before a subset, if they were removed or a revert brings them back."""
-        cells = {}
-        for id in set(ids) - self.ids:
-            if (whole := self.whole_with(Place(id))) and (is_revert or id not in whole.rows):
-                cells[Place(id)] = whole.cells[Place(id)]
-        return Content(self.cells | cells, self.wholes)
-
-    def without_their_keys(self, after, is_revert=False):
-        """The rows that a write would restore, though a subset left out some of their keys."""
-        clips = {(id, row.get("payload")) for id, row in after.rows.items()}
-        clips -= {(id, row.get("payload")) for id, row in self.rows.items()}
-        lacking = {p[::3] for whole in self.wholes for p in whole.cells if p.producer and p not in self.cells}
-        return {
-            (id, None, None)
-            for id, _ in clips & lacking
-            if id not in self.whole_with(Place(id)).rows or (is_revert and id not in self.ids)
-        }
-
     def is_behind_a_subset(self, source, place):
-        """Whether a merge offers what a subset's source had removed or replaced.
-
-        A branch of the same subset is held only to the removals of rows of which this one knows nothing.
-        """
-        if not (whole := self.whole_with(place)) or place not in source.held:
-            return False
-        is_forgotten = not (place.producer or place in whole.held or place in self.cells)
-        if any(each is whole for each in source.wholes) and not is_forgotten:
+        """Whether a merge from elsewhere offers what a subset's source had removed or replaced in a rejected row."""
+        whole = self.whole_with(place)
+        if not whole or place not in source.held or any(each is whole for each in source.wholes):
             return False
         past, ours, theirs = whole.cells[place], self.cell(place), source.cells[place]
         comes = not ours.conflicts_with(theirs) and ours.value != (ours | theirs).value == theirs.value
         return comes and not past.said <= ours.said and theirs.value not in (past | theirs).standing
 
-    def was_removed_before_a_subset(self, place, value):
-        whole = None if place.producer else self.whole_with(place)
-        return bool(whole) and place not in whole.held and whole.cells[place].keeps_out(value)
+    def subset(self, ids):
+        """No filter rejects a removed row."""
+        rejected = self.rows.keys() - set(ids)
+        return Content(
+            {p: cell for p, cell in self.cells.items() if p.id not in rejected}, (self, *self.wholes)
+        )
+
+    def has_had(self, before, after):
+        """Whether it has had each cell that a commit changed, as that left it."""
+        changed = (place for place, cell in after.cells.items() if cell.value != before.cell(place).value)
+        return all(after.cells[place].said <= self.cell(place).said for place in changed)
 
     @cached_property
     def held(self):
@@ -227,7 +211,7 @@ class Content:
 
     def corrected(self, id, columns):
         """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
-        cell = self.recalling([id]).cell(Place(id))
+        cell = self.cell(Place(id))
         removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals}]
         return {
             row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
@@ -236,8 +220,7 @@ class Content:
     def imported(self, rows, replace, turn):
         """The rows are whole."""
         values = {Place(id): row_value(row) for id, row in rows.items()}
-        after, clashes = self.recalling(rows)._written(values, replace, turn)
-        return after, clashes | self.without_their_keys(after)
+        return self._written(values, replace, turn)
 
     def attached(self, values, replace, turn):
         places = {Place(*name, self.rows[name[0]].get("payload")): value for name, value in values.items()}
@@ -248,8 +231,7 @@ class Content:
         for place, value in values.items():
             if (cell := self.cell(place)).value == value:
                 continue
-            is_out = cell.keeps_out(value) or self.was_removed_before_a_subset(place, value)
-            if replace or (cell.value is GONE and not is_out):
+            if replace or (cell.value is GONE and not cell.keeps_out(value)):
                 changed[place] = cell.given(value, turn, is_plain=not replace)
             else:
                 clashes.add(place)
@@ -277,21 +259,11 @@ class Content:
 
     def reverted(self, before, after, turn):
         """After undoing the commit that turned `before` into `after`."""
-        recalling = self.recalling(before.rows.keys() - after.rows.keys(), True)
-        content, clashes = recalling._reverted(before, after, turn)
-        unknown = {id for id, producer, _ in clashes if id and not producer} - self.ids
-        clashes = {each for each in clashes if not (each[1] and each[0] in unknown)}
-        return content, clashes | self.without_their_keys(content, True)
-
-    def _reverted(self, before, after, turn):
         changed, clashes = {}, set()
-        for place in sorted(after.cells, key=lambda place: bool(place.producer)):
+        for place in after.cells:
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
             if was in (made, cell.value):
                 continue
-            row = changed.get(Place(place.id)) or self.cell(Place(place.id))
-            if place.producer and all(dict(each.value).get("payload") != place.payload for each in row.said):
-                continue  # The commit is from elsewhere, and this branch never had the key's row.
             if cell.value != made:
                 clashes.add(place)
                 continue

@@ -5,7 +5,6 @@ import random
 from collections import Counter
 
 import pytest
-from plain_model import Content
 from test_undoing_against_model import BRANCHES, SHAPES, STEPS, History, Point, shrink_limits
 
 import hedgerow
@@ -21,16 +20,11 @@ class WithSubsets(History):
 
     def subset(self, name, ids):
         source = self.heads[name]
-        chosen = set(ids) & set(source.content.rows)
-        cells = source.content.cells
-        content = Content(
-            {place: cell for place, cell in cells.items() if place.id in chosen},
-            (source.content, *source.content.wholes),
-        )
+        content = source.content.subset(ids)
         self.forks += 1
         pin = self.store.pin(name, f"subset{self.forks}", where=f"id in {ids}")
         point = Point(pin.id, content, subset_of=source)
-        self.told.append(f"{pin.id[8:16]} is the subset {sorted(chosen)} of {name}")
+        self.told.append(f"{pin.id[8:16]} is the subset {sorted(content.rows)} of {name}")
         whole = self.store.snapshot(name)
         assert pin.scan().read_all() == whole.scan(where=f"id in {ids}").read_all()
         self.check(point)

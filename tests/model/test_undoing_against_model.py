@@ -17,7 +17,7 @@ from plain_model import GONE, Content, answer_of, row_value, without_nulls
 from reverted_merges import concerns_a_merge, first_parents, may_refuse, refusing_reverts, reverted_sources
 
 import hedgerow
-from hedgerow import Commit, Conflict, InvalidInput, NotFound
+from hedgerow import Commit, InvalidInput, NotFound
 
 BRANCHES = ["main", "left", "right"]
 COLUMNS = [("p", "k"), ("p", "j"), ("q", "k"), ("q", "typed")]
@@ -190,15 +190,7 @@ class History:
         if len(choices) > 1:
             trial = self.store.branch(self.new_branch(head))
             trial.remove(list(head.content.ids))
-            try:
-                commit = trial.import_rows(table_of({id: columns}), replace=True)
-            except Conflict as refusal:  # So is the write itself, if the model agrees for some start.
-                assert "without its keys" in str(refusal)
-                return next(
-                    row
-                    for row in map(dict, choices)
-                    if (id, None, None) in head.content.imported({id: row}, True, 0)[1]
-                )
+            commit = trial.import_rows(table_of({id: columns}), replace=True)
             [row] = self.store.snapshot(commit.id).scan().read_all().to_pylist()
             choices &= {row_value({key: row[key] for key in row if key != "id" and "/" not in key})}
         [row] = choices
@@ -256,6 +248,11 @@ class History:
             return
         point = self.recent(points)
         self.told.append(f"{name}: revert {self.label(point)}")
+        if not head.content.has_had(point.parents[0].content, point.content):
+            with pytest.raises(InvalidInput, match="needs its whole commit"):
+                self.store.revert(point.id, name)
+            assert self.store.snapshot(name).id == head.id
+            return
         expected = head.content.reverted(point.parents[0].content, point.content, self.turn)
         if self.apply(name, lambda op_id: self.store.revert(point.id, name, op_id), *expected):
             self.heads[name].undone = point

@@ -1,9 +1,8 @@
 """The past of the rows that a subset left out, for the branches that come from it.
 
-A subset holds nothing of an id that it leaves out, or merging it would remove rows. So the subset's source is asked.
-Where the branch has nothing for a removed id, a write that gives it a row *recalls* the source's cell of that row, and
-starts from it. So does a revert that brings back a row which the filter left out. Keys are never recalled: only a merge
-brings them. `revivals` checks all else.
+A subset holds nothing of an id that its filter rejects, and before format 5 nothing of a removed one. So the subset's
+source is asked. Where the branch has nothing for a removed id, a write that gives it a row *recalls* the source's cell
+of that row, and starts from it. Keys are never recalled: only a merge brings them. `revivals` checks all else.
 """
 
 from collections.abc import AsyncIterator, Callable
@@ -70,11 +69,11 @@ def revised(draft: Draft, claims: Claims, at: I64) -> AsyncIterator[Known]:
     return known(draft, claims, at, lambda found: found.revisions != 0)
 
 
-async def recall(draft: Draft, claims: Claims, ours: Found, wanted: Mask, is_revert: bool = False) -> Past:
-    """For the ids that are `wanted`. To any other write than a revert, a row that the filter left out is new."""
+async def recall(draft: Draft, claims: Claims, ours: Found, wanted: Mask) -> Past:
+    """For the ids that are `wanted`. To a write, a row that the filter left out is new."""
     past = Past(Found(ours.rows.copy(), ours.revisions.copy()), [])
     unknown = np.flatnonzero(wanted & ((ours.rows | ours.revisions) == 0))
-    async for _, whole, at, found in known(draft, claims, unknown, lambda it: (it.rows == 0) | is_revert):
+    async for _, whole, at, found in known(draft, claims, unknown, lambda it: it.rows == 0):
         past.found.rows[at], past.found.revisions[at] = found
         past.recalled.append((whole, at))
     return past

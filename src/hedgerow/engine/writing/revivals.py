@@ -86,14 +86,10 @@ async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -
     return refused
 
 
-async def check_keys(
-    draft: Draft, claims: Claims, ours: Found, payloads: Mapping[int, bytes | None], is_revert: bool
-) -> None:
+async def check_keys(draft: Draft, claims: Claims, ours: Found, payloads: Mapping[int, bytes | None]) -> None:
     """A write gives rows with these payloads to the ids at these indexes. None is restored without its keys."""
-    engine, at = draft.engine, np.fromiter(payloads, np.int64)
-    is_recalled, restored = ((ours.rows | ours.revisions) == 0) & is_revert, np.zeros(len(ours.rows), bool)
-    async for _, _, which, past in forgotten.known(draft, claims, at, lambda it: (it.rows == 0) | is_revert):
-        restored[which] = (past.rows == 0) | is_recalled[which]
+    engine, is_open = draft.engine, np.zeros(len(ours.rows), bool)
+    is_open[list(payloads)] = True
 
     async def anchors_in(found: Found, at: I64) -> I64:
         anchors = await row_revisions.anchors_of(engine.segments, found)
@@ -101,9 +97,12 @@ async def check_keys(
             [each.get(payloads[i] or b"", 0) for i, each in zip(at.tolist(), anchors, strict=True)], np.int64
         )
 
-    for whole in (await forgotten.wholes(draft)).values() if restored.any() else ():
-        at = np.flatnonzero(restored)
+    for whole in (await forgotten.wholes(draft)).values():
+        if not len(at := np.flatnonzero(is_open)):
+            return
         past = await lookup.find(whole, await lookup.probe_live(engine, claims.take(at), whole), len(at))
+        is_open[at] = past.rows == 0  # A row that a filter rejected is new.
+        at, past = at[past.rows == 0], past.take(np.flatnonzero(past.rows == 0))
         theirs, mine = await anchors_in(past, at), await anchors_in(ours.take(at), at)
         comes = np.flatnonzero((theirs != 0) & ((mine == 0) | (mine != ours.rows[at])))
         theirs, mine, lacks = theirs[comes], mine[comes], np.zeros(len(comes), bool)
@@ -114,7 +113,7 @@ async def check_keys(
             )
             lacks[had] |= np.logical_or.reduce([stored == 0 for stored in found.values()])
             lacks[part] |= mine[part] == 0
-        restored[at[comes[lacks]]] = False
+        is_open[at[comes[lacks]]] = False
         listed = np.flatnonzero(lacks)[: draft.conflicts.room]
         nothing, stored = pa.nulls(len(listed)), past.revisions[comes[listed]]
         clash = Clash(None, None, theirs[listed], nothing, nothing, stored, stored * 0, "keyless")
