@@ -335,3 +335,29 @@ def test_reads_that_break_off_show_damage_only_if_other_objects_are_sent(connect
     with pytest.raises(Unavailable, match=NAME) as raised:
         run(connect().get(NAME))
     assert isinstance(raised.value, Damaged) == isinstance(raised.value, Lost) == is_the_object
+
+
+@pytest.mark.parametrize("status", [400, 403, 404, 405, 501])
+def test_a_server_without_bulk_deletes_gets_them_one_by_one(connect, monkeypatch, status):
+    names, bulk, deleted = [object_name(1, bytes([number])) for number in range(3)], [], []
+
+    def refuse(handler):
+        bulk.append(handler.rfile.read(int(handler.headers["Content-Length"])))
+        answer(handler, status, b"<Error><Code>NotImplemented</Code></Error>")
+
+    monkeypatch.setattr(Handler, "do_POST", refuse, raising=False)
+    monkeypatch.setattr(
+        Handler, "do_DELETE", lambda it: deleted.append(it.path) or answer(it, 204, b""), raising=False
+    )
+
+    run(connect().delete(names))
+
+    assert len(bulk) == 1 and sorted(path.rpartition("/")[2] for path in deleted) == sorted(names)
+
+
+def test_a_server_that_deletes_nothing_fails_the_call(connect, monkeypatch):
+    for method in "do_POST", "do_DELETE":
+        monkeypatch.setattr(Handler, method, lambda it: answer(it, 403, b""), raising=False)
+
+    with pytest.raises(Unavailable, match="403"):
+        run(connect().delete([NAME]))

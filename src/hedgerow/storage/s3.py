@@ -310,11 +310,9 @@ class S3Objects(Lagging):
             for start in range(0, len(doomed), DELETE_BATCH):
                 keys = doomed[start : start + DELETE_BATCH]
                 try:
-                    await self._store.delete_async(keys)
-                except BaseError as error:
-                    # Amazon reports a key that is not there as deleted, but Garage as a failure.
-                    if "NoSuchKey" not in str(error):
-                        raise
+                    await self._once.delete_async(keys)
+                except (BaseError, OSError):
+                    # Some servers have no call for many keys, and some fail it for a key that is not there.
                     await map_limited(delete_one, keys)
 
     @asynccontextmanager
