@@ -1,4 +1,4 @@
-# Three faults that remain while a machine is added (open)
+# Three faults while a machine is added (two are open)
 
 **Found by** a model that tested [the wait of an added machine](adding_a_machine_to_one_zone_stops_writes_and_reports_losses.md). None loses data, and each ends when the other nodes have restarted.
 
@@ -9,6 +9,7 @@
 
 **Cause.** 1: a folder that has joined asks its zone once, and takes silence for yes. 2: the newcomer declines, and its zone has no stand-in. 3 was not traced. The zone that grew probably serves other parts of the index.
 
-**Fix.** None was built. To wait on silence in the first case would stop a zone's writes at every restart beside a dead machine. To let the newcomer take writes in the second would bring the wrong answer back.
+**Fix.** For the first, a folder counts as known only if it records that it held copies under its last cluster file. Those of 0.5.0 and earlier record nothing, so they wait once, as an empty disk does.
+To wait on silence at every restart would stop a zone's writes beside a dead machine. None was built for the others: to let the newcomer take writes in the second would bring the wrong answer back.
 
-**Test.** The last three in `tests/cluster/node/test_added_machines.py` are expected to fail.
+**Test.** The last three in `tests/cluster/node/test_added_machines.py`. Two are expected to fail.

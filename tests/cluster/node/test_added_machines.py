@@ -2,13 +2,13 @@
 
 import asyncio
 import os
-from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 from operator_rig import eventually
 
 from hedgerow.cluster.node.arrival import Arrival
+from hedgerow.cluster.node.changes import Changes
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.settings import secrets
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -112,17 +112,15 @@ def test_a_machine_that_had_left_is_new_again(tmp_path, old, was_holder):
     assert not others.takes_writes(old=old, was_holder=was_holder)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a joined folder asks its zone only once")
-def test_a_machine_that_left_under_an_earlier_release_waits_once_its_silent_mate_answers(tmp_path):
+def test_a_machine_that_left_under_an_earlier_release_waits_for_its_silent_mate(tmp_path):
+    """Its folder has joined, and has no record of its retirement."""
     others = Others(tmp_path, "a1 a2")
     Folder(others.cluster, others.me).mark_joined()
-    others.new, others.old, others.rounds_left = [], [], 2
-    arrival = Arrival(others.cluster, others.me, others)
-    asyncio.run(arrival.begin(was_holder=True))
-    others.old = ["a1"]
-    with suppress(TimeoutError):
-        asyncio.run(arrival.complete())
-    assert others.note.exists()
+    was_holder = Changes(others.cluster, others.me, None).was_holder()
+
+    assert not others.takes_writes(was_holder=was_holder)
+    assert not others.takes_writes(old="a1", was_holder=was_holder)
+    assert others.takes_writes(new="a1", was_holder=was_holder)
 
 
 def halfway_through_the_restarts(site, **keys_of_a):

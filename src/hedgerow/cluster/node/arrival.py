@@ -31,11 +31,11 @@ class Arrival:
         self._mates = [it for it in self._storage if me.storage and it.zone == me.zone and it != me]
 
     async def begin(self, was_holder: bool) -> None:
-        """Call it before any worker starts. With an empty disk, a node cannot tell whether it is new."""
+        """Call it before any worker starts. A node whose disk has no record of its part counts as new."""
         if not self._mates:
             return
         folder = Folder(self._cluster, self._me)
-        seems_known = was_holder if folder.has_joined() else folder.is_upgrading() or folder.may_found()
+        seems_known = was_holder if folder.has_joined() else folder.may_found()
         if not seems_known or False in (await self._ask(self._mates)).values():
             with suppress(OSError):  # A node with a full disk must still start.
                 write_private(self._note, b"")

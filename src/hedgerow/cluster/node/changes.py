@@ -89,8 +89,8 @@ class Changes:
         return before.first_file != digest
 
     def was_holder(self) -> bool:
-        """False if the last file that was admitted gave this node no storage, or it has retired since."""
-        return not (noted := self._read()) or _is_among(self._me, self._renumbered(noted).holders)
+        """Whether the folder records that this node had storage under the last file, and has not retired since."""
+        return (noted := self._read()) is not None and _is_among(self._me, self._renumbered(noted).holders)
 
     async def follow(self) -> None:
         """Strike out each machine that leaves, once the others have what it held."""
