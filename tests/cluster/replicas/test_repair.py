@@ -282,9 +282,6 @@ async def test_an_emptied_node_stores_each_copy_once(rig, monkeypatch):
     assert rig.held("a") == set(stored) and len(sizes) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="it waits for two scans of each node that answers"
-)
 @with_rig
 async def test_one_of_five_becomes_whole_while_another_answers_but_can_save_no_scan(rig, monkeypatch):
     """So it is with a disk that has turned read-only."""

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from time import monotonic
 
 import numpy as np
 
@@ -21,6 +22,8 @@ from hedgerow.errors import Unavailable
 
 LATE_SECONDS = 3 * BACKLOG_SECONDS
 """A whole node gives a copy this long to come from its writer, who sends none to a node that is far behind."""
+STALLED_SECONDS = 4
+"""A node that answers, but for this long neither offers more nor finishes, is as good as silent."""
 SPARES_AT_ONCE = 4096
 CATCH_UP_POLL_SECONDS = 0.2
 POLL_SECONDS = 1.0
@@ -49,6 +52,14 @@ class Source:
     drained_at_scans: int = -1
     spare_names: list[Names] = field(default_factory=list)
     """Until we are whole, what it has offered in the slots for which we are a spare."""
+
+    idle_since: float | None = None
+    """Since when it has answered, with nothing new."""
+
+    def is_worth_awaiting(self) -> bool:
+        """One whose disk is read-only answers for ever, and saves no scan. Not to wait costs only extra copies."""
+        is_stalled = self.idle_since is not None and monotonic() - self.idle_since > STALLED_SECONDS
+        return self.layout is not None and not is_stalled
 
     def is_drained(self, *, while_whole: bool) -> bool:
         """Whether we have all that it held when this pass began. The first scan to end may predate that."""
@@ -115,6 +126,7 @@ class Follower:
         self._pass += 1
         for source in self.sources:
             source.scans_when_first_seen.clear()
+            source.idle_since = None
         while not self._is_caught_up():
             await asyncio.sleep(CATCH_UP_POLL_SECONDS / 2)
 
@@ -130,13 +142,13 @@ class Follower:
         With every zone up that is next to nothing. Returns False if it must be tried again.
         """
         silent = [source for source in self.sources if not source.is_drained(while_whole=False)]
-        if any(source.layout is not None for source in silent):
+        if any(source.is_worth_awaiting() for source in silent):
             return False
         offers = [(source.node, list(source.spare_names)) for source in self.sources]
         unfetched: list[Names] = []
         for node, names in await asyncio.to_thread(_scarce, offers, self._placement.majority):
             for start in range(0, len(names), SPARES_AT_ONCE):
-                if any(source.layout is not None for source in silent):
+                if any(source.is_worth_awaiting() for source in silent):
                     return False  # It is back, and has most of them.
                 try:
                     batch = names[start : start + SPARES_AT_ONCE]
@@ -163,10 +175,11 @@ class Follower:
             request = FeedRequest(self._me.name, self._placement.layout, source.cursor, *slots)
             page = await FEED.call(self._peers, source.node, request)
         except Unavailable:
-            source.layout = None
+            source.layout = source.idle_since = None
             source.lacking.clear()
             raise
         source.layout, source.is_whole = page.layout, page.whole
+        source.idle_since = None if page.names or page.more else source.idle_since or monotonic()
         if page.cursor.feed_id != source.feed_id:
             source.feed_id, source.drained_at_scans = page.cursor.feed_id, -1
             source.scans_when_first_seen.clear()
