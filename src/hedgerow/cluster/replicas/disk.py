@@ -9,6 +9,7 @@
     repair/histories       those of the marks that were here when these names were deleted
     repair/catalog.sqlite  the names that the keeper has seen here, and how far it has followed the others
     repair/adopted         the logs of earlier releases have been given their synced lengths
+    repair/storing         the keeper locks the byte of each epoch to which it is adding fetched copies
     repair/progress        the keeper's counts
 
 A note that is lost costs only time, or a `check`. Being whole is a lock rather than a file, so that it ends with
@@ -20,7 +21,7 @@ import fcntl
 import os
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import groupby
 from pathlib import Path
@@ -38,13 +39,15 @@ from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import write_private
 from hedgerow.errors import Unavailable
 from hedgerow.format import marks
-from hedgerow.storage import own_files
+from hedgerow.storage import byte_locks, own_files
 from hedgerow.storage.object_logs import LoggedObjects
 from hedgerow.storage.objects import EPOCH, NAME, Absent, Bytes, Damaged, epoch_of, epoch_prefix
 from hedgerow.storage.syncing import sync_folder
 
 DELETIONS_KEPT_SECONDS = 30 * 86400
 WEIGHING_SECONDS = 0.25
+STORING_SECONDS = 10
+"""A deletion waits this long for copies that repair is storing. If they come later, they are garbage again."""
 MOST_VANISHED = 1000
 """Of more copies than this, a sample shows whether others have them."""
 
@@ -56,6 +59,7 @@ class Disk:
         self.catalog = self.notes / "catalog.sqlite"
         self.losses = Losses(self.notes / "lost")
         self._wanted = self.notes / "wanted"
+        self._storing = self.notes / "storing"
         self._deleted = self.objects.path / "deleted"
         self._free_share, self._weigh_at = 1.0, 0.0
         self._newcomer, self._is_known = Path(node.data, "newcomer"), False
@@ -184,10 +188,20 @@ class Disk:
     def wanted(self) -> list[str]:
         return [path.name for path in own_files.files(self._wanted, NAME)]
 
+    async def put_fetched(self, objects: Mapping[str, bytes]) -> None:
+        """Store copies that this node lacked, but not those that were deleted while they were on their way."""
+        epochs = set(map(epoch_of, objects))
+        with self._storing.open("a+b") as locks:
+            for epoch in epochs:
+                byte_locks.try_lock(locks.fileno(), byte_locks.Range(epoch), shared=True)
+            deleted = await asyncio.to_thread(lambda: set[str]().union(*map(self.deleted, epochs)))
+            await self.objects.put_new({name: objects[name] for name in objects.keys() - deleted})
+
     async def delete(self, names: Sequence[str]) -> None:
-        """Note the names first, so that the keeper never takes their going for a loss."""
+        """Note the names first, so that the keeper never takes their going for a loss, nor brings them back."""
         with suppress(OSError):  # A full disk must still be able to delete.
             await asyncio.to_thread(self._note_deleted, names)
+            await self._outlast_storing(set(map(epoch_of, names)))
         await self.objects.delete(names)
 
     def deleted(self, epoch: int) -> set[str]:
@@ -238,6 +252,15 @@ class Disk:
         except Unavailable:
             return None
         return bytes.fromhex(name) in seen and name not in self.deleted(epoch_of(name))
+
+    async def _outlast_storing(self, epochs: set[int]) -> None:
+        deadline = time.monotonic() + STORING_SECONDS
+        with self._storing.open("rb") as locks:
+            for epoch in epochs:
+                while (
+                    byte_locks.held(locks.fileno(), byte_locks.Range(epoch)) and time.monotonic() < deadline
+                ):
+                    await asyncio.sleep(0.01)
 
     def _note_deleted(self, names: Sequence[str]) -> None:
         self._deleted.mkdir(parents=True, exist_ok=True)

@@ -66,7 +66,7 @@ class Fetcher:
             reading = self._reader.read_some_from(node, [(name, None) for name in names])
             answers = await self._patience.wait(node, reading)
             pairs, names = list(zip(names, answers, strict=False)), names[len(answers) :]
-            await self._disk.objects.put_new({name: it for name, it in pairs if it is not None})
+            await self._disk.put_fetched({name: it for name, it in pairs if it is not None})
             if failed := [name for name, data in pairs if data is None]:
                 await self._explain(node, failed)
 

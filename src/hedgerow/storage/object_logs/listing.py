@@ -119,7 +119,7 @@ class Listing:
         is_long = len(self.view.tail) > _ENTRY.size * (LONGEST_QUIET_TAIL if is_quiet else LONGEST_TAIL)
         if is_long or (self.view.header and not self.view.indexed):
             with suppress(OSError), changing(self._folder, 0):
-                if self._saved_header() == self.view.header:
+                if self.log.is_linked() and self._saved_header() == self.view.header:
                     self._save(self._entries())
 
     def settle(self, digests: Collection[bytes]) -> None:
@@ -135,7 +135,7 @@ class Listing:
     def note_synced(self) -> None:
         os.fdatasync(self.log.descriptor)
         with suppress(OSError), changing(self._folder, 0):
-            if os.fstat(self.log.descriptor).st_nlink and not self.view.has_blind_spot:
+            if self.log.is_linked() and not self.view.has_blind_spot:
                 synced.write(self._folder, self.log.size)
 
     def erase(self, digests: Collection[bytes]) -> None:

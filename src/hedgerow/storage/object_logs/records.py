@@ -177,6 +177,10 @@ class LogFile:
         with locked(self.descriptor) as alone:
             yield alone and os.fstat(self.descriptor).st_size == self.size
 
+    def is_linked(self) -> bool:
+        """False once its last object is deleted. A file written beside it would then keep the epoch listed."""
+        return os.fstat(self.descriptor).st_nlink > 0
+
     def erase(self, start: int, end: int) -> None:
         """Zero these bytes, and free every block of theirs that then holds nothing else."""
         self._punch(start, end)
