@@ -54,17 +54,6 @@ def test_a_twin_is_counted_once_though_its_source_has_gathered_something_else(st
         assert counts(store.merge(n.twin, into=n.main)) == (0, 0, expected)
 
 
-@pytest.mark.parametrize("has_a_twin", [False, True])
-def test_a_row_that_a_revert_took_from_elsewhere_is_counted_once(store, n, has_a_twin):
-    write(other := store.create_branch(n.other), "row", 1)
-    store.create_branch(n.source)
-    store.revert(leave_out(other, "row").id, on=n.source)
-    main = store.create_branch(n.main, source=None if has_a_twin else n.source)
-    write(main, "row", 1)
-    leave_out(main, "row")
-    assert [store.merge(n.source, n.main).suppressed for _ in range(2)] == [has_a_twin, 0]
-
-
 def test_what_a_subset_brought_is_not_counted_when_it_is_merged_again(store, n, cell):
     write(store.create_branch(n.source, source=n.base), cell, 1)
     store.pin(n.source, n.subset, where="id != 'z'")

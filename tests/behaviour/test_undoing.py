@@ -95,20 +95,6 @@ def test_a_revert_is_refused_where_things_changed_again_and_can_be_reverted(stor
     assert values(store, n.main) == {"a": "y", "b": "y"}
 
 
-@pytest.mark.parametrize("undone", ["detach", "attach"])
-def test_a_revert_from_another_branch_leaves_rows_with_other_payloads_alone(store, n, trunk, undone):
-    other = store.create_branch(n.other)
-    other.import_rows({"id": ["a", "b"], "payload": [b"other", b"B"], "lang": ["cy", "cy"]})
-    if undone == "detach":
-        commit, expected = trunk.detach("p"), {"a": None, "b": "x"}
-    else:
-        for branch in other, trunk:
-            commit = branch.attach("p", {"id": ["a", "b"], "k": ["y", "y"]}, replace=True)
-        expected = {"a": "y", "b": "x"}
-    assert counts(store.revert(commit.id, n.other)) == (1, 0, 0, 0)
-    assert values(store, n.other) == expected
-
-
 def test_a_revert_that_a_row_refuses_also_lists_the_keys_of_rows_that_would_return(store, n, trunk):
     job = store.create_branch(n.job, n.main)
     job.attach("p", {"id": ["a"], "k": ["y"]}, replace=True)
@@ -124,13 +110,14 @@ def test_a_revert_that_a_row_refuses_also_lists_the_keys_of_rows_that_would_retu
     assert (refused.value.total, listed) == (2, {("a", "k"), ("b", None)})
 
 
-def test_a_revert_that_finds_nothing_to_undo_hides_no_later_conflict(store, n, trunk):
+def test_a_refused_revert_from_elsewhere_hides_no_later_conflict(store, n, trunk):
     other = store.create_branch(n.other)
     other.import_rows({"id": ["a"], "payload": [b"A"]})
     for value in "z", "x":
         other.attach("p", {"id": ["a"], "k": [value]}, replace=True)
     commit = trunk.attach("p", {"id": ["a"], "k": ["y"]}, replace=True)
-    assert counts(store.revert(commit.id, n.other)) == (0, 1, 0, 0)
+    with pytest.raises(InvalidInput, match="whole commit"):
+        store.revert(commit.id, n.other)
     with pytest.raises(Conflict):
         store.merge(n.main, n.other)
 
@@ -374,8 +361,8 @@ def test_a_write_that_adds_nothing_gives_no_column_a_type(store, n, main):
     assert store.snapshot(n.main).schema == schema
 
 
-def test_a_row_that_a_revert_brought_from_elsewhere_is_not_left_out_unseen(store, n, fork):
+def test_a_revert_brings_no_row_from_elsewhere(store, n, fork):
     job, _ = fork(n.job), fork(n.other)
     job.import_rows({"id": ["x"]})
-    store.revert(job.remove(["x"]).id, n.other)
-    assert store.merge(n.other, n.job).suppressed == 1
+    with pytest.raises(InvalidInput, match="has not had its change to the row of 'x'"):
+        store.revert(job.remove(["x"]).id, n.other)

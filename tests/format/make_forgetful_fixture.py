@@ -70,12 +70,33 @@ def write_subset(store):
     store.pin("whole", "subset", where="v == 0")
 
 
+def write_missed(store):
+    """The subset `part` has a alone. It lacks the removal of `gone`, and each undo on its branches misses b."""
+    main = store.branch("main")
+    main.import_rows({"id": ["b", "gone"], "v": [1, 0]})
+    wrong = main.attach("p", {"id": ["a", "b", "gone"], "k": [1, 2, 3]})
+    store.pin("main", "older")
+    main.remove(["gone"])
+    store.pin("main", "part", where="v == 0")
+    store.revert(wrong.id, on=store.create_branch("revert", source="part").name)
+    store.create_branch("detach", source="part").detach("p")
+    for name in "part", "revert", "detach":
+        store.pin(name, f"digest/{name}/{store.snapshot(name).digest()}")
+
+
+def write_elsewhere(store):
+    """`taken` reverts a removal that it never had."""
+    (other := store.create_branch("other")).import_rows({"id": ["y"]})
+    store.revert(other.remove(["y"]).id, on=store.create_branch("taken").name)
+
+
 def main(name):
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
         store = hedgerow.connect(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
+        writers += write_missed, write_elsewhere
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))

@@ -103,3 +103,12 @@ def test_an_import_is_refused_only_for_the_type_that_was_removed(tmp_path):
     store.branch("removed").remove(["a"])
     store.merge("float", "removed")
     assert rows(store, "removed") == "[]"
+
+
+@pytest.mark.parametrize("has_a_twin", [False, True])
+def test_a_row_that_a_revert_took_from_elsewhere_is_counted_once(tmp_path, has_a_twin):
+    store = unpacked("v4-elsewhere", tmp_path)
+    assert store.merge("taken", "other").suppressed == 1
+    (trunk := store.create_branch("trunk", source=None if has_a_twin else "taken")).import_rows({"id": ["y"]})
+    trunk.remove(["y"])
+    assert [store.merge("taken", "trunk").suppressed for _ in range(2)] == [has_a_twin, 0]

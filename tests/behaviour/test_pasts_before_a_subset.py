@@ -1,12 +1,33 @@
-"""A subset holds no removal, but the branches made from it know what was removed or replaced before."""
+"""The branches of a subset know what gave way in the rows that it lacks.
+
+Those are the rows that its filter rejects and, if it was made before format 5, the removed ones.
+"""
 
 import pytest
 
 import hedgerow
-from hedgerow import Conflict
-from hedgerow.engine.writing import bulk
+from hedgerow import Conflict, InvalidInput
+from hedgerow.engine.cells import lookup
+from hedgerow.engine.writing import bulk, subsets
 
 ROWS = {"id": ["a", "b", "gone"], "payload": [b"A", b"B", b"G"]}
+
+
+@pytest.fixture
+def store(tmp_path, monkeypatch):
+    """A folder that makes subsets as format 4 did. Tests that open their own make today's."""
+    revisions = subsets._Subset._revisions
+
+    async def of_chosen_rows(self, live):
+        matches = await lookup.probe(
+            self._engine, self._source, await self._engine.segments.claims(live.segment)
+        )
+        return await revisions(self, live) & (
+            await lookup.find_rows(self._source, matches, live.segment.size) != 0
+        )
+
+    monkeypatch.setattr(subsets._Subset, "_revisions", of_chosen_rows)
+    return hedgerow.connect(tmp_path)
 
 
 def ids(store, ref):
@@ -88,9 +109,8 @@ def test_a_reverted_correction_of_a_row_that_was_left_out_stays_out(store, n):
 
 
 @pytest.mark.parametrize("is_twin", [False, True])
-def test_a_large_merge_is_refused_too(tmp_path, monkeypatch, n, is_twin):
+def test_a_large_merge_is_refused_too(store, monkeypatch, n, is_twin):
     monkeypatch.setattr(bulk, "LEAST_SEGMENTS", 1)
-    store = hedgerow.connect(tmp_path)
     store.create_branch(n.twin).import_rows({name: column[2:] for name, column in ROWS.items()})
     with_a_removal(store, n)
     with pytest.raises(Conflict, match="removed before"):
@@ -132,7 +152,7 @@ def test_a_restore_there_is_refused_until_the_branch_has_the_keys(store, n, how)
             return team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]})
         return store.revert(removal.id, n.team)
 
-    with pytest.raises(Conflict, match=KEYLESS):
+    with pytest.raises((Conflict, InvalidInput), match="whole commit" if "revert" in how else KEYLESS):
         restore()
     assert ids(store, n.team) == ["a"]
     store.merge(n.main, n.team)
@@ -185,7 +205,7 @@ def test_reverting_a_removal_there_is_refused_if_the_row_had_changed_again(store
     removal = with_keys(store, n)
     store.branch(n.main).import_rows({"id": ["gone"], "payload": [b"third"]})
     team_of(store, n)
-    with pytest.raises(Conflict, match="changed again"):
+    with pytest.raises(InvalidInput, match="whole commit"):
         store.revert(removal.id, n.team)
 
 
@@ -197,7 +217,7 @@ def test_reverting_a_merge_there_is_refused_for_the_keys_that_it_changed(store, 
     job.remove(["gone"])
     merge = store.merge(n.job, n.main)
     team_of(store, n)
-    with pytest.raises(Conflict, match=KEYLESS):
+    with pytest.raises(InvalidInput, match="whole commit"):
         store.revert(merge.id, n.team)
 
 

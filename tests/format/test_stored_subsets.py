@@ -1,0 +1,83 @@
+"""A subset of format 4, which has no removals, and the notes of the undos that missed what it left out."""
+
+import pytest
+from test_stored_forgetfully import unpacked
+
+from hedgerow import Conflict
+
+UNDOS = pytest.mark.parametrize("undo", ["revert", "detach"])
+
+
+@pytest.fixture
+def store(tmp_path):
+    return unpacked("v4-missed", tmp_path)
+
+
+def values(store, ref):
+    return {row["id"]: row.get("p/k") for row in store.snapshot(ref).scan().read_all().to_pylist()}
+
+
+def refuses(store, source, target, undo_id, prefer=None):
+    with pytest.raises(Conflict, match=f"that the undo {undo_id} missed"):
+        store.merge(source, target, prefer)
+
+
+def test_each_has_the_digest_that_it_had(store):
+    digests = dict(name.split("/")[1:] for name in store.pins() if name.startswith("digest/"))
+    assert {name: store.snapshot(name).digest() for name in ("part", "revert", "detach")} == digests
+
+
+def test_an_older_job_does_not_bring_the_removed_sample(store):
+    store.create_branch("team", "part")
+    with pytest.raises(Conflict, match="'gone' was removed before the subset"):
+        store.merge("older", "team", "source")
+
+
+@UNDOS
+@pytest.mark.parametrize("way", ["source", "twin", "older job", "sibling", "subset", "merged note", "nested"])
+def test_what_an_undo_missed_comes_by_no_plain_merge(store, undo, way):
+    source, target, undo_id = "main", undo, store.snapshot(undo).id
+    if way == "twin":
+        store.create_branch(source := "twin").import_rows({"id": ["b"], "v": [1]})
+        store.branch("twin").attach("p", {"id": ["b"], "k": [2]})
+    elif way in ("older job", "sibling"):
+        store.merge("main", store.create_branch(source := "job", "part").name)
+        if way == "sibling":
+            store.merge(undo, "job")
+    elif way == "subset":
+        store.pin("main", source := "rest", where="v == 1")
+    elif way == "merged note":
+        store.merge(undo, store.create_branch(target := "team", "part").name)
+    elif way == "nested":
+        store.create_branch(target := "team", store.pin(undo, "smaller", where="v == 0").id)
+    for prefer in None, "into":
+        refuses(store, source, target, undo_id, prefer)
+
+
+@UNDOS
+def test_its_jobs_merge_and_no_plain_trunk_takes_the_note(store, undo):
+    store.create_branch("job", undo).import_rows({"id": ["new"]})
+    store.merge("job", undo)
+    store.merge(undo, "main")
+    store.create_branch("trunk").import_rows({"id": ["z"]})
+    for source in undo, "main":
+        store.merge(source, "trunk")
+    assert values(store, "trunk") == {"z": None, "a": None, "new": None, "b": 2}
+
+
+@UNDOS
+def test_preferring_the_source_ends_the_refusal(store, undo):
+    store.merge("main", undo, "source")
+    store.branch("main").import_rows({"id": ["d"]})
+    store.merge("main", undo)
+    assert values(store, undo) == {"a": None, "b": 2, "d": None}
+
+
+@UNDOS
+def test_the_refusal_lasts_while_the_undo_stands(store, undo):
+    undo_id = store.snapshot(undo).id
+    again = store.revert(store.revert(undo_id, undo).id, undo)
+    refuses(store, "main", undo, undo_id)
+    store.revert(again.id, undo)
+    store.merge("main", undo)
+    assert values(store, undo) == {"a": 1, "b": 2}
