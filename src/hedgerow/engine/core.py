@@ -43,6 +43,9 @@ from hedgerow.util.tasks import Cache, abandon
 _MERGES_REMEMBERED = 256
 _LANDMARKS_REMEMBERED = 4096
 _WRITERS_REMEMBERED = 1 << 18
+_DERIVATIONS_REMEMBERED = 1024
+_SEARCH_BYTES = 384 << 20
+"""Enough for a billion rows that have all changed."""
 
 
 class Committer(Protocol):
@@ -104,6 +107,10 @@ class Engine:
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
     landmarks: Cache[str] = field(default_factory=lambda: Cache(_LANDMARKS_REMEMBERED))
     """What `lineage` has found behind the oldest line that a commit names."""
+    declared: Cache[bool] = field(default_factory=lambda: Cache(_DERIVATIONS_REMEMBERED))
+    """The producers, keys and inputs that are known to be in a `Derived` record."""
+    searches: Cache[object] = field(default_factory=lambda: Cache(_SEARCH_BYTES))
+    """For stale values, between their pages."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
 

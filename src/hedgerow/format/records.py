@@ -45,6 +45,8 @@ UNHELD = "unheld/"
 """For a line that was deleted by force since the last full collection, or a day of uploads, when that was."""
 STOPPED = "enrich/stopped/"
 """For an enrichment job, the errors at which its workers have stopped early. Losing it costs one more run."""
+DERIVED = "derived/"
+"""For a producer whose values `enrich` has computed from inputs that can change, its `Derived`."""
 
 ROOTS = ("bundle/", "root/")
 """The way to keep an object that no commit refers to: list it in a `Root` under one of these prefixes.

@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128_digest
 from hedgerow import values
 from hedgerow.format import VERSION, check_version, payloads
 from hedgerow.format.claims import I64, POSITION_BITS, SLOTS, Claims, encode_words, pack_claims
+from hedgerow.format.derivations import Derivation
 from hedgerow.format.payloads import APART
 from hedgerow.storage.naming import named
 from hedgerow.storage.objects import Bytes, Objects, Span
@@ -151,11 +152,12 @@ def pages_span(pages: Sequence[Sequence[Any]]) -> Span:
     return Span(first, pages[-1][1] - first, verify)
 
 
-class Header(msgspec.Struct, frozen=True, gc=False):
+class Header(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     version: int
     op_id: str
     """The operation that wrote the segment. Its record names the commit. A part has the name of a token here."""
     columns: dict[str, Column]
+    derivation: Derivation | None = None
 
     @classmethod
     def decode(cls, data: Bytes) -> "Header":
@@ -208,6 +210,7 @@ def encode(
     is_removal: bool = False,
     objects: Objects | None = None,
     made_at: float = 0,
+    derivation: Derivation | None = None,
     *,
     chunks: Iterable[Bytes] = (),
     origin: int = 0,
@@ -237,7 +240,7 @@ def encode(
     packed, bounds = pack_claims(claims)
     words = b"" if claims.exact else encode_words(producer or "", claims)
     stored = packed if claims.exact and not claimed_column(columns) else words
-    header = msgspec.msgpack.encode(Header(VERSION, op_id, described))
+    header = msgspec.msgpack.encode(Header(VERSION, op_id, described, derivation))
     object, data = named(objects, epoch, [*parts, stored, header])
     slots = [0] * (2 * SLOTS)
     slots[::2], slots[1::2] = bounds[1:], [each & 0xFFFFFFFF for each in _sums(packed, bounds)]

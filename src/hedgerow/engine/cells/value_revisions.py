@@ -6,6 +6,8 @@
 | minus an address | none | a copy: the very revision that is stored there |
 | an address, or none | given | the linked revision, with these puts, removals and past besides |
 | an address with `WHOLE` | given | this cell alone, in which names of the linked revision were mended |
+
+Apart from that, a value may have a basis: see `staleness`.
 """
 
 from collections.abc import AsyncIterator, Sequence
@@ -23,7 +25,8 @@ from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
-from hedgerow.format.claims import I64, POSITION_BITS, Mask
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL, Segment
 
 LINK, NAMES, REMOVALS, PAST = "\tlink", "\tnames", "\tremovals", "\tpasts"
@@ -46,11 +49,14 @@ class Revisions(NamedTuple):
     is_first: Mask
     is_bare: Mask
     """Whether it is a write or a detach that stores only its link."""
+    bases: I64
 
     @classmethod
-    def first(cls, array: pa.Array, present: bool = True) -> "Revisions":
+    def first(cls, array: pa.Array, present: bool = True, basis: int = 0) -> "Revisions":
         nothing = np.zeros(len(array), np.int64)
-        return cls(array, np.full(len(array), present), nothing, nothing, nothing == 0, nothing != 0)
+        return cls(
+            array, np.full(len(array), present), nothing, nothing, nothing == 0, nothing != 0, nothing + basis
+        )
 
     def take(self, which: I64) -> "Revisions":
         if len(which) == len(self.stored):
@@ -101,9 +107,12 @@ async def read(
     segments: Segments, keys: Sequence[str], stored: I64
 ) -> AsyncIterator[tuple[I64, dict[str, Revisions]]]:
     """The revisions of keys that are stored together, in groups of ascending indexes into `stored`."""
-    names = [key + suffix for key in keys for suffix in ("", LINK, CELL, NAMES)]
+    names = [key + suffix for key in keys for suffix in ("", LINK, CELL, NAMES, BASIS)]
     async for at, columns in layouts.read(segments, stored, names, widens=False):
-        yield at, _revisions(keys, columns, stored[at], await segments.have_values(stored[at]))
+        yield (
+            at,
+            await _revisions(segments, keys, columns, stored[at], await segments.have_values(stored[at])),
+        )
 
 
 async def read_pairs(
@@ -129,24 +138,50 @@ async def read_from(segments: Segments, segment: Segment, stored: I64) -> dict[s
         name: t for name, t in (await segments.types(segment)).items() if not name.endswith((REMOVALS, PAST))
     }
     present = np.full(len(stored), not segment.is_removal)
-    return _revisions(segment.keys, await segments.take(stored, types), stored, present)
+    return await _revisions(segments, segment.keys, await segments.take(stored, types), stored, present)
 
 
 async def are_all_first(segments: Segments, segment: Segment) -> bool:
     return not segment.is_removal and len((await segments.header(segment)).columns) == len(segment.keys)
 
 
-def _revisions(
-    keys: Sequence[str], columns: dict[str, pa.Array], stored: I64, present: Mask
+async def bases_at(segments: Segments, key: str, stored: I64) -> I64:
+    """The basis of the value at each address, or 0."""
+    column = (await segments.take(stored, {key + BASIS: pa.int64()}))[key + BASIS]
+    return _bases(column, await _own_bases(segments, stored))
+
+
+async def _own_bases(segments: Segments, stored: I64) -> I64:
+    """Those that the values have unless a column says otherwise."""
+    numbers = stored >> POSITION_BITS
+    entries = await segments.entries(distinct(numbers[numbers != 0]).tolist())
+    headers = zip(entries, await segments.headers(entries.values()), strict=True)
+    computed = [number for number, header in headers if header.derivation]
+    return stored * np.isin(numbers, computed) if computed else np.zeros_like(stored)
+
+
+def _bases(column: pa.Array | None, own: I64) -> I64:
+    if column is None:
+        return own
+    listed = column.fill_null(OWN).to_numpy()
+    return np.where(listed == OWN, own, listed)
+
+
+async def _revisions(
+    segments: Segments, keys: Sequence[str], columns: dict[str, pa.Array], stored: I64, present: Mask
 ) -> dict[str, Revisions]:
     found, nothing = {}, Revisions.first(pa.nulls(len(stored)))
+    own = await _own_bases(segments, stored * present)
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
         is_first, is_bare = (links == 0) | (links <= -_OF_FIRST), links > 0
         for name in columns.keys() & {key + CELL, key + NAMES}:
             is_empty = columns[name].is_null().to_numpy(zero_copy_only=False)
             is_first, is_bare = is_first & is_empty, is_bare & is_empty
-        found[key] = Revisions(columns.get(key, nothing.values), present, stored, links, is_first, is_bare)
+        bases = _bases(columns.get(key + BASIS), own)
+        found[key] = Revisions(
+            columns.get(key, nothing.values), present, stored, links, is_first, is_bare, bases
+        )
     return found
 
 

@@ -1,5 +1,6 @@
 """Sets of rows, and where their values are stored. Both cost little for rows that lie together."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -36,6 +37,13 @@ class RowSet:
         return cls._united(ranges(starts >> 6, counts), masks)
 
     @classmethod
+    def union(cls, sets: Sequence["RowSet"]) -> "RowSet":
+        words = np.concatenate([np.zeros(0, np.int64), *(each.words for each in sets)])
+        masks = np.concatenate([np.zeros(0, np.uint64), *(each.masks for each in sets)])
+        order = np.argsort(words)
+        return cls._united(words[order], masks[order])
+
+    @classmethod
     def _united(cls, words: I64, masks: U64) -> "RowSet":
         starts = run_starts(words)
         return cls(words[starts], np.bitwise_or.reduceat(masks, starts))
@@ -52,6 +60,13 @@ class RowSet:
 
     def __len__(self) -> int:
         return int(self.before[-1])
+
+    def page(self, start: int, count: int) -> tuple[I64, int | None]:
+        """About this many addresses from the word of `start` on, and where any others begin."""
+        first = int(self.words.searchsorted(start >> 6))
+        stop = int(self.before.searchsorted(self.before[first] + count))
+        rest = int(self.words[stop]) << 6 if stop < len(self.words) else None
+        return RowSet(self.words[first:stop], self.masks[first:stop]).addresses, rest
 
     def claims(self, producer: str) -> Claims:
         return Claims(word_keys(producer, self.words), self.masks, exact=False)

@@ -4,26 +4,24 @@ Whatever stands at an address that both hold is equal, so every difference has a
 The exception is a row that was removed or replaced, whose keys come and go with it. Those are compared with the row.
 """
 
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from hedgerow import values
 from hedgerow.api.differences import DIFF_SCHEMA, MAX_CELLS, Part
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data import layouts
+from hedgerow.engine.data import comparing
 from hedgerow.engine.data.rowset import ranges
 from hedgerow.engine.graph.version import Version
 from hedgerow.errors import InvalidInput
-from hedgerow.format import payloads
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, claimed_addresses, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.util.pace import pace
-from hedgerow.util.tasks import map_eagerly, map_limited, offload
+from hedgerow.util.tasks import map_eagerly, map_limited
 
 _KEYS_A_PART = 4
 _BYTES_A_CELL = 4096
@@ -163,27 +161,13 @@ class _Side(NamedTuple):
         _, (ours, theirs) = await lookup.find_again(self.engine, rows, self.ours, self.theirs)
         return theirs.rows, (ours.revisions | theirs.revisions) != 0
 
-    async def _differ(self, here: I64, there: I64, names: Collection[str] | None) -> Mask:
-        """Which pairs of addresses hold different things in these keys, or else in any column of their rows."""
-        differ, segments = np.zeros(len(here), bool), self.engine.segments
-        async for group, mine in layouts.read(segments, here, names, widens=not names):
-            async for at, other in layouts.read(segments, there[group], names, widens=not names):
-                absent = pa.nulls(len(at))
-                paired = mine if len(at) == len(group) else {name: c.take(at) for name, c in mine.items()}
-                sides = payloads.comparable(paired, other)
-                async for name in pace.each({*sides[0], *sides[1]}):
-                    ours, theirs = (side.get(name, absent) for side in sides)
-                    differ[group[at]] |= await offload(ours.nbytes, values.differ, ours, theirs, bool(names))
-        return differ
-
     async def _report(
         self, rows: I64, here: I64, there: I64, producer: str | None, key: str | None
     ) -> pa.RecordBatch:
         """The differences between what is stored at two addresses for each row. Address 0 is absent."""
-        differs = (here == 0) != (there == 0)
-        pairs = np.flatnonzero((here != there) & ~differs)
-        differs[pairs] = await self._differ(here[pairs], there[pairs], key and [key])
-        at = np.flatnonzero(differs)
+        at = np.flatnonzero(
+            await comparing.differ(self.engine.segments, here, there, key and [key], bool(key))
+        )
         kinds = ["changed", "added", "removed"] if self.is_new else ["changed", "removed", "added"]
         changes = pa.array(kinds).take((there[at] == 0) + 2 * (here[at] == 0))
         owner = [pa.repeat(pa.scalar(text, pa.string()), len(at)) for text in (producer, key)]

@@ -36,6 +36,7 @@ from hedgerow.format import masks
 from hedgerow.format import segment as segments
 from hedgerow.format.change import Change, Counts, Plan, Premises
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
+from hedgerow.format.derivations import Derivation
 from hedgerow.format.detaches import Detached
 from hedgerow.format.pack import Pointer
 from hedgerow.format.segment import Segment, decode_type, encode_type
@@ -124,6 +125,8 @@ class Draft:
         self.rests_on_gaps: set[str] = set()
         """The keys that must stay absent from cells which it does not change."""
         self.detached: Detached | None = None
+        self.derivation: Derivation | None = None
+        """That of the values which it stores."""
         self.reverted = ""
         self.reverts: dict[str, str] = {}
         self.written: dict[int, Segment] = {}
@@ -236,7 +239,7 @@ class Draft:
         args = self.fence.epoch, self.attempt.intent.op_id, producer, tuple(keys), columns, claims, is_removal
         made_at = (await self.engine.now()).timestamp()
         segment, data, packed = await offload(
-            size_bytes, segments.encode, *args, self.engine.objects, made_at
+            size_bytes, segments.encode, *args, self.engine.objects, made_at, self.derivation
         )
         self.engine.index.announce(segment, packed)
         await self.engine.objects.put(segment.object, data)

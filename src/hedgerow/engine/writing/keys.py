@@ -26,6 +26,7 @@ from hedgerow.engine.writing.conflicts import Clash
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.patches import Patch
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
 from hedgerow.util.pace import pace
@@ -69,6 +70,8 @@ class Offer(NamedTuple):
     sight: Sight | None = None
     """That of the rows, if not all show."""
     source: Source | None = None
+    renews: Mapping[str, Mask] | None = None
+    """Where each key's offer takes the place of the value that stands, or gives an equal one its basis."""
 
 
 async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Policy) -> Mask:
@@ -140,6 +143,10 @@ class _Join:
         offer, count = self.offer, len(self.at)
         self.theirs = offer.revisions[self.key].take(self.at)
         self.is_offered = np.ones(count, bool) if offer.offered is None else offer.offered[self.key][self.at]
+        self.renews = (
+            offer.renews[self.key][self.at] & self.is_offered if offer.renews else np.zeros(count, bool)
+        )
+        self.bases = self.ours.bases
         self.sight = offer.sight.take(self.at) if offer.sight else Sight(*np.ones((3, count), bool))
         self.type = values.unify(self.ours.values.type, self.theirs.values.type)
         """None if the two clash."""
@@ -160,8 +167,11 @@ class _Join:
         ours, theirs = self.ours, self.theirs
         differ = await offload(ours.values.nbytes, values.differ, ours.values, theirs.values)
         self.equal = ours.present & theirs.present & ~differ & (self.type is not None)
+        is_offered = self.is_offered
         if len(left := np.flatnonzero(await self._take_short_cuts())):
             await self._rule(left)
+        if ours.bases.any() or theirs.bases.any():
+            self._settle_bases(is_offered & self.equal & self.keeps_ours)
 
     async def count(self) -> None:
         """The values of a row that comes or leaves are counted with it, by `moves`."""
@@ -218,6 +228,18 @@ class _Join:
         found = [self._patch(np.flatnonzero(wanted & which), array) for which, array in sides]
         return [*found, self._patch(np.flatnonzero(wanted & ~self.keeps_ours & ~takes), None)]
 
+    def _settle_bases(self, are_equal: Mask) -> None:
+        """A value comes with its basis. Where a merge keeps an equal one, it keeps the later basis.
+
+        If only that changes, the revision is stored again as a copy.
+        """
+        ours, theirs = self.ours.bases, self.theirs.bases
+        is_later = (self.is_changed & self.is_theirs) | (theirs > ours) if self.offer.source else self.renews
+        is_renewed = are_equal & is_later & (theirs != ours)
+        self.bases = np.where(self.takes_theirs | is_renewed, theirs, ours * self.keeps_ours)
+        self.is_changed |= is_renewed
+        self.is_theirs &= self.bases == theirs
+
     async def _take_short_cuts(self) -> Mask:
         """Settle the cells for which the ruling is known without their pasts. Returns the others."""
         ours, theirs, policy = self.ours, self.theirs, self.policy
@@ -229,7 +251,7 @@ class _Join:
                 return left & (ours.present | theirs.present)
             self._take(left & ~theirs.present & ours.present, ours.links_of_writes(policy))
             return left & theirs.present
-        stays = self.equal | (ours.present & (policy != "replace"))
+        stays = self.equal | (ours.present & (policy != "replace") & ~self.renews)
         # After the detach of a plain revision, that revision's content is all that is kept out.
         follows_detach, restores = left & ~ours.present & ours.follows_plain, np.zeros(len(left), bool)
         if len(at := np.flatnonzero(follows_detach)):
@@ -363,6 +385,8 @@ class _Join:
         }
         if self.links[at].any():
             columns[key + LINK] = pa.array(self.links[at])
+        if array is not None and (self.bases[at] != (OWN if self.draft.derivation else 0)).any():
+            columns[key + BASIS] = pa.array(self.bases[at])
         if self.encoded and any(encoded := list(map(self.encoded.get, at.tolist()))):
             columns[key + CELL] = pa.array(encoded, pa.binary())
         elif self.policy in ("into", "source"):  # It may remove, which `reruns` tells by its last segment.

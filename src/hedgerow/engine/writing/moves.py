@@ -15,6 +15,7 @@ from hedgerow.engine.writing.draft import Draft
 from hedgerow.engine.writing.keys import Sight
 from hedgerow.engine.writing.patches import Patch
 from hedgerow.format.claims import I64, Mask
+from hedgerow.format.derivations import BASIS
 from hedgerow.format.segment import MAX_ROWS
 
 
@@ -32,6 +33,8 @@ async def carry(draft: Draft) -> None:
                     which = np.flatnonzero(each.present != is_removal)
                     copied = pa.nulls(len(which)) if is_removal else each.values.take(which)
                     columns = {key: copied, key + LINK: pa.array(each.links_of_copies()[which])}
+                    if each.bases[which].any():
+                        columns[key + BASIS] = pa.array(each.bases[which])
                     made.append(Patch(key, rows[part[at[which]]], columns, is_removal, None))
             await patches.store(draft, producer, made)
 

@@ -1,0 +1,117 @@
+"""Whether values are stale: `enrich` computed them from inputs that differ now.
+
+A value's *basis* is the address at which `enrich` stored it. That segment's header has the `Derivation`, and its claims
+have the row. Whatever stores the value again passes the basis on. A value with none is never stale.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from hedgerow.api.column_names import is_key_column, producer_and_key
+from hedgerow.engine.cells import lookup, value_revisions
+from hedgerow.engine.core import Engine
+from hedgerow.engine.data import comparing
+from hedgerow.engine.graph.version import Version
+from hedgerow.format.claims import (
+    I64,
+    POSITION_BITS,
+    POSITION_MASK,
+    Claims,
+    Mask,
+    claimed_addresses,
+    distinct,
+    grouped,
+    word_keys,
+)
+from hedgerow.format.derivations import Derivation
+from hedgerow.util.pace import pace
+from hedgerow.util.tasks import map_limited
+
+_READS_AT_ONCE = 16
+
+
+async def among(engine: Engine, version: Version, rows: I64, stored: Mapping[str, I64]) -> dict[str, Mask]:
+    """For rows that the version holds, and where it has some keys of one producer for them, which are stale."""
+    found: dict[str, Mask] = {}
+    judged: dict[bytes, Mask] = {}  # Keys that were computed together have the same bases.
+    async for key, where in pace.each(stored.items()):
+        bases = await value_revisions.bases_at(engine.segments, key, where)
+        if (name := bases.tobytes()) not in judged:
+            judged[name] = stale = np.zeros(len(rows), bool)
+            if len(at := np.flatnonzero(bases)):
+                stale[at] = await _have_changed(engine, version, rows[at], bases[at], bases[at] != where[at])
+        found[key] = judged[name]
+    return found
+
+
+async def _have_changed(engine: Engine, version: Version, rows: I64, bases: I64, are_copies: Mask) -> Mask:
+    segments = engine.segments
+    numbers, which = np.unique(bases >> POSITION_BITS, return_inverse=True)
+    entries = await segments.entries(numbers.tolist())
+    headers = await segments.headers([entries[number] for number in numbers.tolist()])
+    derivations = {
+        n: each.derivation for n, each in zip(numbers.tolist(), headers, strict=True) if each.derivation
+    }
+    assert len(derivations) == len(numbers)
+    then, copies = rows.copy(), np.flatnonzero(are_copies)
+
+    async def find_rows(group: tuple[int, I64]) -> None:
+        segment, at = entries[group[0]], copies[group[1]]
+        claimed = claimed_addresses(segment.producer or "", await segments.claims(segment))
+        then[at] = claimed[bases[at] & POSITION_MASK]
+
+    await map_limited(find_rows, grouped(bases[copies] >> POSITION_BITS), _READS_AT_ONCE)
+    kinds: dict[tuple[str, ...], int] = {}
+    labels = np.array([kinds.setdefault(each.inputs, len(kinds)) for each in derivations.values()])[which]
+    changed = np.zeros(len(rows), bool)
+    for inputs, (_, group) in zip(kinds, grouped(labels), strict=True):
+        if columns := [name for name in inputs if not is_key_column(name)]:
+            changed[group] = await comparing.differ(segments, then[group], rows[group], columns, False)
+        for column in filter(is_key_column, inputs):
+            if len(at := group[~changed[group]]):
+                producer, key = producer_and_key(column)
+                now = (await lookup.find_values(engine, version, producer, [key], rows[at]))[key]
+                read = await _as_read(
+                    engine, producer, key, then[at], bases[at] >> POSITION_BITS, derivations
+                )
+                changed[at] = await comparing.differ(segments, read, now, [key], True)
+    return changed
+
+
+async def _as_read(
+    engine: Engine, producer: str, key: str, rows: I64, numbers: I64, derivations: Mapping[int, Derivation]
+) -> I64:
+    """Where each row's input stood when the segment of that number was computed."""
+    found = await _only_earlier(engine, producer, key, rows, numbers)
+    doubtful = np.flatnonzero(found == 0)
+
+    async def look_up(group: tuple[int, I64]) -> None:
+        version, at = await engine.commits.version(derivations[group[0]].place.commit), doubtful[group[1]]
+        found[at] = (await lookup.find_values(engine, version, producer, [key], rows[at]))[key]
+
+    await map_limited(look_up, grouped(numbers[doubtful]), _READS_AT_ONCE)
+    return found
+
+
+async def _only_earlier(engine: Engine, producer: str, key: str, rows: I64, numbers: I64) -> I64:
+    """For each row, the one revision that any branch had stored before the segment of that number, or else 0.
+
+    Scattered rows were each read at another commit, and this saves opening them all.
+    """
+    bits = np.uint64(1) << (rows & 63).view(np.uint64)
+    claims = Claims(word_keys(producer, rows >> 6), bits, exact=False)
+    found, matches = np.zeros(len(rows), np.int64), await engine.index.probe(claims, int(numbers.max()))
+    if len(matches.lacking) or matches.twins.size:
+        return found
+    entries = (await engine.log.get(distinct(matches.numbers()).tolist())).items()
+    holders = [number for number, each in entries if each.producer == producer and key in each.keys]
+    matches = matches.take(
+        np.isin(matches.numbers(), holders)
+        & (matches.numbers() < numbers[matches.queries])
+        & (matches.details & bits[matches.queries] != 0)
+    )
+    lower = matches.details & (bits[matches.queries] - np.uint64(1))
+    found[matches.queries] = matches.addresses + np.bitwise_count(lower)
+    found *= np.bincount(matches.queries, minlength=len(rows)) == 1
+    return found
