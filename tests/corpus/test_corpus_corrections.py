@@ -208,7 +208,7 @@ def test_a_nan_is_no_new_time(lab, name):
 def load_parts(lab, columns, *cells, **options):
     lines = "".join(f"{id},r.wav,{each}\n" for id, each in zip("abc", cells, strict=False))
     files = {"t.csv": f"id,path,{columns}\n{lines}", "r.wav": wav(0, 4)}
-    rows = lab.load(files, whole_recordings=True, **options)
+    rows = lab.load(files, whole_recordings=True, **options | {"times": options.get("times") or "seconds"})
     assert len(rows) == len(cells)
     return rows
 
@@ -297,7 +297,7 @@ def test_open_ends_do_not_hide_a_real_one(lab, start):
     ],
 )
 def test_a_start_of_0_is_one_under_an_id_that_is_a_files_name(lab, other):
-    table = f"id,audio_filepath,cue_in,duration\nr.wav,r.wav,0,1\nb,r.wav,{other},1\n"
+    table = f"id,audio_filepath,cue_in,duration\nr.wav,r.wav,0.0,1.0\nb,r.wav,{other}.0,1\n"
     files = {"t.csv": table, "r.wav": wav(0, 4)}
     before = lab.load(files, whole_recordings=True, time_columns=("cue_in", "duration"))
     assert lab.load({"f.csv": "id,cue_in\nr.wav,1\n"}, "f.csv", replace=True) == before
@@ -310,7 +310,7 @@ def test_an_open_end_beside_a_chosen_start_is_one(lab):
 
 def test_a_row_that_other_columns_placed_does_not_hide_one_at_the_start(lab):
     load_parts(lab, "cue_in,cue_out", "0.0,0.5", time_columns=("cue_in", "cue_out"))
-    before = lab.load({"u.csv": "id,path,start,end\nz,r.wav,1,2\n"}, "u.csv", whole_recordings=True)
+    before = lab.load({"u.csv": "id,path,start,end\nz,r.wav,1.0,2\n"}, "u.csv", whole_recordings=True)
     assert lab.load({"f.csv": "id,cue_out\na,0.75\nz,\n"}, "f.csv", replace=True) == before
 
 

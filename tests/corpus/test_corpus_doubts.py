@@ -57,8 +57,9 @@ def test_times_that_fit_in_two_units_are_reported(lab, names, spans, unit):
     assert len(lab.load({}, times=unit)) == len(spans)
 
 
-def test_long_parts_that_fill_their_recording_are_in_seconds(lab):
-    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,60\nb,r.wav,60,120\n", "r.wav": wav(0, 120)})
+def test_whole_numbers_need_a_unit_though_they_fill_their_recording(lab):
+    assert not lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,60\nb,r.wav,60,120\n", "r.wav": wav(0, 120)})
+    rows = lab.load({}, times="seconds")
     assert [len(row["payload"]) for row in rows.values()] == [len(wav(0, 60))] * 2
 
 

@@ -75,7 +75,7 @@ MISLEADING = {
     "Opus streams in a chain": noise(2, "OGG", "OPUS") + noise(4, "OGG", "OPUS"),
     "a chain of both": noise(2, "OGG", "VORBIS") + noise(4, "OGG", "OPUS"),
     "FLAC from a pipe": stating(0, FLAC),
-    "FLAC copied out of a longer file": stating(10**7, FLAC),
+    "FLAC with the largest total": stating(2**32 - 1, FLAC),
     "WAV whose sizes were not filled in": b"RIFF" + bytes(4) + WAV[8:40] + bytes(4) + WAV[44:],
 }
 
@@ -88,8 +88,8 @@ def test_a_length_is_counted_and_a_rerun_corrects_one_taken_from_a_header(lab, c
     assert (lab.load({})["a"][KEY], lab.report.unchanged, lab.report.notes) == (6, 1, [])
 
 
-@pytest.mark.parametrize("data", [OPUS, VORBIS, FLAC], ids=["Opus", "Vorbis", "FLAC"])
-def test_a_file_that_is_cut_short_has_the_length_that_is_left(lab, data):
+@pytest.mark.parametrize("data", [OPUS, VORBIS], ids=["Opus", "Vorbis"])
+def test_a_file_that_states_no_length_and_is_cut_short_has_the_length_that_is_left(lab, data):
     assert 1 < lab.load({"a.wav": data[: len(data) * 2 // 3]})["a.wav"][KEY] < 5
 
 
@@ -98,8 +98,8 @@ def test_a_length_that_cannot_be_known_is_not_recorded(lab):
     assert KEY not in lab.load({"a.wav": data[:20] + bytes(24) + data[44:]})["a.wav"]
 
 
-@pytest.mark.parametrize("total", [0, 10**7])
-def test_flac_with_a_wrong_total_is_cut_where_it_should_be(lab, total):
+@pytest.mark.parametrize("total", [0, 2**32 - 1])
+def test_flac_with_no_total_is_cut_where_it_should_be(lab, total):
     files = {"t.csv": "id,wav,start,end\na,r.flac,1,\nb,r.flac,3,4\n"}
     rows = lab.load(files | {"r.flac": stating(total, encode(ramp(2), "FLAC"))}, times="seconds")
     assert decode(rows["a"]["payload"]) == list(range(8000, 16000))

@@ -11,7 +11,7 @@ from corpora import jsonl, wav, write
         {"audio": "link.wav"},
         {"audio": "folder/a.wav"},
         {"audio": "../.private/a.wav", "start": 0.25, "end": 0.5},
-        {"audio": "../.private/a.zip:0:100"},
+        {"audio": f"../.private/a.zip:0:{len(wav())}"},
     ],
 )
 def test_hidden_audio_needs_its_folder_named(lab, line):

@@ -4,6 +4,7 @@ import pytest
 from corpora import decode, jsonl, wav
 
 from hedgerow import InvalidInput
+from hedgerow.corpus import attach_file
 
 VOICE_HEADER = "client_id\tpath\tsentence\tup_votes\taccents\tlocale\n"
 
@@ -265,3 +266,13 @@ def test_a_clash_of_types_shows_both_sides(lab):
         lab.load(files)
     with pytest.raises(InvalidInput, match=r'1.5 does not fit with "n/a" on line 1'):
         lab.load({"t.jsonl": "".join(files.values())}, "t.jsonl")
+
+
+@pytest.mark.parametrize("spell", [str, str.lower, lambda name: name.lower().replace(" ", "_")])
+def test_options_name_columns_that_have_capitals_and_spaces(lab, spell):
+    files = {"t.csv": "File ID,The Clip,Cue In,Cue Out\nu,r.wav,0.25,0.5\n", "r.wav": wav(0, 1)}
+    sample, clip, *times = map(spell, ("File ID", "The Clip", "Cue In", "Cue Out"))
+    rows = lab.load(files, "t.csv", id_column=sample, audio_column=clip, time_columns=times)
+    assert rows["u"]["payload"] == wav(2000, 0.25)
+    attach_file(lab.store, lab.folder / "t.csv", "main", "p", id_column=sample)
+    assert lab.rows()["u"]["p/cue_in"] == 0.25

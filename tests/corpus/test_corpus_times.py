@@ -23,23 +23,21 @@ def spans(rows):
     ("names", "cells"),
     [
         ("start,stop", "1.0,2.0"),
-        ("Start,End", "1,2"),
-        ("start_time,end_time", "1,2"),
-        ("BeginTime,EndTime", "1,2"),
-        ("starttime,endtime", "1,2"),
+        ("Start,End", "1.0,2"),
+        ("start_time,end_time", "1.0,2.0"),
+        ("BeginTime,EndTime", "1.0,2.0"),
+        ("starttime,endtime", "1.0,2.0"),
         ("Start (s),Duration (s)", "1,1"),
-        ("segment_start,segment_end", "1,2"),
-        ("onset,offset", "1,2"),
-        ("offset,length", "1,1"),
+        ("segment_start,segment_end", "1.0,2.0"),
+        ("onset,offset", "1.0,2.0"),
+        ("offset,length", "1.0,1"),
         ("from,to", "00:00:01.000,0:02"),
         ("start_ms,end_ms", "1000,2000"),
+        ("start_ms,end", "1000,2000"),
         ("start_sample,duration_sec", "8000,1"),
-        ("start,end", "8000,16000"),
-        ("start_frame,end_frame", "8000,16000"),
-        ("start,end,length", "1,2,57"),
-        ("start,end,duration", "1000,2000,1.0"),
+        ("start,end,length", "1.0,2.0,57"),
         ("start,stop,duration", "8000,16000,4.0"),
-        ("start,end,duration", "8000,16000,8000"),
+        ("start,stop,duration", "8000.0,16000.0,4.0"),
         ("wav_opts,duration", "start:8000 stop:16000,1"),
     ],
 )
@@ -51,7 +49,14 @@ def test_a_segment_is_cut_whatever_its_columns_are_called(lab, names, cells):
 def test_samples_are_counted_in_typed_tables_too(lab, name):
     row = {"id": "u", "audio": "r.wav", "startTime": 8000, "endTime": 16000}
     data = jsonl(row) if name == "t.jsonl" else parquet(**{key: [value] for key, value in row.items()})
-    assert spans(lab.load({name: data, "r.wav": TALK})) == [(8000, 8000)]
+    assert lab.load({name: data, "r.wav": TALK}) == {}
+    assert "--times" in lab.complaints()
+    assert spans(lab.load({}, times="samples")) == [(8000, 8000)]
+
+
+def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
+    table = "audio_filepath,offset,duration\nr.wav,1,1\n"
+    assert spans(lab.load({"t.csv": table, "r.wav": TALK})) == [(8000, 8000)]
 
 
 @pytest.mark.parametrize(
@@ -59,17 +64,27 @@ def test_samples_are_counted_in_typed_tables_too(lab, name):
     [
         ("start,end", "1000,2000", "ms or samples", {"times": "ms"}, (8000, 8000)),
         ("start,end", "1000,2000", "ms or samples", {"times": "samples"}, (1000, 1000)),
-        ("start,upto", "1,2", "no end", {"time_columns": ["start", "upto"]}, (8000, 8000)),
-        ("start", "1", "no end", {"times": "seconds"}, (8000, 24000)),
+        ("start,end", "1,2", "--times", {"times": "seconds"}, (8000, 8000)),
+        ("start,end", "0,2", "--times", {"times": "ignore"}, (0, 32000)),
+        ("start,end", "8000,16000", "--times", {"times": "samples"}, (8000, 8000)),
+        ("start,end", "1000.0,2000.0", "--times", {"times": "ms"}, (8000, 8000)),
+        ("start,duration", "1,1.5", "--times", {"times": "seconds"}, (8000, 12000)),
+        ("start_ms,duration", "1000,2", "--times", {"times": "seconds"}, (8000, 16000)),
+        ("start,end,duration", "1000,2000,1.0", "--times", {"times": "ms"}, (8000, 8000)),
+        ("start,end,duration", "8000,16000,8000", "--times", {"times": "samples"}, (8000, 8000)),
+        ("start_frame,end_frame", "8000,16000", "frames", {"times": "samples"}, (8000, 8000)),
+        ("start,upto", "1.0,2.0", "no end", {"time_columns": ["start", "upto"]}, (8000, 8000)),
+        ("start,stop,duration", "1,2,1", "--times", {"times": "seconds"}, (8000, 8000)),
+        ("start", "1.0", "no end", {"times": "seconds"}, (8000, 24000)),
         (
             "start,end,duration",
-            "1,2,3",
+            "1.0,2.0,3",
             "its duration is 3",
             {"time_columns": ["start", "end"]},
             (8000, 8000),
         ),
         ("start_frame,end_frame", "1,2", "frames", {"times": "seconds"}, (8000, 8000)),
-        ("start,end", "100,200", "not seconds", {"times": "ignore"}, (0, 32000)),
+        ("start,end", "100,200", "whole numbers", {"times": "ignore"}, (0, 32000)),
     ],
 )
 def test_ambiguous_times_are_reported_and_an_option_settles_them(lab, names, cells, cause, option, span):
@@ -80,7 +95,7 @@ def test_ambiguous_times_are_reported_and_an_option_settles_them(lab, names, cel
 
 def test_one_wild_row_does_not_change_the_unit(lab):
     rows = lab.load(
-        {"t.csv": "id,wav,start,end\na,r.wav,0,1\nb,r.wav,1,2\nc,r.wav,8000,16000\n", "r.wav": TALK}
+        {"t.csv": "id,wav,start,end\na,r.wav,0,1.0\nb,r.wav,1,2\nc,r.wav,8000,16000\n", "r.wav": TALK}
     )
     assert (spans(rows), lab.left_out()) == ([(0, 8000), (8000, 8000)], [("t.csv", 4)])
 
@@ -100,7 +115,7 @@ def test_lhotse_is_checked_against_its_files(lab):
     assert "lasts longer" in lab.complaints()
 
 
-@pytest.mark.parametrize("times", ["0.3,4.3", "61.5,65.52", "800000,832000"])
+@pytest.mark.parametrize("times", ["0.3,4.3", "61.5,65.52"])
 def test_a_clip_that_is_already_cut_is_not_cut_again(lab, times):
     assert lab.load({"t.csv": f"id,wav,start,end\nu,r.wav,{times}\n", "r.wav": TALK})["u"]["payload"] == TALK
     assert lab.load({}, into="whole", whole_recordings=True)["u"]["payload_start"] == 0
@@ -115,7 +130,7 @@ def test_among_clips_that_are_cut_one_may_be_padded(lab):
 
 
 def test_times_that_nemo_would_ignore_are_not_passed_over(lab):
-    line = {"audio_filepath": "r.wav", "start_time": 1, "end_time": 2}
+    line = {"audio_filepath": "r.wav", "start_time": 1.0, "end_time": 2.0}
     assert spans(lab.load({"m.json": jsonl(line), "r.wav": TALK}, into="table")) == [(8000, 8000)]
     assert lab.load({"m.json": jsonl(line | {"duration": 1})}) == {}
     assert "--format jsonl" in lab.complaints()
@@ -123,7 +138,7 @@ def test_times_that_nemo_would_ignore_are_not_passed_over(lab):
 
 
 def test_a_recording_of_several_segments_is_never_taken_for_one(lab):
-    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,1\nb,r.wav,5,9\n", "r.wav": TALK})
+    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,1.0\nb,r.wav,5,9\n", "r.wav": TALK})
     assert (list(rows), lab.left_out()) == (["a"], [("t.csv", 3)])
 
 
@@ -179,12 +194,6 @@ def test_a_cut_of_an_mp3_equals_that_part_of_the_whole(lab, header, embedded):
         assert np.allclose(decode(row["payload"], "float64"), whole[round(start * RATE) :][:RATE], atol=1e-4)
 
 
-def test_an_mp3_that_was_cut_short_is_measured_not_believed(lab):
-    data = mp3(header=True)[0]
-    assert lab.load({"t.csv": "id,wav,start,end\nu,r.mp3,0,20\n", "r.mp3": data[: len(data) // 2]}) == {}
-    assert "its recording lasts" in lab.complaints()
-
-
 @pytest.mark.parametrize(
     "kind", ["WAV PCM_24", "WAVEX FLOAT", "WAV ULAW", "FLAC", "MP3", "OGG VORBIS", "OGG OPUS"]
 )
@@ -194,11 +203,11 @@ def test_lengths_agree_with_a_decoder_and_survive_damage(kind):
         encode(rng.uniform(-0.3, 0.3, (frames, channels)), *kind.split())
         for frames, channels in [(4001, 1), (9000, 2)]
     ]
-    assert sound.lengths(pa.array([b"x", *clips])[1:]).tolist() == [4001 / RATE, 9000 / RATE]
+    assert sound.lengths(pa.array([b"x", *clips])[1:]).seconds.tolist() == [4001 / RATE, 9000 / RATE]
     damaged = [clips[0][:size] for size in range(300)] + [
         clips[0][:at] + b"\xff" + clips[0][at + 1 :] for at in range(300)
     ]
-    assert not (sound.lengths(pa.array(damaged)) <= 0).any()
+    assert not (sound.lengths(pa.array(damaged)).seconds <= 0).any()
 
 
 @pytest.mark.parametrize("cell", ["NaN", "inf"])

@@ -23,10 +23,10 @@ def test_an_mp3_inside_wav_is_counted_by_its_frames():
         + frames
     )
     data = b"RIFF" + struct.pack("<I", len(body)) + body
-    assert sound.lengths(pa.array([data]))[0] == sound.shape_of(data).seconds == 100 * 1152 / 32000
+    assert sound.lengths(pa.array([data])).seconds[0] == sound.shape_of(data).seconds == 100 * 1152 / 32000
 
 
 @pytest.mark.parametrize("second", [1, 2, 4])
 def test_joined_flac_counts_as_its_first_file(second):
     data = b"".join(encode(np.tile(ramp(1), seconds), "FLAC") for seconds in (2, second))
-    assert sound.lengths(pa.array([data]))[0] == sound.shape_of(data).seconds == 2
+    assert sound.lengths(pa.array([data])).seconds[0] == sound.shape_of(data).seconds == 2

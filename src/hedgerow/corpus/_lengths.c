@@ -9,9 +9,15 @@
 typedef const uint8_t *Bytes;
 typedef struct { double held, claimed; } Length; /* seconds: of the audio that is there, and by the headers alone */
 static const Length UNKNOWN = {0, 0};
+static const double CUT_SHORT = -1;                   /* as a claim: the file ends before the exact length that it states */
+static const int64_t PLACEHOLDER_BYTES = 0x7F000000; /* A writer on a pipe leaves a size of 0, or one above this. */
 
 static Length in_seconds(int64_t held, int64_t claimed, int64_t rate) {
     return rate ? (Length){(double)held / (double)rate, (double)claimed / (double)rate} : UNKNOWN;
+}
+
+static Length cut_short_if(int is_short, Length length) {
+    return is_short ? (Length){length.held, CUT_SHORT} : length;
 }
 
 static uint64_t little(Bytes at, int count) {
@@ -38,15 +44,17 @@ static Length wav(Bytes data, int64_t size) {
             uint64_t tag = little(body, 2);
             if (tag == 0xFFFE && left >= 26) tag = little(body + 24, 2);
             holds_mp3 = tag == 0x55;
-            if (!holds_mp3 && tag != 1 && tag != 3 && tag != 6 && tag != 7) break; /* frames of no fixed size */
+            int is_fixed = tag == 1 || tag == 3 || tag == 6 || tag == 7; /* the size of its frames */
             rate = (int64_t)little(body + 4, 4);
-            frame_bytes = (int64_t)(little(body + 2, 2) * ((little(body + 14, 2) + 7) / 8));
-        } else if (!memcmp(data + at, "data", 4) && holds_mp3) {
-            return (Length){mp3(body, stated && stated < left ? stated : left).held, 0};
-        } else if (!memcmp(data + at, "data", 4) && frame_bytes) {
+            frame_bytes = is_fixed * (int64_t)(little(body + 2, 2) * ((little(body + 14, 2) + 7) / 8));
+        } else if (!memcmp(data + at, "data", 4)) {
+            int is_short = stated > left && stated < PLACEHOLDER_BYTES;
             int unfinished = !stated && (int64_t)little(data + 4, 4) + 8 != size; /* no size was filled in */
             if (stated > left) stated = left;
-            return in_seconds((unfinished ? left : stated) / frame_bytes, stated / frame_bytes, rate);
+            Length length = UNKNOWN;
+            if (holds_mp3) length.held = mp3(body, stated ? stated : left).held;
+            if (frame_bytes) length = in_seconds((unfinished ? left : stated) / frame_bytes, stated / frame_bytes, rate);
+            return cut_short_if(is_short, length);
         }
         at += 8 + stated + stated % 2;
     }
@@ -78,15 +86,30 @@ static int flac_starts(Bytes at, Bytes end) {
     return 0;
 }
 
-/* Counts the frames of the first stream.
- * The stated total is 0 from a pipe, and is the source's in a part that was copied out. */
+static uint16_t CRC16[256];
+
+/* Whether the frame that starts here has its checksum, at the end or before a tag (RFC 9639, section 9.3). */
+static int flac_frame_ends(Bytes at, Bytes end) {
+    for (uint16_t crc = 0; at < end;) {
+        crc = (uint16_t)(crc << 8 ^ CRC16[crc >> 8 ^ *at++]);
+        if (crc) continue;
+        if (end - at < 3) return 1;
+        for (const char *mark = "TAGAPEID3LYRfLa"; *mark; mark += 3)
+            if (!memcmp(at, mark, 3)) return 1;
+    }
+    return 0;
+}
+
+/* Counts the frames of the first stream. From a pipe, the stated total is 0, or the largest that it can be. */
 static Length flac(Bytes data, int64_t size) {
     int64_t start = 4, held = 0, next = 0, number;
     for (int last = 0; !last && start + 4 <= size; start += 4 + (int64_t)big(data + start + 1, 3)) last = data[start] >> 7;
-    if (start >= size) return UNKNOWN;
     uint64_t packed = big(data + 18, 8);
     int64_t stated = (int64_t)(packed & 0xFFFFFFFFF);
-    Bytes first = NULL, header = NULL, end = data + size;
+    if (stated >= 0x7FFFFFFF && !(stated & (stated + 1))) stated = 0;
+    if (start >= size) return cut_short_if(stated > 0, UNKNOWN);
+    int64_t total = stated;
+    Bytes first = NULL, header = NULL, last = NULL, end = data + size;
     for (Bytes at = data + start; (at = memchr(at, 0xFF, (size_t)(end - at))); at++) {
         int64_t samples = flac_frame(at, end, &number);
         if (samples && first && number != next && flac_starts(header, at)) {
@@ -97,10 +120,11 @@ static Length flac(Bytes data, int64_t size) {
         /* Audio can look like a header, so it must also have the next number and the first one's rate and depth. */
         if (!samples || (first && (number != next || (big(at, 4) ^ big(first, 4)) & 0x10F0F))) continue;
         if (!first) first = at;
-        held += samples;
+        last = at, held += samples;
         next = number + (at[1] & 1 ? samples : 1);
     }
-    return in_seconds(held, stated, (int64_t)(packed >> 44));
+    int is_short = held < total || (held && held == total && !flac_frame_ends(last, end));
+    return cut_short_if(is_short, in_seconds(held, stated, (int64_t)(packed >> 44)));
 }
 
 /* One Opus or Vorbis stream of an Ogg file. */
@@ -213,7 +237,7 @@ static int64_t mp3_frame(Bytes at, int64_t left, int64_t *rate) {
 
 /* Counts the frames, less the silence that a Xing or LAME header says the encoder added. */
 static Length mp3(Bytes data, int64_t size) {
-    int64_t rate = 0, other = 0, count = 0, stated = -1, delay = 0, padding = 0, at = 0;
+    int64_t rate = 0, other = 0, count = 0, stated = -1, stated_bytes = 0, delay = 0, padding = 0, at = 0;
     int64_t bytes = mp3_frame(data, size, &rate);
     if (!bytes || (bytes < size && !mp3_frame(data + bytes, size - bytes, &other))) return UNKNOWN;
     int first = rate >= 32000, mono = data[3] >> 6 == 3;
@@ -222,6 +246,7 @@ static Length mp3(Bytes data, int64_t size) {
         int flags = data[tag + 7];
         int64_t lame = tag + 8 + (flags & 1) * 4 + (flags & 2) * 2 + (flags & 4) * 25 + (flags & 8) / 2;
         if (flags & 1) stated = (int64_t)big(data + tag + 8, 4);
+        if ((flags & 3) == 3 && tag + 16 <= bytes) stated_bytes = (int64_t)big(data + tag + 12, 4);
         if (lame + 24 <= bytes && data[lame]) {
             delay = (int64_t)(big(data + lame + 21, 3) >> 12);
             padding = (int64_t)(big(data + lame + 21, 3) & 0xFFF);
@@ -237,7 +262,9 @@ static Length mp3(Bytes data, int64_t size) {
     const int64_t DECODER_DELAY = 529;
     if (stated >= 0 && (count != stated || padding < DECODER_DELAY)) padding = DECODER_DELAY;
     int64_t held = count * (first ? 1152 : 576) - delay - padding;
-    return in_seconds(held, held, rate);
+    /* Some encoders count the header's own frame, so one that is missing shows only in the stated bytes. */
+    int is_short = count + 1 < stated || (count < stated && size < stated_bytes);
+    return cut_short_if(is_short, in_seconds(held, held, rate));
 }
 
 static Length length_of(Bytes data, int64_t size) {
@@ -262,7 +289,8 @@ static PyObject *measure(PyObject *module, PyObject *args) {
         memcpy(span, (char *)offsets.buf + 8 * file, sizeof span);
         int inside = 0 <= span[0] && span[0] <= span[1] && span[1] <= data.len;
         Length length = inside ? length_of((Bytes)data.buf + span[0], span[1] - span[0]) : UNKNOWN;
-        memcpy((Length *)out.buf + file, length.held > 0 ? &length : &UNKNOWN, sizeof length);
+        if (length.held <= 0) length = cut_short_if(length.claimed == CUT_SHORT, UNKNOWN);
+        memcpy((Length *)out.buf + file, &length, sizeof length);
     }
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&data);
@@ -274,4 +302,11 @@ static PyObject *measure(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {{"measure", measure, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_lengths", NULL, 0, methods};
 
-PyMODINIT_FUNC PyInit__lengths(void) { return PyModuleDef_Init(&definition); }
+PyMODINIT_FUNC PyInit__lengths(void) {
+    for (int byte = 0; byte < 256; byte++) {
+        uint16_t crc = (uint16_t)(byte << 8);
+        for (int bit = 0; bit < 8; bit++) crc = (uint16_t)(crc << 1 ^ (crc & 0x8000 ? 0x8005 : 0));
+        CRC16[byte] = crc;
+    }
+    return PyModuleDef_Init(&definition);
+}

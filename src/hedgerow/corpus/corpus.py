@@ -19,7 +19,7 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.known import KnownClips
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report
-from hedgerow.corpus.names import DURATION_KEY, is_named_text
+from hedgerow.corpus.names import DURATION_KEY, chosen_column, is_named_text
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.repeats import Repeats
 from hedgerow.corpus.text import is_text, reading_of
@@ -119,8 +119,9 @@ class Corpus:
         if unknown := set(options.types) - self._reading.columns:
             known = ", ".join(sorted(self._reading.columns))
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
-        for name in set(options.time_columns or ()) - self._reading.columns:
-            raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
+        for name in options.time_columns or ():
+            if not chosen_column(self._reading.columns, name):
+                raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
         repeats.check(self._again(final=False))
         self.inventory.close(self._again(final=False), silent=has_rows and not self.has_audio)
         if options.audio and not self.has_audio and not keys:

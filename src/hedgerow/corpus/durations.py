@@ -10,7 +10,6 @@ from hedgerow import Branch, Store
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.corpus import sound
 from hedgerow.corpus.names import DURATION_KEY
-from hedgerow.corpus.payloads import shape_of
 from hedgerow.errors import Conflict
 
 ROWS_AT_ONCE = 1 << 18
@@ -31,10 +30,9 @@ def unstated(rows: pa.Table, refused: list[int]) -> pa.Table:
 
 
 def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
-    seconds, misleads = sound.lengths_and_doubts(payloads)
+    seconds, misleads, _ = sound.lengths(payloads)
     for row in sound.unmeasured(payloads, seconds):
-        if shape := shape_of(payloads[row].as_py()):
-            seconds[row] = shape.seconds
+        seconds[row] = sound.seconds_of(payloads[row].as_py()) or np.nan
     return seconds, misleads
 
 

@@ -11,7 +11,7 @@ from hedgerow.corpus.detect import Source
 from hedgerow.corpus.formats import FORMATS
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import NO_ID_COLUMN, BadRow, Item, Problem, Reading, Row, as_id
-from hedgerow.corpus.names import find_column
+from hedgerow.corpus.names import chosen_column
 from hedgerow.corpus.text import is_text, reading_of
 from hedgerow.errors import InvalidInput
 
@@ -28,7 +28,7 @@ def renamed(items: Iterable[Item], path: Path, reading: Reading) -> Iterator[Ite
     for item in items:
         # An export's reader has done it.
         if isinstance(item, Row) and not reading.exact and not (kept and _both_names(item, column) in kept):
-            if not (name := find_column(item.fields, [column])):
+            if not (name := chosen_column(item.fields, column)):
                 raise InvalidInput(
                     f"{path}: --id-column names {column!r}, and {item.id!r} has no such column"
                 )
@@ -103,7 +103,7 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
 
 
 def _both_names(row: Row, column: str) -> tuple[str, str]:
-    return row.id, _name(row.fields.get(find_column(row.fields, [column]) or column))
+    return row.id, _name(row.fields.get(chosen_column(row.fields, column) or column))
 
 
 def _name(value: object) -> str:
@@ -113,6 +113,6 @@ def _name(value: object) -> str:
 
 def _names_held(held: Held, ids: Collection[str], column: str) -> dict[str, tuple[str, str]]:
     """Each row's `source_id`, which it has if it was renamed, and its value in the column."""
-    name = find_column(held.types, [column]) or column
+    name = chosen_column(held.types, column) or column
     rows = held.look_up(ids, [name, "source_id"])
     return {sample: (_name(row.get("source_id")), _name(row.get(name))) for sample, row in rows.items()}

@@ -143,6 +143,7 @@ class Head(msgspec.Struct, frozen=True, gc=False):
 class Time(NamedTuple):
     value: float
     unit: str | None  # None if neither the value nor its column's name says
+    is_integer: bool = False  # it is written with no point
 
 
 class Timed(msgspec.Struct, frozen=True):

@@ -88,3 +88,11 @@ def find_column(names: Iterable[str], wanted: Iterable[str]) -> str | None:
     return next(
         (name if name in names else folded[name.lower()] for name in wanted if name.lower() in folded), None
     )
+
+
+def chosen_column(names: Iterable[str], chosen: str) -> str | None:
+    """The column that an option names. A header may have been `folded` since the user read it."""
+    names = list(names)
+    return find_column(names, [chosen]) or next(
+        (name for name in names if folded(name) == folded(chosen)), None
+    )

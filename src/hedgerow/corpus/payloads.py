@@ -150,9 +150,9 @@ def _checked(audio: Audio, manifest: str, bounds: Bounds) -> bytes | None:
 def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     """The usual case, quickly: the first rows' payloads, if each is a whole file with nothing wrong."""
     heads = type(audio[0]) is Head and set(map(type, audio)) == {Head}
-    files = [head.recording for head in audio] if heads else audio  # type: ignore[union-attr]
+    names = [head.recording for head in audio] if heads else audio  # type: ignore[union-attr]
     try:
-        paths = os.fsencode("\0".join(files) + "\0")  # type: ignore[arg-type]
+        paths = os.fsencode("\0".join(names) + "\0")  # type: ignore[arg-type]
     except TypeError:
         return None
     data, offsets = pa.allocate_buffer(PIECE_BYTES), np.zeros(len(audio) + 1, np.int32)
@@ -163,9 +163,10 @@ def _read_plain_files(audio: list[Audio], bounds: Bounds) -> pa.Array | None:
     if used.size < PIECE_BYTES // 2:
         used = pa.py_buffer(used.to_pybytes())  # a slice would hold on to the whole buffer
     payloads = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), used])
-    lengths, view = sound.lengths(payloads), memoryview(used)
+    (lengths, _, is_cut_short), view = sound.lengths(payloads), memoryview(used)
     doubtful = np.flatnonzero(np.isnan(lengths)).tolist()  # what has a length is audio
-    if any(bounds.objection(audio[row], view[offsets[row] : offsets[row + 1]]) for row in doubtful):
+    files = ((audio[row], view[offsets[row] : offsets[row + 1]]) for row in doubtful)
+    if is_cut_short.any() or any(bounds.objection(*each) or sound.is_cut_short(each[1]) for each in files):
         return None
     if heads:
         stated = np.array([head.duration for head in audio[:count]])  # type: ignore[union-attr]
@@ -204,18 +205,25 @@ def _source(recording: Recording) -> str | bytes:
 
 def _load(audio: Audio) -> bytes | None:
     assert not isinstance(audio, Timed)
-    if isinstance(audio, Head):
-        source = _source(audio.recording)
-        shape = shape_of(source)
-        if not shape or shape.seconds <= audio.duration + sound.ROUNDING_S:
-            return _read(source)
+    if (recording := recording_of(audio)) is None:
+        return None
+    source = _source(recording) if isinstance(audio, Head | Segment) else _read(recording)
+    try:
+        if sound.is_cut_short(source):
+            raise BadRow("its audio file is cut short: it ends before the length that its header states")
+    except OSError as error:
+        raise BadRow(f"cannot read {source!s}: {error.strerror}") from None
+    if (
+        isinstance(audio, Head)
+        and (shape := shape_of(source))
+        and shape.seconds > audio.duration + sound.ROUNDING_S
+    ):
         if audio.doubt:
             raise BadRow(audio.doubt)
         audio = Segment(source, 0.0, audio.duration)
-    if not isinstance(audio, Segment):
-        return None if audio is None else _read(audio)
-    source = _source(audio.recording)
-    return sound.cut(source, audio) or _read(source)
+    if isinstance(audio, Segment) and (part := sound.cut(source, audio)):
+        return part
+    return _read(source) if isinstance(source, str) else source
 
 
 def _read(recording: Recording) -> bytes:

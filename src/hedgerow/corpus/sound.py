@@ -13,6 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from hedgerow.corpus import containers
 from hedgerow.corpus._lengths import measure
 from hedgerow.corpus.model import BadRow, Segment
 
@@ -36,7 +37,7 @@ _MAGIC = {
     "aiff": rb"FORM....AIF",
     "sph": rb"NIST_1A",
 }
-_RARER = "^(RIFF|RF64|fLaC|OggS|ID3|FORM|NIST_1A|caff|[.]snd)"  # which libsndfile may open
+_RARER = "^(RIFF|RF64|fLaC|OggS|ID3|FORM|NIST_1A|caff|[.]snd|riff|\\x1a\\x45\\xdf\\xa3|(?s:....)ftyp)"
 _KINDS = re.compile(b"|".join(b"(?P<%b>%b)" % (kind.encode(), magic) for kind, magic in _MAGIC.items()), re.S)
 
 
@@ -56,19 +57,22 @@ def suffix_of(data: bytes | memoryview) -> str | None:
     return match.lastgroup if match else None
 
 
-def lengths(payloads: pa.Array) -> np.ndarray:
-    """The seconds of each payload, quickly, or NaN for the rarer kinds of audio and for what is none."""
-    return lengths_and_doubts(payloads)[0]
+class Lengths(NamedTuple):
+    """Of some payloads."""
+
+    seconds: np.ndarray  # NaN for the rarer kinds of audio, and for what is none
+    misleads: np.ndarray  # its headers claim another length
+    is_cut_short: np.ndarray
 
 
-def lengths_and_doubts(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
-    """With whether each payload's headers claim another length."""
+def lengths(payloads: pa.Array) -> Lengths:
+    """Quickly, with no decoder."""
     _, offsets, data = payloads.buffers()
     ends = np.frombuffer(offsets, np.int32, len(payloads) + 1, 4 * payloads.offset)
     found = np.zeros((len(payloads), 2))
     measure(data or b"", ends.astype(np.int64), found)
     held, claimed = found.T
-    return np.where(held > 0, held, np.nan), held != claimed
+    return Lengths(np.where(held > 0, held, np.nan), held != claimed, claimed < 0)
 
 
 def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
@@ -80,15 +84,36 @@ def unmeasured(payloads: pa.Array, seconds: np.ndarray) -> list[int]:
     return list(map(int, rows[known.to_numpy(zero_copy_only=False)]))
 
 
-def _counted(data: Any) -> float:
+def _counted(data: Any) -> tuple[float, bool]:
     found = np.zeros(2)
     measure(data, np.array([0, len(data)], np.int64), found)
-    return float(found[0])
+    return float(found[0]), found[1] < 0 or containers.is_cut_short(memoryview(data).cast("B"))
 
 
 @lru_cache(256)
-def _counted_in_file(path: str, *_version: int) -> float:
+def _counted_in_file(path: str, *_version: int) -> tuple[float, bool]:
     return _counted(np.memmap(path, mode="r"))
+
+
+def _count(source: str | bytes | memoryview) -> tuple[int, float, bool]:
+    """Its bytes, its seconds or 0, and whether it is cut short."""
+    if not isinstance(source, str):
+        return len(source), *_counted(source)
+    info = os.stat(source)
+    return info.st_size, *_counted_in_file(source, info.st_size, info.st_mtime_ns)
+
+
+def is_cut_short(source: str | bytes | memoryview) -> bool:
+    """Whether it ends before the exact length that its header states. A placeholder or an estimate is none."""
+    return _count(source)[2]
+
+
+def seconds_of(data: bytes) -> float | None:
+    """Of any kind of audio whose length can be known."""
+    try:
+        return containers.seconds_of(memoryview(data)) or shape_of(data).seconds
+    except BadRow:
+        return None
 
 
 class _Overstated:
@@ -117,11 +142,7 @@ def _open(source: str | bytes) -> tuple[Any, Shape]:
 
     try:
         file = soundfile.SoundFile(io.BytesIO(source) if isinstance(source, bytes) else os.fsencode(source))
-        if isinstance(source, bytes):
-            size, seconds = len(source), _counted(source)
-        else:
-            info = os.stat(source)
-            size, seconds = info.st_size, _counted_in_file(source, info.st_size, info.st_mtime_ns)
+        size, seconds, _ = _count(source)
         frames = round(seconds * file.samplerate)
         if frames and file.subtype == "MPEG_LAYER_III":
             if frames > file.frames:

@@ -29,13 +29,12 @@ from hedgerow.corpus.model import (
     Unreadable,
     recording_of,
 )
-from hedgerow.corpus.names import SECONDS_COLUMNS, words_of
+from hedgerow.corpus.names import SECONDS_COLUMNS, chosen_column, words_of
 from hedgerow.corpus.payloads import shape_of
 
 UNITS = ("seconds", "ms", "samples")
-ROWS_TRIED = 64  # against their audio, to settle a manifest's unit
-SHORTEST_S = 0.05  # a unit that leaves less than this of a clip is the wrong one
-FRAME_S = 0.01  # the shortest frame that features usually have
+ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
+LONG_S = 50  # A part of this many whole units may be in ms, though it is written as 50.0.
 _RATES = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000, 192000)
 _PER_SECOND = {"seconds": (1,), "ms": (1000,), "samples": _RATES, None: (1, 1000, *_RATES)}
 
@@ -165,7 +164,7 @@ class TimeColumns:
         names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
         starts, ends, durations = _by_role(names)
         if options.time_columns:
-            chosen = chosen_columns(options.time_columns)
+            chosen = chosen_columns([chosen_column(names, name) or name for name in options.time_columns])
             starts, ends, durations = ([_column(name) for name in role if name in names] for role in chosen)
         # An export of whole recordings says for itself where its samples are.
         self.start = (
@@ -178,9 +177,11 @@ class TimeColumns:
         self.unused = {"end", "duration"}.intersection(columns if options.time_columns else ()) - {
             *self.names
         }
-        self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in names}
+        self._speechbrain = {"wav", "duration", "start", "stop"} <= {name.lower() for name in columns}
         self._usual_unit = "samples" if self._speechbrain else None
-        if self.start and "frame" in self.start.name.lower():
+        if "audio_filepath" in columns and self.names == ["offset", "duration"]:  # as NeMo has them
+            self._usual_unit = "seconds"
+        if self.start and not self.start.unit and "frame" in self.start.name.lower():
             self._usual_unit = "frames"
         self._open = not (self.end or self.duration or options.times) and self.names != ["offset"]
         if self.start and len(starts) > 1:
@@ -230,7 +231,7 @@ def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False
         return Time(round(seconds, 9), "seconds")
     if isinstance(value, str) and _DATE.match(value):
         return None
-    return Time(as_seconds(value, column.name), column.unit)
+    return Time(as_seconds(value, column.name), column.unit, str(value).strip().isdigit())
 
 
 class Timing:
@@ -239,7 +240,7 @@ class Timing:
     def __init__(self, reading: Reading) -> None:
         self._reading = reading
         self._unit: str | Unreadable | None = reading.options.times
-        self._slack = 0.0
+        self._slack: float | None = 0.0 if reading.options.times else None
         self._shape = lru_cache(8)(shape_of if reading.options.audio else lambda _: None)
 
     def __call__(self, chunk: Chunk) -> Chunk:
@@ -247,7 +248,9 @@ class Timing:
         if self._reading.options.times == "ignore":
             chunk = replace(chunk, audio=list(map(recording_of, chunk.audio)))
         elif kinds & {Timed, Segment}:
-            self._unit = self._unit or self._settle([row for row in chunk.audio if isinstance(row, Timed)])
+            if timed := [row for row in chunk.audio if isinstance(row, Timed)]:
+                self._unit = self._unit or _unit_of(timed)
+                self._slack = self._slack_of(timed) if self._slack is None else self._slack
             uses = Counter(map(recording_of, set(chunk.audio)))
             chunk = replace(
                 chunk, audio=[self._segment(row, uses[recording_of(row)] > 1) for row in chunk.audio]
@@ -258,55 +261,17 @@ class Timing:
             )
         return self._uncut(chunk) if self._reading.options.whole_recordings else chunk
 
-    def _settle(self, rows: list[Timed]) -> str | Unreadable | None:
-        """The unit under which most rows lie within their audio. Seconds, unless the audio says otherwise."""
-        if not rows:
-            return None
-        fits, proofs, cuts = Counter[str](), Counter[str](), Counter[str]()
-        whole = all(time.unit or time.value.is_integer() for row in rows for time in row.bounds())
-        tried = as_features = as_ms = 0
-        fills = False  # as seconds, a row ends where its audio does
+    def _slack_of(self, rows: list[Timed]) -> float:
+        """Where most files are as long as their parts, the clips are cut already, and some may be padded."""
+        unit, cut, within = self._unit or "seconds", 0, 0
         for row in rows[:: math.ceil(len(rows) / ROWS_TRIED)]:
-            if not (shape := self._shape(row.recording)):
-                continue
-            tried += 1
-            start, duration = _span(row, "seconds", shape.rate)
-            if duration is not None and not any(time.unit for time in row.bounds()):
-                end = start + duration
-                fills = fills or abs(end - shape.seconds) < 1
-                as_features += end * FRAME_S <= shape.seconds + sound.OVERSHOOT_S
-                as_ms += whole and end <= shape.seconds + sound.OVERSHOOT_S and duration >= 1000 * SHORTEST_S
-            for unit in UNITS if whole else UNITS[:2]:
+            if isinstance(unit, str) and (shape := self._shape(row.recording)):
                 start, duration = _span(row, unit, shape.rate)
-                duration = shape.seconds - start if duration is None else duration
-                is_cut = sound.is_cut_already(start, duration, shape.seconds)
-                if duration >= SHORTEST_S and (
-                    is_cut or start + duration <= shape.seconds + sound.OVERSHOOT_S
-                ):
-                    fits[unit] += 1
-                    cuts[unit] += is_cut
-                    stated = row.end and row.duration and _seconds(row.duration, "seconds", shape.rate)
-                    proofs[unit] += is_cut or bool(stated and abs(stated - duration) <= 0.05 * duration)
-        if any(2 * cuts[unit] > fits[unit] for unit in UNITS):  # most clips are cut, and some may be padded
-            self._slack = sound.OVERSHOOT_S
-        score = fits + proofs
-        best = [unit for unit in UNITS if score[unit] == max(score.values(), default=0)]
-        if rows[0].usual_unit == "frames":  # of audio, or of video or features at some rate that is not given
-            if 2 * fits["samples"] > tried and (proofs["samples"] or 2 * as_features <= tried):
-                return "samples"
-            return Unreadable("its frames may not be samples of its audio; if they are, use --times samples")
-        if "seconds" in best or 2 * fits["seconds"] > fits[best[0]]:
-            if 2 * as_ms > fits["seconds"] and not (fills or cuts["seconds"]):
-                return Unreadable("its times fit its audio as seconds and as ms; say which with --times")
-            return "seconds"
-        if rows[0].usual_unit in best:
-            best = [rows[0].usual_unit]
-        if 2 * fits[best[0]] > tried and (best == ["samples"] or (best == ["ms"] and proofs["ms"])):
-            self._reading.note(f"times were read as {best[0]}, since they do not fit their audio as seconds")
-            return best[0]
-        return Unreadable(
-            f"its times are not seconds, and could be {' or '.join(best)}; say which with --times"
-        )
+                if sound.is_cut_already(start, duration, shape.seconds):
+                    cut += 1
+                else:
+                    within += start + (duration or 0) <= shape.seconds + sound.OVERSHOOT_S
+        return sound.OVERSHOOT_S if cut > within else 0.0
 
     def _segment(self, row: Audio, shared: bool) -> Audio:
         """A file that other rows take other parts of is a whole recording, never one clip."""
@@ -314,7 +279,7 @@ class Timing:
             row = row if row.doubt or self._is_all(row) else Segment(row.recording, 0.0, row.duration)
         if not isinstance(row, Timed):
             return row
-        if not isinstance(unit := self._unit, str):
+        if not isinstance(unit := self._unit or "seconds", str):
             return unit
         rate = 1
         if any((time.unit or unit) == "samples" for time in (*row.bounds(), row.duration) if time):
@@ -334,7 +299,7 @@ class Timing:
                 plain = False
         if duration is not None and duration <= 0:
             return Unreadable("it does not end after its start")
-        slack = 0 if shared else self._slack
+        slack = 0 if shared else self._slack or 0
         return Segment(row.recording, start, duration, maybe_cut=not shared, slack=slack, in_columns=plain)
 
     def _is_all(self, head: Head) -> bool:
@@ -372,6 +337,35 @@ class Timing:
         if shape and sound.is_cut_already(row.start, row.duration, shape.seconds, row.slack):
             return msgspec.structs.replace(row, start=0.0, in_columns=False)
         return row
+
+
+def _unit_of(rows: list[Timed]) -> str | Unreadable | None:
+    """That of the times whose names give none, or None if there are none yet. Fractions are seconds.
+
+    Whole numbers may count anything, so only a toolkit's header gives their unit.
+    """
+    if not (bare := [time for row in rows for time in _bare(row)]):
+        return None
+    if rows[0].usual_unit == "frames":  # of audio, or of video or features at some rate that is not given
+        return Unreadable("its frames may not be samples of its audio; if they are, use --times samples")
+    whole = (row for row in rows if _bare(row) and all(time.value.is_integer() for time in _bare(row)))
+    long = sum((_span(row, "seconds", 1)[1] or 0) >= LONG_S for row in whole)
+    # A duration may be in seconds beside a start that is not.
+    starts = [row.start for row in rows if not row.end and row.start in _bare(row)]
+    if not all(time.is_integer for time in starts or bare) and 2 * long <= len(rows):
+        return "seconds"
+    if (usual := rows[0].usual_unit) and (usual == "seconds" or max(time.value for time in bare) >= LONG_S):
+        return usual
+    return Unreadable(
+        "its times are whole numbers, which may be seconds, ms or samples; say which with --times, "
+        "or use --times ignore if they cut nothing"
+    )
+
+
+def _bare(row: Timed) -> list[Time]:
+    """Its times that need a unit. An end has that of its start."""
+    times = [row.start] if row.end and row.start.unit else row.bounds()
+    return [time for time in times if time.value and not time.unit]
 
 
 def _is_among(seconds: float, others: list[float]) -> bool:

@@ -26,6 +26,7 @@ from hedgerow.corpus.names import (
     AUDIO_COLUMNS,
     CLIP_ID_COLUMNS,
     ID_COLUMNS,
+    chosen_column,
     find_column,
     folded,
     is_audio_file,
@@ -75,7 +76,7 @@ def audio_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     if reading.keys:
         return None
     if reading.options.audio_column:
-        return find_column(columns, [reading.options.audio_column])
+        return chosen_column(columns, reading.options.audio_column)
     usual = find_column(columns, [*AUDIO_COLUMNS, *(name for name in columns if name.endswith("_file_name"))])
     holding = [name for name, value in columns.items() if _names_audio(value) and name]
     if any(map(is_audio_file, columns)):  # then that is a row, not a header
@@ -114,7 +115,7 @@ def _is_beside(value: Any, path: Path) -> bool:
 def id_column(columns: Columns, path: Path, reading: Reading) -> str | None:
     """The id, or else the column that names the audio file."""
     if reading.options.id_column:
-        return find_column(columns, [reading.options.id_column])
+        return chosen_column(columns, reading.options.id_column)
     preferred = ["file_name"] if is_metadata(path) else []
     if found := find_column(columns, [*preferred, *ID_COLUMNS]):
         return found

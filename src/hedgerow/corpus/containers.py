@@ -1,0 +1,111 @@
+"""What the headers of the rarer kinds of audio say. `_lengths.c` reads those of WAV, FLAC, Ogg and MP3."""
+
+from __future__ import annotations
+
+import re
+import struct
+from collections.abc import Iterator
+
+# A writer on a pipe cannot go back to fill in a size, and leaves one of about 2 GiB or more.
+PLACEHOLDER_BYTES = 0x7F000000
+
+_WEBM = b"\x1a\x45\xdf\xa3"
+_SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
+_SCALE, _DURATION, _TIMESTAMP, _BLOCKS = 0x2AD7B1, 0x4489, 0xE7, (0xA1, 0xA3)
+
+
+def is_cut_short(data: memoryview) -> bool:
+    """Whether the file ends before the size that it states for its audio."""
+    return any(len(data) < start + size for start, size in _stated(data) if size < PLACEHOLDER_BYTES)
+
+
+def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
+    """Where each part that holds audio starts, and its size."""
+    magic = bytes(data[:4])
+    if magic == b"FORM":
+        yield from ((at, size) for name, at, size in _chunks(data, 12, 4, 2) if name == b"SSND")
+    elif magic == b"caff":
+        yield from ((at, size) for name, at, size in _chunks(data, 8, 8, 1) if name == b"data")
+    elif magic == b".snd":
+        yield int.from_bytes(data[4:8]), int.from_bytes(data[8:12])
+    elif magic == b"RF64" and (found := re.search(b"data\xff{4}", data[:4096])):
+        yield found.end(), int.from_bytes(data[28:36], "little")
+    elif magic == b"NIST" and (
+        header := re.match(rb"NIST_1A\n *(\d{1,9})\n(.*?)end_head", data[:4096], re.S)
+    ):
+        sizes = re.findall(rb"(?m)^(?:sample_count|sample_n_bytes|channel_count) -\w+ (\d{1,18})", header[2])
+        if len(sizes) == 3 and b"embedded" not in header[2]:  # which is compressed
+            yield int(header[1]), int(sizes[0]) * int(sizes[1]) * int(sizes[2])
+    elif magic == _WEBM:
+        yield from ((at, size) for name, at, size in _elements(data) if name in (_SEGMENT, *_BLOCKS))
+    elif bytes(data[4:8]) == b"ftyp":
+        yield from ((at, size) for name, at, size in _boxes(data) if name in (b"mdat", b"moov"))
+
+
+def seconds_of(data: memoryview) -> float | None:
+    """The length of the kinds that libsndfile does not open: MP4 and WebM."""
+    try:
+        seconds = _mp4_seconds(data) if bytes(data[4:8]) == b"ftyp" else 0
+        seconds = _webm_seconds(data) if bytes(data[:4]) == _WEBM else seconds
+    except (struct.error, IndexError, ZeroDivisionError):
+        return None
+    return seconds if 0 < seconds < 1e9 else None
+
+
+def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[tuple[bytes, int, int]]:
+    while (body := at + 4 + width) <= len(data):
+        size = int.from_bytes(data[at + 4 : body])
+        yield bytes(data[at : at + 4]), body, size
+        at = body + size + size % alignment
+
+
+def _boxes(data: memoryview) -> Iterator[tuple[bytes, int, int]]:
+    """The name, start and size of each body at the top of an MP4 file, and in its `moov` (ISO 14496-12, 4.2)."""
+    at = 0
+    while at + 8 <= len(data):
+        name, size, header = bytes(data[at + 4 : at + 8]), int.from_bytes(data[at : at + 4]), 8
+        if size == 1:
+            size, header = int.from_bytes(data[at + 8 : at + 16]), 16
+        if size < header:  # It runs to the end.
+            return
+        yield name, at + header, size - header
+        at += header if name == b"moov" else size
+
+
+def _mp4_seconds(data: memoryview) -> float:
+    """A file in fragments states no total (ISO 14496-12, 8.2.2)."""
+    starts = {name: at for name, at, _ in _boxes(data)}
+    if b"mvhd" not in starts or b"mvex" in starts:
+        return 0
+    layout = ">20xIQ" if data[starts[b"mvhd"]] else ">12xII"
+    scale, ticks = struct.unpack_from(layout, data, starts[b"mvhd"])
+    return float(ticks / scale)
+
+
+def _elements(data: memoryview) -> Iterator[tuple[int, int, int]]:
+    """The id, the start and the size of each body in a WebM file, with 0 for an unknown size (RFC 8794, 4 to 6)."""
+    at = 0
+    while at < len(data) and (sized := at + 9 - data[at].bit_length()) < len(data):
+        width = 9 - data[sized].bit_length()
+        name, unknown = int.from_bytes(data[at:sized]), (1 << 7 * width) - 1
+        size, at = (int.from_bytes(data[sized : sized + width]) & unknown) % unknown, sized + width
+        yield name, at, size
+        at += 0 if name in (_SEGMENT, _INFO, _CLUSTER, _GROUP) else size
+
+
+def _webm_seconds(data: memoryview) -> float:
+    """A browser's recording states no total, so its last block is taken to be as long as the one before."""
+    scale, stated, cluster, last, before = 10**6, 0.0, 0, 0, 0
+    for name, at, size in _elements(data):
+        body = data[at : at + size]
+        if name == _SCALE:
+            scale = int.from_bytes(body[:8])
+        elif name == _DURATION:
+            (stated,) = struct.unpack(">f" if size == 4 else ">d", body)
+        elif name == _CLUSTER and stated:
+            break
+        elif name == _TIMESTAMP:
+            cluster = int.from_bytes(body[:8])
+        elif name in _BLOCKS:
+            before, last = last, cluster + struct.unpack_from(">h", body, 9 - body[0].bit_length())[0]
+    return (stated or 2 * last - before) * scale / 1e9

@@ -1,0 +1,83 @@
+"""A file that ends before the exact length in its header is reported. A placeholder is no such length."""
+
+import struct
+
+import numpy as np
+import pytest
+from corpora import RATE, encode, jsonl, parquet, tar
+
+from hedgerow.corpus import sound
+
+NOISE = np.random.default_rng(0).uniform(-0.3, 0.3, 3 * RATE)
+
+
+def box(name, body):
+    return struct.pack(">I4s", 8 + len(body), name) + body
+
+
+def element(name, body, is_open=False):
+    return bytes.fromhex(name) + (b"\xff" if is_open else (0x4000 | len(body)).to_bytes(2)) + body
+
+
+def webm(is_live):
+    blocks = (element("a3", b"\x81" + struct.pack(">hB", at, 0) + bytes(40)) for at in range(0, 1000, 20))
+    blocks = b"".join(blocks)
+    clusters = (
+        element("1f43b675", element("e7", at.to_bytes(2)) + blocks, is_live) for at in (0, 1000, 2000)
+    )
+    info = element("1549a966", b"" if is_live else element("4489", struct.pack(">d", 3000)))
+    return element("1a45dfa3", b"") + element("18538067", info + b"".join(clusters), is_live)
+
+
+MOVIE = box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 3000)))
+KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64")
+CLIPS = {kind: encode(NOISE, *kind.split()) for kind in KINDS} | {
+    "M4A": box(b"ftyp", b"M4A ") + MOVIE + box(b"mdat", bytes(3000)),
+    "WebM": webm(is_live=False),
+    "live WebM": webm(is_live=True),
+}
+CORPORA = {
+    "folder": lambda data: {"a.wav": data},
+    "nemo": lambda data: {"m.json": jsonl({"audio_filepath": "a.wav", "duration": 3.1}), "a.wav": data},
+    "part": lambda data: {"t.csv": "id,wav,start,end\na,a.wav,0.1,0.2\n", "a.wav": data},
+    "tar": lambda data: {"s.tar": tar(("a.wav", data), ("a.txt", "hi"))},
+    "parquet": lambda data: {"t.parquet": parquet(id=["a"], audio=[data])},
+}
+
+
+@pytest.mark.parametrize("kind", CLIPS)
+def test_a_whole_file_is_measured_and_a_short_one_is_reported(lab, kind):
+    data = CLIPS[kind]
+    rows = lab.load({"a.wav": data, "b.wav": data[: len(data) // 2], "c.wav": data[:-5]})
+    assert list(rows) == ["a.wav"] and rows["a.wav"]["import/duration"] == pytest.approx(3, abs=0.05)
+    assert lab.complaints().count("cut short") == 2
+
+
+@pytest.mark.parametrize("corpus", CORPORA)
+def test_so_it_is_wherever_it_lies(lab, corpus):
+    assert lab.load(CORPORA[corpus](CLIPS["FLAC"][:20_000])) == {}
+    assert "cut short" in lab.complaints()
+    assert lab.load(CORPORA[corpus](CLIPS["FLAC"]))
+
+
+@pytest.mark.parametrize("size", [0, 0x7FFFF000, 0x7FFFFFFF, 0x80000000, 0xFFFFFFFF])
+def test_a_placeholder_is_no_length(lab, size):
+    data = CLIPS["WAV"][:4] + struct.pack("<I", size) + CLIPS["WAV"][8:40] + struct.pack("<I", size)
+    assert lab.load({"a.wav": data + CLIPS["WAV"][44:]})["a.wav"]["import/duration"] == 3
+
+
+def test_nor_is_an_estimate_and_a_tag_is_no_damage(lab):
+    mp3 = CLIPS["MP3"]
+    bare, tagged = mp3[mp3.index(mp3[:2], 10) : -500], CLIPS["FLAC"] + b"TAG" + b"x" * 125
+    assert list(lab.load({"a.mp3": bare, "b.flac": tagged})) == ["a.mp3", "b.flac"]
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")  # libsndfile seeks to -1
+@pytest.mark.parametrize("kind", CLIPS)
+def test_damaged_headers_raise_nothing(kind):
+    rng = np.random.default_rng(0)
+    for _ in range(200):
+        data = bytearray(CLIPS[kind][: rng.integers(1, 400)])
+        data[rng.integers(min(len(data), 64))] = rng.integers(256)
+        sound.is_cut_short(bytes(data))
+        assert (sound.seconds_of(bytes(data)) or 0) >= 0
