@@ -84,6 +84,8 @@ def reads(node):
         (questions.OnlyAdd([head]), None),
         (questions.MadeRemoval(head, "a", "p", "k"), None),
         (questions.NamePayloads(head), ids),
+        (named := questions.NameCells(head, "p", "k"), ids),
+        (questions.KeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),
         (questions.Tally(passes, [0]), None),
         (questions.GetParts(passes, [0]), None),
         (questions.Sift(head, 0, b"\xa0", columns), None),

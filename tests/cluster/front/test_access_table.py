@@ -209,6 +209,8 @@ READS = [
     questions.OnlyAdd(["x"]),
     questions.MadeRemoval("x", "a"),
     questions.NamePayloads("x"),
+    questions.NameCells("x"),
+    questions.KeptOut("x"),
     questions.Tally(questions.Passes("x", b""), []),
     questions.GetParts(questions.Passes("x", b""), []),
     questions.Sift("x", 0, b"", ["id"]),

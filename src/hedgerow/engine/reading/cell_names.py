@@ -1,0 +1,82 @@
+"""Rows and values by the names of their contents. Those are the same in every store, and need no large payload."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hedgerow import values
+from hedgerow.engine.cells import dating, lookup, row_revisions, rulings, stored_cells, value_revisions
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.cells.shapes import Input
+from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.version import Version
+from hedgerow.format.claims import I64, Claims, Mask, claim_ids
+from hedgerow.util.tasks import offload
+
+SCHEMA = pa.schema({"id": pa.string(), "payload": pa.binary(), "content": pa.binary()})
+_LONGEST_NAME = 2 * NAME_BYTES
+_NO_CELL = stored_cells.encode(EMPTY)
+
+
+async def shown(engine: Engine, version: Version, ids: pa.Array, producer: str, key: str) -> pa.Table:
+    """Those of these rows that the version has, or with a producer, their values of a key."""
+    rows = (await _find(engine, version, claim_ids(engine.store.secret, ids))).rows
+    if producer:
+        stored = await _values(engine, version, producer, key, rows)
+        rows = rows * await engine.segments.have_values(stored)
+    contents, payloads = await row_revisions.names_at(engine.segments, rows[rows != 0])
+    if producer:
+        contents = await value_revisions.names_at(engine.segments, key, stored[rows != 0])
+    return pa.table([ids.filter(rows != 0), payloads, contents], SCHEMA.names).cast(SCHEMA)
+
+
+def are_names(table: pa.Table) -> bool:
+    if table.schema != SCHEMA:
+        return False
+    lengths = pc.binary_length(table["content"]).fill_null(0).to_numpy()
+    return bool(((lengths >= NAME_BYTES) & (lengths <= _LONGEST_NAME)).all())
+
+
+async def are_kept_out(
+    engine: Engine, version: Version, ids: pa.Array, named: pa.Table, producer: str, key: str
+) -> Mask:
+    """For rows or values as `shown` names them: whether a removal in this version keeps each out."""
+    claims, contents = claim_ids(engine.store.secret, ids), values.canonical(named["content"])
+    found, is_out = await _find(engine, version, claims), np.zeros(len(ids), bool)
+    if not producer:
+        if len(at := np.flatnonzero(found.revisions)):
+            steps = await dating.read_rows(engine, version, found.take(at), claims.take(at))
+            is_out[at] = await _ask(steps, contents.take(at))
+        return is_out
+    pairs = zip(
+        await row_revisions.anchors_of(engine.segments, found), named["payload"].to_pylist(), strict=True
+    )
+    anchors = np.array([each.get(payload, 0) for each, payload in pairs], np.int64)
+    at = np.flatnonzero(stored := await _values(engine, version, producer, key, anchors))
+    async for group, revisions in value_revisions.read(engine.segments, [key], stored[at]):
+        if len(which := np.flatnonzero(~revisions[key].is_plain)):
+            [steps] = await value_revisions.steps(engine, key, revisions[key].take(which))
+            is_out[at[group[which]]] = await _ask(steps, contents.take(at[group[which]]))
+    return is_out
+
+
+async def _find(engine: Engine, version: Version, claims: Claims) -> Found:
+    return await lookup.find(version, await lookup.probe(engine, version, claims), len(claims.keys))
+
+
+async def _values(engine: Engine, version: Version, producer: str, key: str, anchors: I64) -> I64:
+    return (await lookup.find_values(engine, version, producer, [key], anchors, with_removals=True))[key]
+
+
+async def _ask(cells: list[Step], contents: pa.Array) -> Mask:
+    def work(cell: Cell, offer: Cell, _: Namer) -> tuple[int, bytes]:
+        return bool(offer.content and cell.keeping_out(offer.content)), _NO_CELL
+
+    at = np.arange(len(contents))
+    offers = [Step(at, [Input("name", contents)], lambda _, __, name: Cell.first(name, 0))]
+    answers, _ = await offload(
+        len(at) * rulings.WORK_BYTES, rulings.for_each, work, cells, offers, at, len(at)
+    )
+    return answers.astype(bool)
