@@ -1,10 +1,17 @@
 """Fixtures that give a test a store, in a folder and in a cluster."""
 
+import fcntl
+import os
+import shutil
 import uuid
+import zlib
 
 import pytest
 
 import hedgerow
+
+STARTS_AT_ONCE = 4
+"""A cluster costs most of its CPU as it starts."""
 
 
 class Names:
@@ -27,6 +34,16 @@ class Names:
 
 
 @pytest.fixture
+def tmp_path(tmp_path, request):
+    """Emptied if the test passes. pytest's own cleaning would give the name again, while old stores are still open."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)
+
+
+@pytest.fixture
 def n():
     return Names()
 
@@ -37,8 +54,12 @@ def shared_cluster(tmp_path_factory):
     from hedgerow.cluster import local
 
     folder = tmp_path_factory.mktemp("cluster")
+    turn = zlib.crc32(os.environ.get("PYTEST_XDIST_WORKER", "").encode()) % STARTS_AT_ONCE
     try:
-        yield local.up(folder, 3, cores=1)
+        with open(tmp_path_factory.getbasetemp().parent / f"cluster-start-{turn}", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            cluster = local.up(folder, 3, cores=1)
+        yield cluster
     finally:
         local.down(folder)
 
