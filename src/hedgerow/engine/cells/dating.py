@@ -27,7 +27,7 @@ from hedgerow.format.records import OP, ROW_PRODUCER, OpRecord, decode, request_
 from hedgerow.format.segment import Segment
 from hedgerow.format.states import SEEN
 
-_REVERT_MESSAGE = re.compile("Revert [0-9a-f]{50}")
+REVERT_MESSAGE = re.compile("Revert [0-9a-f]{50}")
 
 
 async def of_rows(engine: Engine, version: Version, steps: list[Step], claims: Claims) -> list[Step]:
@@ -90,7 +90,7 @@ async def _may_be_write(engine: Engine, entry: Segment, column: str) -> bool:
     (stored,) = await engine.read_settled([OP + op_id])
     if not stored or not isinstance(commit := (record := decode(stored, type=OpRecord)).outcome, Commit):
         return True
-    if len(commit.parents) > 1 or _REVERT_MESSAGE.fullmatch(commit.message):
+    if len(commit.parents) > 1 or REVERT_MESSAGE.fullmatch(commit.message):
         return False
     rows = [each for each in (await engine.segments.entries(record.segments)).values() if not each.producer]
     if any(each.op_id != op_id for each in await engine.segments.headers(rows)):

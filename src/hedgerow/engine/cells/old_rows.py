@@ -92,7 +92,7 @@ def _typed(cell: Cell, _: Namer, joined: bytes) -> Cell:
     for name, removal in cell.removals.items():
         contents = [each for each in names if each.startswith(removal.content)]
         if len(removal.content) == REMOVED_BYTES and len(contents) == 1:
-            removals[name] = Removal(contents[0], removal.time)
+            removals[name] = Removal(contents[0], removal.time, removal.withdraws)
     standing = Cell(cell.puts, removals, past).standing
     freed = {name for content in standing.keys() - cell.standing.keys() for name in standing[content]}
     return Cell({name: put for name, put in cell.puts.items() if name not in freed}, removals, past)

@@ -17,8 +17,17 @@ REMOVED_BYTES = 10
 _BINARY, _NUMBERS = 0xC4, (0xCC, 0xCD, 0xCE, 0xCF)
 _WIDTHS = {_BINARY: 1, 0xDC: 2, 0xDD: 4, **dict(zip(_NUMBERS, (1, 2, 4, 8), strict=True))}
 """How many bytes of a length or a number follow each of MessagePack's marks."""
+
+
+class _Removal(NamedTuple):
+    name: bytes
+    content: bytes
+    time: int
+    withdraws: bool = False
+
+
 _DECODER = msgspec.msgpack.Decoder(
-    tuple[list[tuple[bytes, bytes, int, tuple[bytes, ...]]], list[tuple[bytes, bytes, int]], list[bytes]]
+    tuple[list[tuple[bytes, bytes, int, tuple[bytes, ...]]], list[_Removal], list[bytes]]
 )
 
 
@@ -30,7 +39,7 @@ def encode(cell: Cell, base: Cell = EMPTY) -> bytes:
         if base.puts.get(name) != put
     ]
     removals = [
-        (name, each.content, each.time)
+        (name, each.content, each.time, True) if each.withdraws else (name, each.content, each.time)
         for name, each in cell.removals.items()
         if base.removals.get(name) != each
     ]
@@ -43,13 +52,13 @@ def decode(encoded: bytes, now: int, base: Cell = EMPTY) -> Cell:
     puts, removals = dict(base.puts), dict(base.removals)
     for name, content, time, restores in stored_puts:
         puts[name] = Put(content or name, now if time == NOW else time, tuple(sorted(restores)))
-    for name, content, time in stored_removals:
-        removals[name] = Removal(content, now if time == NOW else time)
+    for name, content, time, withdraws in stored_removals:
+        removals[name] = Removal(content, now if time == NOW else time, withdraws)
     return Cell(puts, removals, base.past.union(past))
 
 
 def times_of_removals(cells: list[bytes]) -> set[int]:
-    return {time for encoded in cells for _, _, time in _DECODER.decode(encoded)[1]}
+    return {each.time for encoded in cells for each in _DECODER.decode(encoded)[1]}
 
 
 class Field(NamedTuple):
@@ -61,7 +70,7 @@ class Field(NamedTuple):
 
 
 def fields(encoded: bytes) -> list[Field]:
-    """All but empty names, and the times 0 and `NOW`. MessagePack has no other values in a cell but arrays."""
+    """All but empty names, and the times 0 and `NOW`. MessagePack has no other values in a cell but arrays, and true."""
     found, at = [], 0
     while at < len(encoded):
         mark, start = encoded[at], at

@@ -61,6 +61,15 @@ def lasting_removals(ours: Sequence[Step], theirs: Sequence[Step], count: int) -
     return _grouped(work, ours, theirs, np.ones(count, bool))
 
 
+def unmarked_removals(steps: Sequence[Step], asked: Mask) -> ByTimes:
+    return _grouped(lambda cell, _, __: _told(unmarked(cell)), steps, [], asked)
+
+
+def unmarked(cell: Cell) -> list[int]:
+    """The times of the removals that are not marked as withdrawals, in order."""
+    return sorted({each.time for each in cell.removals.values() if not each.withdraws})
+
+
 def _told(times: list[int]) -> tuple[int, bytes]:
     """In the form of an encoded cell, so that `shapes` fills in each cell's own."""
     return 0, msgspec.msgpack.encode(times)

@@ -1,0 +1,116 @@
+"""Which ids are withdrawn.
+
+Formats 1 to 4 did not mark withdrawals. Each of their removals is one, unless its commit is known to be a revert.
+They noted a `remove` of a row that was gone already beside its cell, in a segment of `AGAIN_PRODUCER`.
+"""
+
+from collections.abc import Collection
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.cells import dating, lookup, rulings, stored_cells, timings
+from hedgerow.engine.cells.lookup import Found
+from hedgerow.engine.cells.merge_rules import EMPTY, NAME_BYTES, Cell, Namer, Removal
+from hedgerow.engine.cells.rulings import Step
+from hedgerow.engine.core import Engine
+from hedgerow.engine.graph.switches import Switches
+from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.operation import writers
+from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct
+from hedgerow.format.segment import AGAIN_PRODUCER
+from hedgerow.format.states import LIVE, SEEN
+from hedgerow.util.tasks import offload
+
+_LAST_UNMARKED_FORMAT = 4
+_TAKEN_BACK = Switches("/removal reverted\t")
+"""By their numbers, the segments of `AGAIN_PRODUCER` that a revert has undone."""
+_AGAIN = bytes(NAME_BYTES)
+"""The name and the content of the withdrawal that such a segment stands for."""
+
+
+async def among(engine: Engine, version: Version, found: Found, claims: Claims) -> Mask:
+    """Given where the version has the rows with these claims."""
+    is_withdrawn: Mask = (found.rows == 0) & (found.revisions != 0)
+    if not len(at := np.flatnonzero(is_withdrawn)):
+        return is_withdrawn
+    steps = await read_rows(engine, version, found.take(at), claims.take(at))
+    args = _is_withdrawn, steps, [], np.arange(len(at)), len(at)
+    is_withdrawn[at] = (await offload(len(at) * rulings.WORK_BYTES, rulings.for_each, *args))[0]
+    return is_withdrawn
+
+
+def _is_withdrawn(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
+    return cell.is_withdrawn(), stored_cells.encode(EMPTY)
+
+
+async def read_rows(engine: Engine, version: Version, found: Found, claims: Claims) -> list[Step]:
+    """The steps of those rows' cells, dated and marked."""
+    return await marked(engine, version, await dating.read_rows(engine, version, found, claims), found, claims)
+
+
+async def marked(engine: Engine, version: Version, steps: list[Step], found: Found, claims: Claims) -> list[Step]:
+    """The dated steps of a version's cells, and those that mark the withdrawals of earlier formats."""
+    is_revised = found.revisions != 0
+    if not (is_revised.any() and await goes_back_to(engine, version, _LAST_UNMARKED_FORMAT)):
+        return steps
+    work_bytes = int(np.count_nonzero(is_revised)) * rulings.WORK_BYTES
+    unmarked = await offload(work_bytes, timings.unmarked_removals, steps, is_revised)
+    yielding = await _yielding(engine, {time for times in unmarked for time in times})
+    by_marks: dict[tuple[bool, ...], list[I64]] = {}
+    for times, at in unmarked.items():
+        by_marks.setdefault(tuple(time not in yielding for time in times), []).append(at)
+    marks = [Step(np.sort(np.concatenate(at)), [], partial(_mark, each)) for each, at in by_marks.items()]
+    at = np.flatnonzero(is_revised)
+    again = at[await _named_again(engine, version, claims.take(at))]
+    return [*steps, *marks, *([Step(again, [], _withdraw_again)] if len(again) else [])]
+
+
+async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
+    """Those of these times at which no withdrawal was made, unless it was marked."""
+    entries = await engine.log.get(sorted(time for time in times if time > 0))
+    headers = dict(zip(entries, await engine.segments.headers(entries.values()), strict=True))
+    old = [number for number, header in headers.items() if header.version <= _LAST_UNMARKED_FORMAT]
+    made_by = zip(old, await writers(engine, np.array(old, np.int64) << POSITION_BITS), strict=True)
+    return entries.keys() - {time for time, commit in made_by if not _is_revert(commit)}
+
+
+def _is_revert(commit: object) -> bool:
+    """Before format 4, only its default message shows that."""
+    if not isinstance(commit, Commit):
+        return False
+    return bool(dating.REVERT_MESSAGE.fullmatch(commit.message) if commit.reverted is None else commit.reverted)
+
+
+def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
+    """There is a mark for each of the cell's `timings.unmarked_removals`."""
+    by_time = dict(zip(timings.unmarked(cell), marks, strict=True))
+    removals = {
+        name: replace(each, withdraws=each.withdraws or by_time[each.time]) for name, each in cell.removals.items()
+    }
+    return Cell(cell.puts, removals, cell.past)
+
+
+async def _named_again(engine: Engine, version: Version, claims: Claims) -> I64:
+    matches = (await lookup.probe_past(engine, version, claims)).spread()
+    matches = matches.take(await version.states(matches.numbers()) & (SEEN | LIVE) == SEEN)
+    taken_back = _TAKEN_BACK.on(version)
+    entries = await engine.log.get(distinct(matches.numbers()).tolist())
+    notes = [n for n, each in entries.items() if each.producer == AGAIN_PRODUCER and str(n) not in taken_back]
+    return distinct(matches.queries[np.isin(matches.numbers(), notes)])
+
+
+def _withdraw_again(cell: Cell, _: Namer) -> Cell:
+    return Cell(cell.puts, {**cell.removals, _AGAIN: Removal(_AGAIN, 0, withdraws=True)}, cell.past)
+
+
+async def goes_back_to(engine: Engine, version: Version, format: int) -> bool:
+    """Whether it has had anything that was written in this format, or an earlier one."""
+    async for numbers, _ in version.live(SEEN | LIVE):
+        if len(numbers):
+            (first,) = (await engine.segments.entries([int(numbers[0])])).values()
+            return (await engine.segments.header(first)).version <= format
+    return False
