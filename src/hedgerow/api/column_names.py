@@ -2,6 +2,9 @@
 
 from collections.abc import Iterable
 
+PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels")
+"""They say which part of its payload a row stands for."""
+
 
 def key_column(producer: str, key: str) -> str:
     return f"{producer}/{key}"

@@ -1,8 +1,8 @@
 """The stored revisions of rows that were ever removed or replaced. Any other row is a first revision.
 
-Keys belong to an id with a given payload, and are stored for one address of such a row: its *anchor*. A row that is
-held is its own anchor. A revision lists the anchors of all the payloads that its id has had, so that keys which
-arrive for a row that is gone have a place, and can return with it.
+Keys belong to an id with a given payload and place in it, and are stored for one address of such a row: its *anchor*.
+A row that is held is its own anchor. A revision lists the anchors of all the payloads that its id has had, so that keys
+which arrive for a row that is gone have a home, and can return with it.
 """
 
 from collections.abc import Mapping
@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import values
-from hedgerow.engine.cells import lookup, stored_cells
+from hedgerow.engine.cells import lookup, places, stored_cells
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.merge_rules import NAME_BYTES, Cell, Namer
 from hedgerow.engine.cells.rulings import Step
@@ -23,16 +23,17 @@ from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
 from hedgerow.engine.graph.version import Version
 from hedgerow.format import payloads as large
-from hedgerow.format.claims import I64, POSITION_BITS
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
 from hedgerow.format.segment import CELL
 from hedgerow.format.states import SEEN
 
 Anchors: TypeAlias = dict[bytes, int]
-"""By the name of the payload."""
+"""By the name of the payload, with the place in it."""
 _COLUMNS = dict.fromkeys((CELL, "names", "removals", "past"), pa.binary())
 """Format 2 wrote the last three in place of the first."""
 NO_PAYLOAD: bytes = values.value_names(pa.nulls(1))[0].as_py()
 _ANCHOR_BYTES = NAME_BYTES + 8
+_LAST_PLACELESS_FORMAT = 4
 
 
 class RowRevisions(NamedTuple):
@@ -88,17 +89,18 @@ def columns(cells: list[bytes], anchors: list[Anchors], at: I64) -> dict[str, pa
     return {name: values.canonical(pa.array(column, pa.binary())) for name, column in encoded.items()}
 
 
-async def names_at(segments: Segments, rows: I64) -> tuple[pa.Array, pa.Array]:
+async def names_at(segments: Segments, rows: I64, with_places: bool = True) -> tuple[pa.Array, pa.Array]:
     """`name_rows` for stored rows. Address 0 has no names."""
     present = np.flatnonzero(rows)
     parts = [
-        (present[group], name_rows(found)) async for group, found in layouts.read(segments, rows[present])
+        (present[group], name_rows(found, with_places))
+        async for group, found in layouts.read(segments, rows[present])
     ]
     content, payloads = (layouts.scattered([(at, n[side]) for at, n in parts], len(rows)) for side in (0, 1))
     return content, payloads
 
 
-def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
+def name_rows(columns: Mapping[str, pa.Array], with_places: bool = True) -> tuple[pa.Array, pa.Array]:
     """The names of each row's content and of its payload. A null and an absent column are alike."""
     known = {}
     if large.APART in columns:
@@ -116,9 +118,12 @@ def name_rows(columns: Mapping[str, pa.Array]) -> tuple[pa.Array, pa.Array]:
     ]
     marks = np.bitwise_xor.reduce([values.type_marks(column, name) for name, column in columns.items()])
     content = values.with_marks(values.value_names(pc.binary_join_element_wise(*labelled, b"")), marks)
-    if "payload" in names:
-        return content, names["payload"]
-    return content, pa.repeat(pa.scalar(NO_PAYLOAD), len(content))
+    payloads = names["payload"] if "payload" in names else pa.repeat(pa.scalar(NO_PAYLOAD), len(content))
+    return content, places.names(payloads, columns) if with_places else payloads
+
+
+def has_payload(name: bytes) -> bool:
+    return not places.share_payload(name, NO_PAYLOAD)
 
 
 async def translate(
@@ -141,11 +146,17 @@ async def translate(
         may_differ |= anchors[moved] != 0
     if len(doubtful := np.flatnonzero(may_differ)):
         there, here = [await anchors_of(engine.segments, side.take(doubtful)) for side in (theirs, ours)]
-        for at, others, mine in zip(moved[doubtful].tolist(), there, here, strict=True):
-            anchors[at] = next(
-                (mine.get(payload, 0) for payload, row in others.items() if row == rows[at]), 0
-            )
+        is_seen = await target.states(rows[moved[doubtful]] >> POSITION_BITS) & SEEN != 0
+        for at, *sides in zip(moved[doubtful].tolist(), there, here, is_seen.tolist(), strict=True):
+            anchors[at] = _counterpart(int(rows[at]), *sides)
     return anchors
+
+
+def _counterpart(row: int, theirs: Anchors, ours: Anchors, is_seen: bool) -> int:
+    """A row that an earlier format moved lost its anchor, and keeps its keys where it lies."""
+    for name in (name for name, anchor in theirs.items() if anchor == row):
+        return ours.get(name) or row * (is_seen and any(places.share_payload(name, each) for each in ours))
+    return 0
 
 
 async def anchors_of(segments: Segments, found: Found) -> list[Anchors]:
@@ -156,10 +167,32 @@ async def anchors_of(segments: Segments, found: Found) -> list[Anchors]:
 
 async def _anchors(segments: Segments, found: Found, payloads: pa.Array) -> list[Anchors]:
     stored = (await segments.take(found.revisions, {"anchors": pa.binary()}))["anchors"]
-    return [
+    anchors = [
         _decode(encoded) if encoded else {payload: row} if row else {}
         for encoded, payload, row in zip(stored.tolist(), payloads.tolist(), found.rows.tolist(), strict=True)
     ]
+    if len(old := np.flatnonzero(await _lack_places(segments, found.revisions))):
+        await _add_places(segments, anchors, old)
+    return anchors
+
+
+async def _lack_places(segments: Segments, revisions: I64) -> Mask:
+    entries = await segments.entries(distinct(revisions[revisions != 0] >> POSITION_BITS).tolist())
+    headers = zip(entries, await segments.headers(entries.values()), strict=True)
+    return np.isin(
+        revisions >> POSITION_BITS, [n for n, it in headers if it.version <= _LAST_PLACELESS_FORMAT]
+    )
+
+
+async def _add_places(segments: Segments, anchors: list[Anchors], at: I64) -> None:
+    """Earlier formats named an anchor by its payload alone. Its keys belong to the place that its row has."""
+    listed = [(anchors[i], name, row) for i in at.tolist() for name, row in anchors[i].items()]
+    rows = np.array([row for *_, row in listed], np.int64)
+    async for group, found in layouts.read(segments, rows, places.COLUMNS):
+        part = [listed[i] for i in group.tolist()]
+        placed = places.names(pa.array([name for _, name, _ in part], pa.binary()), found)
+        for (own, name, _), new in zip(part, placed.to_pylist(), strict=True):
+            own[new] = own.pop(name)
 
 
 def _decode(encoded: bytes) -> Anchors:

@@ -49,10 +49,14 @@ def _is_withdrawn(cell: Cell, _: Cell, __: Namer) -> tuple[int, bytes]:
 
 async def read_rows(engine: Engine, version: Version, found: Found, claims: Claims) -> list[Step]:
     """The steps of those rows' cells, dated and marked."""
-    return await marked(engine, version, await dating.read_rows(engine, version, found, claims), found, claims)
+    return await marked(
+        engine, version, await dating.read_rows(engine, version, found, claims), found, claims
+    )
 
 
-async def marked(engine: Engine, version: Version, steps: list[Step], found: Found, claims: Claims) -> list[Step]:
+async def marked(
+    engine: Engine, version: Version, steps: list[Step], found: Found, claims: Claims
+) -> list[Step]:
     """The dated steps of a version's cells, and those that mark the withdrawals of earlier formats."""
     is_revised = found.revisions != 0
     if not (is_revised.any() and await goes_back_to(engine, version, _LAST_UNMARKED_FORMAT)):
@@ -82,14 +86,17 @@ def _is_revert(commit: object) -> bool:
     """Before format 4, only its default message shows that."""
     if not isinstance(commit, Commit):
         return False
-    return bool(dating.REVERT_MESSAGE.fullmatch(commit.message) if commit.reverted is None else commit.reverted)
+    return bool(
+        dating.REVERT_MESSAGE.fullmatch(commit.message) if commit.reverted is None else commit.reverted
+    )
 
 
 def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
     """There is a mark for each of the cell's `timings.unmarked_removals`."""
     by_time = dict(zip(timings.unmarked(cell), marks, strict=True))
     removals = {
-        name: replace(each, withdraws=each.withdraws or by_time[each.time]) for name, each in cell.removals.items()
+        name: replace(each, withdraws=each.withdraws or by_time[each.time])
+        for name, each in cell.removals.items()
     }
     return Cell(cell.puts, removals, cell.past)
 
