@@ -353,16 +353,21 @@ class Branch:
     name: str
 
     def import_rows(
-        self, data: Any, op_id: str | None = None, *, replace: bool = False, message: str | None = None
+        self,
+        data: Any,
+        op_id: str | None = None,
+        *,
+        replace: bool = False,
+        restore: bool = False,
+        message: str | None = None,
     ) -> Commit:
         """Add rows: Arrow data with a text `id`, an optional binary `payload`, and any other columns.
 
-        With `replace`, the given columns correct the row that is there, or restore the one that was removed. A null
-        clears a column. The row keeps its keys if its payload stays the same.
+        With `replace`, the given columns correct the row that is there. A null clears a column. The row keeps its
+        keys if its payload, and its place in that, stay the same. `restore` also brings back ids that `remove` took.
         """
-        return self._write(
-            messages.ImportRows(self.name, _flag("replace", replace), **signed(op_id, message)), data
-        )
+        flags = {"replace": _flag("replace", replace), "restore": _flag("restore", restore)}
+        return self._write(messages.ImportRows(self.name, **flags, **signed(op_id, message)), data)
 
     def attach(
         self,
@@ -378,7 +383,7 @@ class Branch:
         return self._write(messages.Attach(self.name, producer, policy, **signed(op_id, message)), data)
 
     def remove(self, ids: Iterable[str], op_id: str | None = None, *, message: str | None = None) -> Commit:
-        """Take rows away, with their keys. No merge of older work brings them back."""
+        """Withdraw rows, with their keys. No import, and no merge of work that did not know, brings them back."""
         return self._write(messages.Remove(self.name, **signed(op_id, message)), id_table(in_order(ids)))
 
     def detach(

@@ -8,7 +8,6 @@ from collections.abc import Collection
 from functools import partial
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow.api.outcomes import Commit

@@ -5,20 +5,15 @@ from collections.abc import AsyncIterator, Sequence
 import numpy as np
 import pyarrow as pa
 
-from hedgerow.engine.cells import lookup, row_revisions
+from hedgerow.engine.cells import lookup, row_revisions, withdrawals
 from hedgerow.engine.core import Engine
-from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.reading import provenance
 from hedgerow.format.claims import I64, POSITION_BITS, claim_ids, distinct
 from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import addresses_of
-from hedgerow.format.states import SEEN
 
 PAGE_SEGMENTS = 256
 PAGE_ROWS = 1 << 15
-TAKEN_BACK = Switches("/removal reverted\t")
-"""By their numbers, the segments of ids that were removed again, where a revert has undone that."""
 
 
 async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
@@ -27,20 +22,15 @@ async def among(engine: Engine, version: Version, ids: pa.Array) -> pa.Array:
     return ids.filter((found.rows == 0) & (found.revisions != 0))
 
 
-async def named_again(engine: Engine, version: Version, wholes: Sequence[Version], ids: pa.Array) -> pa.Array:
-    """Those that a standing `remove` in its history named when they were gone already.
-
-    That includes the history of the `wholes`, the sources of the subsets that it comes from.
-    """
+async def withdrawn(engine: Engine, versions: Sequence[Version], ids: pa.Array) -> pa.Array:
+    """Those that the first version which knows them has withdrawn."""
     claims = claim_ids(engine.store.secret, ids)
-    probed = await engine.index.probe(claims, await provenance.log_end(engine))
-    taken_back, found = list(map(int, TAKEN_BACK.on(version))), []
-    for each in version, *wholes:
-        matches = (await lookup.complete_for(probed, each, with_past=True)).spread()
-        is_seen = await each.states(matches.numbers()) & SEEN != 0
-        matches = matches.take(is_seen & ~np.isin(matches.numbers(), taken_back))
-        found.append(matches.queries[await provenance.are_repeats(engine, matches.numbers())])
-    return ids.take(distinct(np.concatenate(found)))
+    at, is_withdrawn = np.arange(len(ids)), np.zeros(len(ids), bool)
+    for version in versions:
+        found = await lookup.find(version, await lookup.probe(engine, version, claims.take(at)), len(at))
+        is_withdrawn[at] = await withdrawals.among(engine, version, found, claims.take(at))
+        at = at[(found.rows | found.revisions) == 0]
+    return ids.filter(is_withdrawn)
 
 
 async def page(engine: Engine, version: Version, after: int) -> pa.Table:

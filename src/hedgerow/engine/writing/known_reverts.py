@@ -56,14 +56,6 @@ async def beyond(attempt: Attempt, target: Version, source: Version) -> list[Rev
     return [each for each in found if each]
 
 
-async def goes_back_to(engine: Engine, version: Version, format: int) -> bool:
-    """Whether it has had anything that was written in this format, or an earlier one."""
-    async for numbers, _ in version.live(SEEN | LIVE):
-        if len(numbers):
-            return await _format_of(engine, int(numbers[0])) <= format
-    return False
-
-
 async def _format_of(engine: Engine, number: int) -> int:
     return (await engine.segments.header((await engine.segments.entries([number]))[number])).version
 

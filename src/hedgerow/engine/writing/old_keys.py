@@ -7,11 +7,19 @@ import numpy as np
 import pyarrow as pa
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import dating, lookup, row_revisions, rulings, timings, value_revisions
+from hedgerow.engine.cells import (
+    dating,
+    lookup,
+    row_revisions,
+    rulings,
+    timings,
+    value_revisions,
+    withdrawals,
+)
 from hedgerow.engine.cells.value_revisions import Revisions
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.commit_ids import is_collected
-from hedgerow.engine.writing import descent, keys, known_reverts, moves, reverted
+from hedgerow.engine.writing import descent, keys, moves, reverted
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.segment import MAX_ROWS
@@ -27,7 +35,7 @@ async def take_back(draft: Draft, source: Version | None = None) -> None:
     engine, came = draft.engine, np.array(draft.moves.came, np.int64)
     if not len(came) or draft.conflicts.total or draft.clashes:
         return
-    if not await known_reverts.goes_back_to(engine, draft.target, 2):
+    if not await withdrawals.goes_back_to(engine, draft.target, 2):
         return
     for start in range(0, len(came), MAX_ROWS):
         rows = came[start : start + MAX_ROWS]
