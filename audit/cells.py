@@ -44,6 +44,7 @@ class Cut:
     content: Content
     over: frozenset[Put]
     moment: Moment
+    withdraws: bool = False  # One that withdraws an id which has no row has no content.
 
 
 class Writing(NamedTuple):
@@ -58,12 +59,22 @@ class Cell(NamedTuple):
     writings: frozenset[Writing] = frozenset()
     cuts: frozenset[Cut] = frozenset()
     removed: Content = None  # what a replace starts from while nothing stands
+    taken_back: frozenset[Cut] = frozenset()  # cuts without content that were reverted
 
     def union(self, other: "Cell") -> "Cell":
-        return Cell(self.writings | other.writings, self.cuts | other.cuts, self.removed)
+        return Cell(
+            self.writings | other.writings,
+            self.cuts | other.cuts,
+            self.removed,
+            self.taken_back | other.taken_back,
+        )
 
     def holds(self, other: "Cell") -> bool:
-        return other.writings <= self.writings and other.cuts <= self.cuts
+        return (
+            other.writings <= self.writings
+            and other.cuts <= self.cuts
+            and other.taken_back <= self.taken_back
+        )
 
     def knows(self, other: "Cell") -> bool:
         """The same, whenever each put was made."""
@@ -103,6 +114,14 @@ def value(cell: Cell) -> Content:
     return next(iter(standing(cell)), None)
 
 
+def withdrawals(cell: Cell) -> set[Cut]:
+    return {cut for cut in cell.cuts - cell.taken_back if cut.withdraws}
+
+
+def is_withdrawn(cell: Cell) -> bool:
+    return value(cell) is None and bool(withdrawals(cell))
+
+
 def start(cell: Cell) -> Content:
     """What stands, or else what was removed."""
     return cell.removed if value(cell) is None else value(cell)
@@ -117,7 +136,15 @@ def merged(ours: Cell, theirs: Cell) -> Cell:
 def remove(cell: Cell, content: Content, moment: Moment) -> Cell:
     if content is None:
         return cell
-    return Cell(cell.writings, cell.cuts | {Cut(content, names(cell, content), moment)}, content)
+    cut = Cut(content, names(cell, content), moment, bool(withdrawals(cell)))
+    return cell._replace(cuts=cell.cuts | {cut}, removed=content)
+
+
+def withdraw(cell: Cell, moment: Moment) -> Cell:
+    if is_withdrawn(cell):
+        return cell
+    cut = Cut(value(cell), names(cell, value(cell)), moment, withdraws=True)
+    return cell._replace(cuts=cell.cuts | {cut}, removed=start(cell))
 
 
 def put(cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool = False) -> Cell:
@@ -126,21 +153,37 @@ def put(cell: Cell, content: Content, moment: Moment, how: str, is_plain: bool =
     over.update(cut for cut in cell.cuts if cut.content == content)
     over.update(*(names(cell, rival) for rival in standing(cell)))
     made = _named(content, frozenset(over), not over and (is_plain or cell == EMPTY))
-    return Cell(cell.writings | {Writing(made, moment, how)}, cell.cuts)
+    return cell._replace(writings=cell.writings | {Writing(made, moment, how)}, removed=None)
 
 
-def write(cell: Cell, content: Content, replace: bool, moment: Moment) -> Cell:
+def write(cell: Cell, content: Content, replace: bool, moment: Moment, restore: bool = False) -> Cell:
     if value(cell) == content:
         return cell
+    if is_withdrawn(cell) and not restore:
+        raise Refused
     if not replace and (standing(cell) or in_force(cell, content)):
         raise Refused
     return put(cell, content, moment, "write", is_plain=not replace)
 
 
-def revert(cell: Cell, before: Content, after: Content, moment: Moment) -> Cell:
+def _revert_withdrawal(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
+    """Of a commit that found no row, and left none."""
+    if is_withdrawn(old) and not is_withdrawn(new):
+        if value(cell) is not None:
+            raise Refused
+        return withdraw(cell, moment)
+    bare = {cut for cut in withdrawals(cell) & withdrawals(new) if cut.content is None}
+    is_taken_back = bare and value(cell) is None and not is_withdrawn(old)
+    return cell._replace(taken_back=cell.taken_back | bare) if is_taken_back else cell
+
+
+def revert(cell: Cell, old: Cell, new: Cell, moment: Moment) -> Cell:
+    before, after = value(old), value(new)
+    if before is after is None and cell != EMPTY:
+        return _revert_withdrawal(cell, old, new, moment)
     if before == after or value(cell) == before:
         return cell
-    if value(cell) != after:
+    if value(cell) != after or (is_withdrawn(cell) and not is_withdrawn(new)):
         raise Refused
     cell = remove(cell, after, moment)
     return cell if before is None else put(cell, before, moment, "revert")
@@ -168,12 +211,19 @@ def _loses_late_work(side: Cell, other: Cell, both: Cell, choose: Choose) -> boo
     )
 
 
+def _revives(side: Cell, other: Cell, both: Cell) -> bool:
+    """Law 2: an id comes back only through someone who saw its withdrawal."""
+    return is_withdrawn(side) and bool(standing(both)) and not withdrawals(side) <= other.cuts
+
+
 def is_contested(ours: Cell, theirs: Cell, choose: Choose) -> bool:
     both = ours.union(theirs)
     return (
         len(standing(both)) > 1
         or not standing(both) <= {value(ours), value(theirs)}
         or (value(ours) == value(theirs) != value(both))
+        or _revives(ours, theirs, both)
+        or _revives(theirs, ours, both)
         or _loses_late_work(ours, theirs, both, choose)
         or _loses_late_work(theirs, ours, both, choose)
     )

@@ -79,7 +79,9 @@ def perform(store, branch, op, request):
             return store.pin(request["source"], ref, op_id=op)
         case {"do": "import", "blocks": blocks}:
             data = rechunked(samples.rows(family, blocks, request["row"]))
-            return branch().import_rows(data, replace=request["replace"], op_id=op)
+            return branch().import_rows(
+                data, op, replace=request["replace"], restore=request.get("restore", False)
+            )
         case {"do": "attach", "blocks": blocks}:
             data = rechunked(samples.values(family, blocks, request["keys"], request["value"]))
             return branch().attach("p", data, replace=request["replace"], op_id=op)

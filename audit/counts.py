@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from .cells import EMPTY, Cell, Content, in_force, names, value
+from .cells import EMPTY, Cell, Content, in_force, is_withdrawn, names, value
 from .reverts import Due
 from .states import ROW, Sample, Slot, payload_of, shown
 
@@ -46,6 +46,7 @@ class Counts:
             self.suppressed += size * (due is Due.MUST)
             self.doubtful += size * (due is Due.MAY)
             is_restored = new != old and bool(in_force(earlier, new))
+            is_restored |= is_withdrawn(earlier) and not is_withdrawn(cell)
             self.needs_right |= old not in (None, new) or cell.cuts != earlier.cuts or is_restored
 
     def errors(self, added: int, removed: int, suppressed: int, unchanged: int) -> list[str]:

@@ -33,6 +33,7 @@ def any_write(blocks):
     if kind in ("import", "attach"):
         request["replace"] = random.random() < 0.6
     if kind == "import":
+        request["restore"] = request["replace"] and random.random() < 0.6
         name = random.choice(list(FIRST))
         changed = {name: random.choice([0, 1, 1, 2, None])}
         request["row"] = random.choice([FIRST, FIRST, FIRST | changed, changed, changed])

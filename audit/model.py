@@ -30,6 +30,7 @@ class Change:
     blocks: Mapping[Block, Any] = field(default_factory=dict)
     keys: Sequence[str] = ()
     replace: bool = False
+    restore: bool = False
     prefer: str | None = None
     is_protected: bool = False
 
@@ -133,14 +134,16 @@ class Draft:
             elif change.kind == "attach":
                 for key in change.keys:
                     self._put(block, Slot(payload_of(value(row)), key), given)
+            elif change.kind == "remove":
+                self.equal += self.size(block) * (value(row) is None and not cells.is_withdrawn(row))
+                self.rule(block, ROW, None, partial(cells.withdraw, moment=change.moment))
             else:
-                for slot in [ROW] if change.kind == "remove" else [s for s in sample if s.key in change.keys]:
+                for slot in [s for s in sample if s.key in change.keys]:
                     self.rule(block, slot, None, lambda cell: cells.remove(cell, value(cell), change.moment))
 
     def _put(self, block: Block, slot: Slot, new: Content) -> None:
-        self.rule(
-            block, slot, new, lambda cell: cells.write(cell, new, self.change.replace, self.change.moment)
-        )
+        how = self.change.replace, self.change.moment, self.change.restore
+        self.rule(block, slot, new, lambda cell: cells.write(cell, new, *how))
 
     def _row(self, block: Block, cell: Cell, given: Mapping[str, Content]) -> Content:
         """A replace changes only the columns that it gives, of the row that is there or was removed."""
@@ -153,7 +156,9 @@ class Draft:
                 before, after = value(old[block].get(slot, EMPTY)), value(cell)
                 self.lacks_some |= before != after and not self.before[block].get(slot, EMPTY).knows(cell)
                 if slot == ROW or self._has_had(block, slot.payload):
-                    undo = partial(cells.revert, before=before, after=after, moment=self.change.moment)
+                    undo = partial(
+                        cells.revert, old=old[block].get(slot, EMPTY), new=cell, moment=self.change.moment
+                    )
                     self.rule(block, slot, before, undo)
                     if slot not in self._sample(block) and cell is not old[block].get(slot):  # for `detach`
                         self.samples[block] = self._sample(block) | {slot: EMPTY}

@@ -59,7 +59,11 @@ class World:
         witness, head, ids = self.witness, self.heads[branch], [self.id]
         match verb:
             case "import" | "restore":
-                return witness.import_rows(head, pa.table({"id": ids, "payload": [b"A"]}), verb == "restore")
+                return witness.import_rows(
+                    head, pa.table({"id": ids, "payload": [b"A"]}), restore=verb == "restore"
+                )
+            case "correct":
+                return witness.import_rows(head, pa.table({"id": ids, "note": ["fixed"]}), replace=True)
             case "attach" | "replace":
                 return witness.attach(head, "p", pa.table({"id": ids, "k": [argument]}), verb == "replace")
             case "detach":
@@ -77,7 +81,7 @@ class World:
                 steps = [*product(("attach", "replace"), "xy"), ("remove", None)]
             else:
                 steps = [("import", None), ("restore", None)]
-            steps += [("detach", None), *(("revert", label) for label in self.points)]
+            steps += [("correct", None), ("detach", None), *(("revert", label) for label in self.points)]
             for verb, argument in steps:
                 if (point := self.attempt(branch, verb, argument)) and point.outcome != head.outcome:
                     yield self.after((branch, verb, argument), point)

@@ -70,7 +70,7 @@ def observe(store, commit, clips, columns):
 
     def restore(branch, ids, payload):
         rows = {"id": ids, "payload": pa.array([payload] * len(ids), pa.binary())}
-        restored = branch.import_rows(rows | dict.fromkeys(columns, pa.nulls(len(ids))), replace=True)
+        restored = branch.import_rows(rows | dict.fromkeys(columns, pa.nulls(len(ids))), restore=True)
         cells, types = read(store, restored.id)
         state.cells |= {place: value for place, value in cells.items() if place.column and place.id in ids}
         state.types |= types

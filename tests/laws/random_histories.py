@@ -78,8 +78,8 @@ class Wanderer:
             columns |= rng.choice(
                 [{}, {}, {"note": self.column(ids, TEXTS)}, {"n": self.column(ids, NUMBERS)}]
             )
-        data, replace = pa.table({"id": ids} | columns), rng.random() < 0.6
-        return self.write(head, lambda head: self.witness.import_rows(head, data, replace))
+        data, dice = pa.table({"id": ids} | columns), rng.random()
+        return self.write(head, lambda head: self.witness.import_rows(head, data, dice < 0.6, dice < 0.4))
 
     def attach(self, head):
         rng, ids = self.rng, self.some([id for id in self.ids if Place(id) in head.state.cells])

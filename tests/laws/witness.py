@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from itertools import count, permutations
 
 import pyarrow as pa
+import withdrawn
 from acts import Act, is_late, may_be_late, may_stand, must_stand, removals, untouched_writes, writes
 from before_subsets import forgotten, is_kept_out, may_be_kept_out
 from observing import NULL, Place, State, fork, observe, payload_of, row_value
@@ -40,6 +41,8 @@ class Point:
 
     def __post_init__(self):
         self.history = {self}.union(*(parent.history for parent in self.parents))
+        self.withdrawals = NONE.union(*(parent.withdrawals for parent in self.parents))
+        self.taken_back = NONE.union(*(parent.taken_back for parent in self.parents))
 
     def __bool__(self):
         return self.state is not None
@@ -188,12 +191,13 @@ class Witness:
         self.root = Point(0, "empty", id=store.snapshot(branch.name).id, state=State({}, {}, set()))
         self.branches = {self.root: branch}
 
-    def import_rows(self, head, data, replace=False):
+    def import_rows(self, head, data, replace=False, restore=False):
+        replace |= restore
         rows = {Place(row.pop("id")): row for row in data.to_pylist()}
         self.payloads |= {repr(row.get("payload")): row.get("payload") for row in rows.values()}
         self.columns |= set(data.column_names) - {"id", "payload"}
-        call = f"import_rows({spelled(data)}, {replace=})"
-        point = self._run(call, lambda on: on.import_rows(data, replace=replace), head)
+        call = f"import_rows({spelled(data)}, {replace=}, {restore=})"
+        point = self._run(call, lambda on: on.import_rows(data, replace=replace, restore=restore), head)
         given = {place: row_value(row) for place, row in rows.items()}
         for place, row in rows.items() if replace else ():
             now = head.state.cells.get(place)
@@ -206,7 +210,7 @@ class Witness:
             is_right = made in [tuple(sorted(rest + given[place])) for rest in kept]
             require(is_right, "a replace changes only the columns that it gives", made, point)
             given[place] = made
-        return self._check_write(point, given, replace, typed(data))
+        return self._check_write(point, given, replace, typed(data), restore)
 
     def attach(self, head, producer, data, replace=False):
         types = {(f"{producer}/{name}", type) for name, type in typed(data) if name != "id"}
@@ -223,6 +227,7 @@ class Witness:
     def remove(self, head, ids):
         point = self._run(f"remove({ids})", lambda on: on.remove(ids), head)
         require(point, "a row that the branch had can be removed", ids, point)
+        withdrawn.note_remove(point, map(Place, ids))
         return self._check_changes(point, dict.fromkeys(map(Place, ids)), "remove", "law 1: remove")
 
     def detach(self, head, producer, keys=None, ids=None):
@@ -258,6 +263,7 @@ class Witness:
         require(not missed, "law 6: a revert lacks some of its commit", missed, point)
         now, wanted = head.state.cells, {place: old for place, (old, _) in changes.items()}
         since = {place.name for place in wanted if now.get(place) not in changes[place]}
+        since |= {place.name for place in withdrawn.refusing_a_revert(head, undone)}
         if not point:
             require(isinstance(point.answer, Conflict), "law 6: a revert is refused", since, point)
             named = point.named - self._type_clashes(point, head.state.types, before.types)
@@ -267,6 +273,7 @@ class Witness:
             return point
         require(not since, "law 6: a revert passes over a later change", since, point)
         self._check_changes(point, wanted, "revert", "law 6")
+        withdrawn.note_revert(point)
         self._check_protection(point, revert)
         return point
 
@@ -309,6 +316,8 @@ class Witness:
         rejected = {place.id for place in head.state.shown} - set(ids)
         point = Point(next(self.turns), f"{head}.subset({ids})", subset_of=head, id=pin.id, line=pin.id)
         point.acts = {place: acts for place, acts in head.acts.items() if place.id not in rejected}
+        point.withdrawals = frozenset(each for each in head.withdrawals if each.place in point.acts)
+        point.taken_back = head.taken_back & point.withdrawals
         point.state = self._observe(point, head)
         expected = {place: value for place, value in head.state.cells.items() if place.id not in rejected}
         require(point.outcome == expected, "a subset is its source less the rejected", point.outcome, point)
@@ -397,13 +406,16 @@ class Witness:
         self._check_counts(point)
         return point
 
-    def _check_write(self, point, given, replace, types):
+    def _check_write(self, point, given, replace, types, restore=False):
         head = point.parents[0]
         now = head.state.cells
         if isinstance(point.answer, InvalidInput):
             require(clashing(types, head.state.types), "a write is refused", given, point)
             return point
-        certain, possible = set(), set()
+        certain, possible = (
+            {place.name for place in given if not restore and is_so(head, place)}
+            for is_so in (withdrawn.is_withdrawn, withdrawn.may_be_withdrawn)
+        )
         for place, value in () if replace else given.items():
             acts = point.at(place)
             cuts = removals(acts, value) if place not in now else []
@@ -461,9 +473,14 @@ class Witness:
                 require(place.name in point.named, "law 2: a conflict omits rivals", place, point)
             if is_lost and not prefer:
                 require(place.name in point.named, "law 3: a conflict omits what would vanish", place, point)
+            if not prefer and any(each.is_sure for each in withdrawn.unseen(point, place)):
+                is_listed = place.name in point.named or not must_stand(acts, values[0] or values[1] or ())
+                require(is_listed, "law 2: a conflict omits a withdrawn id", place, point)
             if prefer:
                 if self._would_lose_payload(point, place, prefer):
                     unexplained.discard(place.name)
+            elif withdrawn.unseen(point, place) and may_stand(acts, values[0] or values[1] or ()):
+                unexplained.discard(place.name)
             elif (len(standing) > 1 and values[0] != values[1]) or is_stray or late or is_lost is not False:
                 unexplained.discard(place.name)
         require(not unexplained, "law 8: refused without cause", unexplained, point)
@@ -481,6 +498,8 @@ class Witness:
         require(ours != theirs or result == ours, "law 2: both sides lose their value", seen, point)
         require(not vanishes(head, source, place), "law 3: what would vanish is no conflict", seen, point)
         require(result is None or may_stand(acts, result), "law 6: it returns unrestored", seen, point)
+        is_unseen = any(each.is_sure for each in withdrawn.unseen(point, place))
+        require(result is None or not is_unseen, "law 2: a withdrawn id returns unseen", seen, point)
         if result not in (None, ours) and (before := forgotten(head, source, place)):
             require(may_stand(acts | before, result), "law 6: it returns behind a subset", seen, point)
         for side, other, value in (head, source, ours), (source, head, theirs):
@@ -508,6 +527,7 @@ class Witness:
             is_right = result == winner if is_meant else result in (winner, loser, None)
             require(is_right, "prefer keeps that side's state", seen, point)
         is_sure = is_meant and result == winner and not any(act.removes for act in acts)
+        withdrawn.note_undo(point, [place] * (result is None), is_sure=False)
         others = [loser] if is_sure else {act.new for act in acts} - {None}
         point.acts[place] |= {self._act(point, place, old, result, "prefer", is_sure) for old in others}
 
@@ -566,7 +586,11 @@ class Witness:
         refusals = self._refusals_around(point)
         changed = [str(merge) for merge, (before, after) in refusals.items() if before != after]
         is_undoing = point.undone and point.changes_something
+        withdraws = {it for it in point.withdrawals - head.withdrawals if it.is_sure}
+        frees = {it.place for it in head.withdrawals if withdrawn.is_withdrawn(head, it.place)}
+        frees = {place for place in frees if not withdrawn.may_be_withdrawn(point, place)}
         if isinstance(answer, Commit):
+            require(not (withdraws or frees), "law 5: a plain writer withdraws or restores", "", point)
             require(not is_undoing, "law 5: a plain writer's revert removes or restores", "", point)
             require(not changed, "law 5: a plain writer changes what may be merged", changed, point)
             require(head.state.cells.items() <= point.state.cells.items(), "law 5: protection", "", point)
@@ -580,5 +604,6 @@ class Witness:
             only_adds = all(act.old is None and not act.knew and not head.at(place) for place, act in news)
             # A conflict names one revert. If that is another merge's, it does not show whether this one stands.
             is_masked = any(all(both) and undone_merges(both) != {m} for m, both in refusals.items())
-            only_adds &= not (changed or is_masked or is_undoing)
+            only_adds &= not (changed or is_masked or is_undoing or frees)
+            only_adds &= point.withdrawals == head.withdrawals
             require(not only_adds, "law 8: a plain writer may add", "", point)

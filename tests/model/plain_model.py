@@ -24,11 +24,12 @@ class Revision(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Removal:
-    """Each one is new."""
+    """Each one is new. One that withdraws an id which has no row has the value `GONE`."""
 
     value: object
     supersedes: frozenset
     turn: object
+    withdraws: bool = False
 
 
 @dataclass(frozen=True)
@@ -39,9 +40,27 @@ class Cell:
     """The (revision, turn) of each import or attach that added something."""
     lost: frozenset = frozenset()
     """The target's value at each merge of two values that left neither."""
+    taken_back: frozenset = frozenset()
+    """The removals of `GONE` that were reverted."""
 
     def __or__(self, other):
-        return Cell(self.said | other.said, self.written | other.written, self.lost | other.lost)
+        lost, taken_back = self.lost | other.lost, self.taken_back | other.taken_back
+        return Cell(self.said | other.said, self.written | other.written, lost, taken_back)
+
+    @cached_property
+    def withdrawals(self):
+        return {each for each in self.said - self.taken_back if isinstance(each, Removal) and each.withdraws}
+
+    @property
+    def is_withdrawn(self):
+        return not self.standing and bool(self.withdrawals)
+
+    def withdrawn(self, turn):
+        return self if self.is_withdrawn else self.removed(self.value, turn, withdraws=True)
+
+    def is_revived_by(self, other):
+        """Law 2: an id comes back only through someone who saw its withdrawal."""
+        return self.is_withdrawn and bool((self | other).standing) and not self.withdrawals <= other.said
 
     def about(self, value):
         return frozenset(each for each in self.said if each.value == value)
@@ -70,8 +89,12 @@ class Cell:
         [value] = self.standing or [GONE]
         return value
 
-    def removed(self, value, turn):
-        return self | Cell(frozenset([Removal(value, self.revisions & self.about(value), turn)]))
+    def removed(self, value, turn, withdraws=False):
+        """Law 3: a restore suspends a withdrawal only until its row is taken again, by whatever."""
+        removal = Removal(
+            value, self.revisions & self.about(value), turn, withdraws or bool(self.withdrawals)
+        )
+        return self | Cell(frozenset([removal]))
 
     def given(self, value, turn=None, is_plain=False):
         """With this value in place of its rivals, and of its own removals."""
@@ -103,7 +126,8 @@ class Cell:
         is_new = not standing <= {self.value, other.value}
         is_late = self.would_lose_later_work(other) or other.would_lose_later_work(self)
         vanishes = not standing and self.value == other.value and self.value is not GONE
-        return len(standing) > 1 or is_new or is_late or vanishes
+        revives = self.is_revived_by(other) or other.is_revived_by(self)
+        return len(standing) > 1 or is_new or is_late or vanishes or revives
 
     def settled_over(self, other, turn):
         both = self | other
@@ -212,15 +236,18 @@ class Content:
     def corrected(self, id, columns):
         """What a replace may make of a row. It starts from the one that is there, or else from a removed one."""
         cell = self.cell(Place(id))
-        removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals}]
+        removed = [dict(row) for row in cell.lost | {removal.value for removal in cell.removals} - {GONE}]
         return {
             row_value(start | columns) for start in ([self.rows[id]] if id in self.rows else removed or [{}])
         }
 
-    def imported(self, rows, replace, turn):
+    def imported(self, rows, replace, turn, restore=False):
         """The rows are whole."""
-        values = {Place(id): row_value(row) for id, row in rows.items()}
-        return self._written(values, replace, turn)
+        withdrawn = {(id, None, None) for id in rows if self.cell(Place(id)).is_withdrawn and not restore}
+        content, clashes = self._written(
+            {Place(id): row_value(row) for id, row in rows.items()}, replace or restore, turn
+        )
+        return content, clashes | withdrawn
 
     def attached(self, values, replace, turn):
         places = {Place(*name, self.rows[name[0]].get("payload")): value for name, value in values.items()}
@@ -238,8 +265,12 @@ class Content:
         return self._result(changed, clashes)
 
     def without(self, is_meant, turn):
-        """After a removal of the rows or values, shown or hidden, for which `is_meant(place)`."""
-        return self._result({p: self.cells[p].removed(v, turn) for p, v in self.held.items() if is_meant(p)})
+        """After a `remove` or `detach` of the rows or values, shown or hidden, for which `is_meant(place)`."""
+        rows = {p: cell.withdrawn(turn) for p, cell in self.cells.items() if not p.producer and is_meant(p)}
+        values = {
+            p: self.cells[p].removed(v, turn) for p, v in self.held.items() if p.producer and is_meant(p)
+        }
+        return self._result(rows | values)
 
     def merged(self, source, prefer, turn):
         changed, clashes = {}, set()
@@ -262,9 +293,18 @@ class Content:
         changed, clashes = {}, set()
         for place in after.cells:
             was, made, cell = before.cell(place).value, after.cell(place).value, self.cell(place)
+            is_freed = before.cell(place).is_withdrawn and not after.cells[place].is_withdrawn
+            if was is made is GONE and cell.said:
+                if is_freed and cell.value is not GONE:
+                    clashes.add(place)
+                elif is_freed:
+                    changed[place] = cell.withdrawn(turn)
+                elif cell.value is GONE and not before.cell(place).is_withdrawn:
+                    bare = after.cells[place].withdrawals & cell.about(GONE)
+                    changed[place] = cell | Cell(taken_back=frozenset(bare))
             if was in (made, cell.value):
                 continue
-            if cell.value != made:
+            if cell.value != made or (cell.is_withdrawn and not after.cells[place].is_withdrawn):
                 clashes.add(place)
                 continue
             cell = cell if made is GONE else cell.removed(made, turn)

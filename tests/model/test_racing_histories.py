@@ -94,10 +94,11 @@ class Worker:
         elif kind == 2:
             row = {"x": rng.choice("ab"), "payload": rng.choice([None, b"other"])}
             data = pa.Table.from_pylist([{"id": id, **row} for id in ids])
+            restore = rng.random() < 0.7
             self.record(
                 [name],
-                lambda: branch.import_rows(data, replace=True),
-                lambda turn, head: head.imported(dict.fromkeys(ids, row), True, turn),
+                lambda: branch.import_rows(data, replace=True, restore=restore),
+                lambda turn, head: head.imported(dict.fromkeys(ids, row), True, turn, restore),
             )
         elif commits := [commit for commit in self.store.log(name, limit=8) if commit.parents]:
             commit = rng.choice(commits)

@@ -54,9 +54,9 @@ class WithSubsets(History):
         """The model frees the type of a column that no row has, and a subset does not. So no types clash here."""
         super().write_keys(name, {place: value and str(value) for place, value in values.items()}, replace)
 
-    def write_rows(self, name, rows, replace):
+    def write_rows(self, name, rows, *how):
         rows = {id: row | {"note": "1"} if row.get("note") == 1 else row for id, row in rows.items()}
-        super().write_rows(name, rows, replace)
+        super().write_rows(name, rows, *how)
 
     def check_columns(self, snapshot, table, content):
         """A subset keeps its source's columns, even those that none of its rows has."""

@@ -143,7 +143,8 @@ class History:
             rows |= dict.fromkeys(self.some(ids), odd)
         else:
             rows = {id: row | odd for id, row in rows.items()}
-        self.write(name, self.write_rows, rows, rng.random() < 0.4)
+        dice = rng.random()
+        self.write(name, self.write_rows, rows, dice < 0.4, dice < 0.25)
 
     def attach(self, name):
         rng, rows = self.rng, self.heads[name].content.rows
@@ -169,18 +170,20 @@ class History:
             how, args = self.recent(self.writes)
             how(name, *args)
 
-    def write_rows(self, name, rows, replace):
+    def write_rows(self, name, rows, replace, restore=False):
         content = self.heads[name].content
         whole = {id: self.corrected(name, id, row) if replace else row for id, row in rows.items()}
-        self.told.append(f"{name}: import {rows} {replace=}")
+        self.told.append(f"{name}: import {rows} {replace=} {restore=}")
 
         def call(op_id):
-            return self.store.branch(name).import_rows(table_of(rows), op_id, replace=replace)
+            return self.store.branch(name).import_rows(
+                table_of(rows), op_id, replace=replace, restore=restore
+            )
 
         if Content().imported(rows, False, 0)[0].clashes_with(content):
             with pytest.raises(InvalidInput, match="note"):
                 call(None)
-        elif commit := self.apply(name, call, *content.imported(whole, replace, self.turn)):
+        elif commit := self.apply(name, call, *content.imported(whole, replace, self.turn, restore)):
             assert commit.unchanged == sum(content.rows.get(id) == row for id, row in whole.items())
 
     def corrected(self, name, id, columns):
@@ -190,7 +193,7 @@ class History:
         if len(choices) > 1:
             trial = self.store.branch(self.new_branch(head))
             trial.remove(list(head.content.ids))
-            commit = trial.import_rows(table_of({id: columns}), replace=True)
+            commit = trial.import_rows(table_of({id: columns}), restore=True)
             [row] = self.store.snapshot(commit.id).scan().read_all().to_pylist()
             choices &= {row_value({key: row[key] for key in row if key != "id" and "/" not in key})}
         [row] = choices

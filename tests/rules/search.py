@@ -1,7 +1,8 @@
 """Every history of one cell on three branches, on the real merge rules, held against the laws. It has no model.
 
-`python tests/rules/search.py STEPS VALUES PROCESSES` runs it at any depth. States that differ only in the order of the
-branches, or in which value was used first, are searched once.
+`python tests/rules/search.py STEPS VALUES PROCESSES [1]` runs it at any depth, with the 1 on a row, which can be
+withdrawn. States that differ only in the order of the branches, or in which value was used first,
+are searched once.
 """
 
 import sys
@@ -11,7 +12,7 @@ from itertools import permutations, product
 from multiprocessing import get_context
 
 from hedgerow.engine.cells import stored_cells
-from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Occasion, rule
+from hedgerow.engine.cells.merge_rules import EMPTY, UNDOS, Cell, Occasion, rule
 
 CONTENTS = [letter * 24 for letter in (b"x", b"y", b"z")]
 REFUSED = -1
@@ -42,9 +43,15 @@ def names(cell):
 @cache
 def written(ours, content, policy, removals):
     old, offer = CELLS[ours], Cell.first(content, 0)
-    new = rule(old, offer, policy, occasion(removals, policy != "undo"))
-    if old.content == content:
+    is_write = policy not in UNDOS
+    new = rule(old, offer, policy, occasion(removals, is_write))
+    if policy == "withdraw":
+        assert new.is_withdrawn() and (new == old) == old.is_withdrawn(), "law 2: it is not withdrawn"
+        assert merged(ours, number(new)) == number(new), "law 8: a branch conflicts with its ancestor"
+    elif old.content == content:
         assert new == old, "law 4: a retry changes something"
+    elif old.is_withdrawn() and policy not in ("restore", "undo"):
+        assert isinstance(new, str), "law 2: it comes back though nobody said so"
     elif policy == "attach" and (old.content or old.keeping_out(content)):
         assert isinstance(new, str), "law 2: a plain write displaces or restores"
     elif policy == "fill" and old.content:
@@ -54,7 +61,7 @@ def written(ours, content, policy, removals):
         assert merged(ours, number(new)) == number(new), "law 8: a branch conflicts with its ancestor"
         assert stored_cells.decode(stored_cells.encode(new, old), 0, old) == new
         assert all(old.puts[n].content in (old.content, content) for n in new.past - old.past), "law 2"
-        again = rule(old, offer, policy, occasion(removals + 1, policy != "undo"))
+        again = rule(old, offer, policy, occasion(removals + 1, is_write))
         assert names(again) == names(new), "law 4: done twice, it is two revisions"
         if policy == "undo" and old.content:
             assert new.keeping_out(old.content) and again.removals.keys() != new.removals.keys(), "laws 4, 6"
@@ -77,7 +84,15 @@ def merged(ours, theirs):
         ), "law 8: nothing was written late"
     elif both == "returns":
         assert a.in_force and b.in_force, "law 8: nothing was kept out"
+    elif both == "revives":
+        assert a.is_withdrawn() != b.is_withdrawn(), "law 8: no side has a row for a withdrawn id"
+        assert (a | b).withdrawals() != (a if a.content else b).withdrawals(), (
+            "law 8: it saw every withdrawal"
+        )
     else:
+        for side, other in (a, b), (b, a):
+            if side.is_withdrawn() and both.content:
+                assert side.withdrawals() <= other.removals.keys(), "law 2: it comes back unseen"
         assert both.content in (None, a.content, b.content), "law 3: it shows what neither side shows"
         assert rule(a, both, "merge", None) == both, "law 8: merging back does not end the same"
         if a.content not in (None, both.content):
@@ -107,14 +122,17 @@ def check_orders(cells):
     assert len(ends) <= 1, "law 3: the order matters"
 
 
-def steps(world, values):
+def steps(world, values, is_row):
     """Each world after one more operation. A branch is its cell, and the changes of content that it could revert."""
     branches, removals, used = world
     for i, (cell, changes) in enumerate(branches):
         if branches[i] in branches[:i]:
             continue
         others, shown = branches[:i] + branches[i + 1 :], CELLS[cell].content
-        offers = list(product(CONTENTS[: min(used + 1, values)], ("attach", "replace", "fill")))
+        offers = list(
+            product(CONTENTS[: min(used + 1, values)], ("attach", "restore" if is_row else "fill", "replace"))
+        )
+        offers += [(None, "withdraw")] * (is_row and cell != number(EMPTY))
         offers += [
             (None, "undo"),
             *((before or None, "undo") for before, now in changes if now == (shown or b"")),
@@ -134,13 +152,13 @@ def steps(world, values):
             )
 
 
-def search(worlds, depth, values, keep=False):
+def search(worlds, depth, values, is_row, keep=False):
     """Returns how many steps it took, and with `keep` the worlds at that depth."""
     seen, taken = set(map(hash, worlds)), 0
     for left in reversed(range(depth)):
         following = []
         for world in worlds:
-            for after in steps(world, values):
+            for after in steps(world, values, is_row):
                 taken += 1
                 check_orders(tuple(cell for cell, _ in after[0]))
                 if (left or keep) and hash(after) not in seen:
@@ -155,16 +173,16 @@ _LAST_WORLDS = []
 
 
 def _finish(job):
-    start, stop, values = job
-    return search(_LAST_WORLDS[start:stop], 1, values)[0]
+    start, stop, *how = job
+    return search(_LAST_WORLDS[start:stop], 1, *how)[0]
 
 
-def main(depth, values, processes):
+def main(depth, values, processes, is_row=False):
     """The last step is most of the work, so processes share it. Each is new, which bounds its memory."""
     began = time.time()
-    taken, _LAST_WORLDS[:] = search(START, depth - 1, values, keep=True)
+    taken, _LAST_WORLDS[:] = search(START, depth - 1, values, is_row, keep=True)
     print(f"{depth - 1} steps: {len(_LAST_WORLDS):,} new states, {time.time() - began:.0f} s", flush=True)
-    jobs = [(start, start + 50_000, values) for start in range(0, len(_LAST_WORLDS), 50_000)]
+    jobs = [(start, start + 50_000, values, is_row) for start in range(0, len(_LAST_WORLDS), 50_000)]
     with get_context("fork").Pool(processes, maxtasksperchild=1) as pool:
         taken += sum(pool.imap_unordered(_finish, jobs))
     print(f"{depth} steps, {values} values: no fault in {taken:,} operations, {time.time() - began:.0f} s")

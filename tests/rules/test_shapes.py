@@ -14,7 +14,7 @@ from hedgerow.engine.cells.shapes import Input
 
 CELLS = 150
 TYPES = [b"m" * 8 + b"t" * 8] * 5 + [b"m" * 8, b"n" * 8 + b"u" * 8]
-WRITES = "attach", "replace", "replace", "fill", "undo"
+WRITES = "attach", "replace", "replace", "fill", "undo", "withdraw", "restore"
 
 
 def play(script, rng):
@@ -29,7 +29,7 @@ def play(script, rng):
         if policy in merge_rules.MERGES:
             cell = merge_rules.rule(sides[side], sides[other], policy, now)
         else:
-            content = None if policy == "undo" and other else heads[head] + type
+            content = None if policy == "withdraw" or (policy == "undo" and other) else heads[head] + type
             cell = merge_rules.write(sides[side], content, policy, now)
         sides[side] = sides[side] if isinstance(cell, str) else cell
     return sides[:2]
@@ -62,7 +62,7 @@ def test_a_shape_rules_as_each_of_its_cells(monkeypatch, seed):
         sides.append([Step(np.arange(CELLS), [encoded, Input("name", salts), Input("time", times)], apply)])
     monkeypatch.setattr("os.urandom", lambda size: b"s" * size)
     monkeypatch.setattr(merge_rules, "rule", lambda *args: ruled_alone.append(1) or rule(*args))
-    for policy in "attach", "replace", "undo", *merge_rules.MERGES:
+    for policy in "attach", "replace", "restore", *merge_rules.UNDOS, *merge_rules.MERGES:
         found = []
         for least in 2, CELLS + 1:
             monkeypatch.setattr(shapes, "LEAST_CELLS", least)
@@ -72,7 +72,7 @@ def test_a_shape_rules_as_each_of_its_cells(monkeypatch, seed):
                 (cells, {why: at.tolist() for why, at in refusals.items()}, np.array(facts).tolist())
             )
         assert found[0] == found[1]
-    assert len(ruled_alone) < 2 * 6 * CELLS, "no cells shared a shape"
+    assert len(ruled_alone) < 2 * 9 * CELLS, "no cells shared a shape"
 
 
 def test_cells_of_one_shape_take_one_ruling(monkeypatch):

@@ -78,8 +78,9 @@ class Both:
         payloads, notes = zip(*map(ROWS.get, contents.values()), strict=True)
         data, replace = {"id": list(contents), "payload": payloads, "note": notes}, self.rng.random() < 0.5
         offers = {(id,): Cell.first(content, 0) for id, content in contents.items()}
-        policy = "replace" if replace else "attach"
-        self.apply(name, offers, policy, lambda: self.store.branch(name).import_rows(data, replace=replace))
+        policy = self.rng.choice(["replace", "restore", "restore"]) if replace else "attach"
+        how = {policy: True} if replace else {}
+        self.apply(name, offers, policy, lambda: self.store.branch(name).import_rows(data, **how))
 
     def attach(self, name):
         if not (payloads := self.payloads(name)):
@@ -103,7 +104,7 @@ class Both:
         if payloads := self.payloads(name):
             ids = self.some(payloads)
             self.apply(
-                name, {(id,): EMPTY for id in ids}, "undo", lambda: self.store.branch(name).remove(ids)
+                name, {(id,): EMPTY for id in ids}, "withdraw", lambda: self.store.branch(name).remove(ids)
             )
 
     def detach(self, name):

@@ -4,6 +4,7 @@ HEDGEROW_SEEDS=1000 tries more seeds.
 """
 
 import asyncio
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -33,7 +34,7 @@ class UndoingHistory(History):
         given = {} if data is None else {row.pop("id"): row for row in data.to_pylist()}
         match request:
             case messages.ImportRows():
-                return head.imported(given, request.replace, turn)
+                return head.imported(given, request.replace, turn, request.restore)
             case messages.Attach():
                 values = {(id, "p", "k"): row["k"] for id, row in given.items()}
                 return head.attached(values, request.policy == "replace", turn)
@@ -85,7 +86,8 @@ class UndoingStory(Story):
                 rows = rows.append_column(
                     "payload", pa.array([random.choice([None, b"other"])] * 2, pa.binary())
                 )
-                return await history.do(messages.ImportRows, branch, True, data=rows, **how)
+                kind = partial(messages.ImportRows, restore=rows["payload"].null_count == 0)
+                return await history.do(kind, branch, True, data=rows, **how)
             case 2:
                 return await history.do(messages.Remove, branch, data=ids, **how)
             case 3:

@@ -70,7 +70,7 @@ class Field(NamedTuple):
 
 
 def fields(encoded: bytes) -> list[Field]:
-    """All but empty names, and the times 0 and `NOW`. MessagePack has no other values in a cell but arrays, and true."""
+    """All but empty names, and the times 0 and `NOW`. A cell has no other values but arrays, and true."""
     found, at = [], 0
     while at < len(encoded):
         mark, start = encoded[at], at

@@ -1,0 +1,74 @@
+"""Law 2: an id that `remove` took comes back only through someone who saw that, and said so."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, eq=False)
+class Withdrawal:
+    place: tuple
+    found_no_row: bool = False
+    """If so, a revert can take it back."""
+    is_sure: bool = True
+    """If not, it excuses an answer and demands none."""
+
+
+def standing(point, place):
+    return {each for each in point.withdrawals - point.taken_back if each.place == place}
+
+
+def may_be_withdrawn(point, place):
+    return place not in point.state.cells and bool(standing(point, place))
+
+
+def is_withdrawn(point, place):
+    return place not in point.state.cells and any(each.is_sure for each in standing(point, place))
+
+
+def unseen(merge, place):
+    """The withdrawals of the side that has no row, of which a side that has one did not know."""
+    for side, other in merge.parents, merge.parents[::-1]:
+        if place not in side.state.cells and place in other.state.cells:
+            return standing(side, place) - other.withdrawals
+    return set()
+
+
+def note_remove(point, places):
+    [head] = point.parents
+    for place in (each for each in places if not is_withdrawn(head, each)):
+        is_sure = not may_be_withdrawn(head, place)
+        point.withdrawals |= {Withdrawal(place, place not in head.state.cells, is_sure)}
+
+
+def note_undo(point, places, is_sure=True):
+    """A revert or `prefer` took these rows. That withdraws again what was once withdrawn."""
+    for place in places:
+        if earlier := standing(point, place):
+            point.withdrawals |= {Withdrawal(place, is_sure=is_sure and any(it.is_sure for it in earlier))}
+
+
+def without_a_row(commit):
+    """The ids that had no row before a commit or after it: those that it freed, and those that it withdrew."""
+    before = commit.parents[0]
+    places = (
+        {each.place for each in commit.withdrawals} - before.state.cells.keys() - commit.state.cells.keys()
+    )
+    was, now = ({place for place in places if may_be_withdrawn(each, place)} for each in (before, commit))
+    return was - now, now - was
+
+
+def note_revert(point):
+    [head], (freed, withdrew) = point.parents, without_a_row(point.undone)
+    gone = [place for place in head.state.cells if not place.column and place not in point.state.cells]
+    note_undo(point, gone)
+    note_remove(point, [place for place in freed if head.at(place)])
+    for place in withdrew - head.state.cells.keys():
+        point.taken_back |= {
+            it for it in standing(head, place) & standing(point.undone, place) if it.found_no_row
+        }
+
+
+def refusing_a_revert(head, undone):
+    """The ids that it would bring back though they were withdrawn since, or withdraw though they were given a row."""
+    lost = undone.parents[0].state.cells.keys() - undone.state.cells.keys()
+    since = {place for place in lost if may_be_withdrawn(head, place) and not may_be_withdrawn(undone, place)}
+    return since | (without_a_row(undone)[0] & head.state.cells.keys())
