@@ -37,8 +37,8 @@ def change(op):
         dict.fromkeys(request.get("blocks", ()), model.Typed(*given) if isinstance(given, list) else given),
         request.get("keys", ()),
         request.get("replace", False),
-        request.get("restore", False),
         request.get("prefer"),
+        restore=request.get("restore", False),
     )
 
 

@@ -30,9 +30,9 @@ class Change:
     blocks: Mapping[Block, Any] = field(default_factory=dict)
     keys: Sequence[str] = ()
     replace: bool = False
-    restore: bool = False
     prefer: str | None = None
     is_protected: bool = False
+    restore: bool = False
 
 
 class Rivals(NamedTuple):

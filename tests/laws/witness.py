@@ -465,6 +465,8 @@ class Witness:
                 for side, other, value in [(ours, theirs, values[0]), (theirs, ours, values[1])]
             )
             is_lost = vanishes(head, source, place)
+            are_apart = len(standing) > 1 and values[0] != values[1]
+            are_apart |= bool(withdrawn.unseen(point, place) and standing.intersection(values))
             if may_be_kept_out(head, source, place):
                 unexplained.discard(place.name)
             if is_kept_out(head, source, place):
@@ -479,9 +481,7 @@ class Witness:
             if prefer:
                 if self._would_lose_payload(point, place, prefer):
                     unexplained.discard(place.name)
-            elif withdrawn.unseen(point, place) and may_stand(acts, values[0] or values[1] or ()):
-                unexplained.discard(place.name)
-            elif (len(standing) > 1 and values[0] != values[1]) or is_stray or late or is_lost is not False:
+            elif are_apart or is_stray or late or is_lost is not False:
                 unexplained.discard(place.name)
         require(not unexplained, "law 8: refused without cause", unexplained, point)
 

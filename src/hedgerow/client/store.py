@@ -366,8 +366,10 @@ class Branch:
         With `replace`, the given columns correct the row that is there. A null clears a column. The row keeps its
         keys if its payload, and its place in that, stay the same. `restore` also brings back ids that `remove` took.
         """
-        flags = {"replace": _flag("replace", replace), "restore": _flag("restore", restore)}
-        return self._write(messages.ImportRows(self.name, **flags, **signed(op_id, message)), data)
+        replace, restore = _flag("replace", replace), _flag("restore", restore)
+        return self._write(
+            messages.ImportRows(self.name, replace, restore=restore, **signed(op_id, message)), data
+        )
 
     def attach(
         self,

@@ -147,8 +147,10 @@ async def translate(
     if len(doubtful := np.flatnonzero(may_differ)):
         there, here = [await anchors_of(engine.segments, side.take(doubtful)) for side in (theirs, ours)]
         is_seen = await target.states(rows[moved[doubtful]] >> POSITION_BITS) & SEEN != 0
-        for at, *sides in zip(moved[doubtful].tolist(), there, here, is_seen.tolist(), strict=True):
-            anchors[at] = _counterpart(int(rows[at]), *sides)
+        for at, others, mine, was_seen in zip(
+            moved[doubtful].tolist(), there, here, is_seen.tolist(), strict=True
+        ):
+            anchors[at] = _counterpart(int(rows[at]), others, mine, was_seen)
     return anchors
 
 

@@ -37,8 +37,8 @@ async def among(engine: Engine, version: Version, found: Found, claims: Claims) 
     if not len(at := np.flatnonzero(is_withdrawn)):
         return is_withdrawn
     steps = await read_rows(engine, version, found.take(at), claims.take(at))
-    args = _is_withdrawn, steps, [], np.arange(len(at)), len(at)
-    is_withdrawn[at] = (await offload(len(at) * rulings.WORK_BYTES, rulings.for_each, *args))[0]
+    ask = partial(rulings.for_each, _is_withdrawn, steps, [], np.arange(len(at)), len(at))
+    is_withdrawn[at] = (await offload(len(at) * rulings.WORK_BYTES, ask))[0]
     return is_withdrawn
 
 

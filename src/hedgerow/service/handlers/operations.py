@@ -124,7 +124,7 @@ async def remove(engine: Engine, permit: Permit, request: messages.Remove, data:
         engine,
         intent_of(permit, request, intake.digest),
         [request.branch],
-        lambda attempt: undo.remove(attempt, request.branch, intake),
+        lambda attempt: undo.remove(attempt, request.branch, intake, request.withdraws),
     )
 
 
