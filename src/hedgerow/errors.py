@@ -24,7 +24,10 @@ class InvalidInput(HedgerowError):
 
 @public()
 class Unauthorized(HedgerowError):
-    """The token is not valid or not allowed to do this, or the branch is protected. Nothing was written."""
+    """The token is not valid or not allowed to do this, or the branch is protected. This try wrote nothing.
+
+    If an earlier try of its op id may still land, the error is `Unavailable` too.
+    """
 
 
 @public()
@@ -59,6 +62,21 @@ class Unavailable(HedgerowError):
     def __init__(self, message: str, op_id: str | None = None) -> None:
         super().__init__(message)
         self.op_id = op_id
+
+
+class Unsettled:
+    """Refusals of one try, by a store that could not be asked to stop any earlier try of the op id."""
+
+    class Unauthorized(Unauthorized, Unavailable):
+        pass
+
+    class WrongStore(WrongStore, Unavailable):
+        pass
+
+    @classmethod
+    def of(cls, refusal: HedgerowError, op_id: str) -> Unavailable:
+        kind: type[Unavailable] = getattr(cls, type(refusal).__name__, Unavailable)
+        return kind(f"{refusal}. An earlier try of this op id, if there was one, may still land", op_id)
 
 
 class Unreached(Unavailable):

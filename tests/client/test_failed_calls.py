@@ -1,19 +1,21 @@
 """A failure never looks like an end, nor like a refusal that is final."""
 
 import http.client
+import json
 import math
 import os
+import pickle
 import socketserver
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
 import pytest
+from click.testing import CliRunner
 
 import hedgerow
-from hedgerow import HedgerowError, InvalidInput, OpIdReused, Unauthorized, Unavailable, WrongStore
+from hedgerow import HedgerowError, InvalidInput, OpIdReused, Unauthorized, Unavailable, WrongStore, cli
 from hedgerow.client import session, transport
 from hedgerow.client.http.connection import Connection
 from hedgerow.client.http.remote import Remote
@@ -118,13 +120,30 @@ def test_that_holds_for_a_resubmission_too(own, monkeypatch):
     assert own.create_branch("new", op_id="op").name == "new"
 
 
-@pytest.mark.xfail(strict=True, raises=Unauthorized, reason="a token that is not valid can bar no tries")
-def test_that_holds_for_another_process_whose_token_is_not_valid(own, monkeypatch):
+@pytest.mark.parametrize("refusal", [Unauthorized, WrongStore])
+def test_that_holds_for_a_process_that_knows_of_no_earlier_try(own, monkeypatch, refusal):
+    failing(monkeypatch, *[refusal("revoked")] * 2)
+    with pytest.raises(refusal, match="may still land") as raised:
+        own.create_branch("new", op_id="op")
+    sent = pickle.loads(pickle.dumps(raised.value))
+    assert isinstance(sent, Unavailable) and isinstance(sent, refusal) and sent.op_id == "op"
+
+
+def test_that_holds_for_a_drawn_op_id_that_is_given_back(own, monkeypatch):
     failing(monkeypatch, Unavailable("silent"), *[Unauthorized("revoked")] * 3)
-    for _ in range(2):
-        monkeypatch.setattr(session, "_in_doubt", set())
-        with suppress(Unavailable):
-            own.create_branch("new", op_id="op")
+    with pytest.raises(Unavailable) as first:
+        own.create_branch("new")
+    with pytest.raises(Unavailable) as second:
+        own.create_branch("new", op_id=first.value.op_id)
+    assert second.value.op_id == first.value.op_id
+
+
+def test_a_command_with_a_refused_token_names_the_op_id_and_does_not_ask_for_a_rerun(own, monkeypatch):
+    failing(monkeypatch, *[Unauthorized("revoked")] * 2, kinds=Operation | BarTries)
+    arguments = ["merge", "main", "--into", "empty", "--op-id", "op", "--json", "--store", own.session.target]
+    done = CliRunner().invoke(cli.main, arguments)
+    shown = json.loads(done.output)
+    assert (done.exit_code, shown["error"], shown["op_id"]) == (1, "Unauthorized", "op")
 
 
 OPERATIONS = {
@@ -136,9 +155,8 @@ OPERATIONS = {
 }
 
 
-@pytest.mark.parametrize("is_new_process", [False, True])
 @pytest.mark.parametrize("kind", OPERATIONS)
-def test_a_try_that_arrives_after_a_final_refusal_never_lands(own, monkeypatch, kind, is_new_process):
+def test_a_try_that_arrives_after_a_final_refusal_never_lands(own, monkeypatch, kind):
     delayed, send = [], Embedded.send
 
     def delaying(transport, request, *rest):
@@ -150,11 +168,10 @@ def test_a_try_that_arrives_after_a_final_refusal_never_lands(own, monkeypatch, 
     with monkeypatch.context() as patched, pytest.raises(Unavailable):
         patched.setattr(Embedded, "send", delaying)
         OPERATIONS[kind](hedgerow.connect(own.session.target, timeout=0))
-    if is_new_process:
-        monkeypatch.setattr(session, "_in_doubt", set())
     own.protect("main")
-    with pytest.raises(Unauthorized):
+    with pytest.raises(Unauthorized) as raised:
         OPERATIONS[kind](own)
+    assert raised.type is Unauthorized
     own.unprotect("main")
     with pytest.raises(Barred):
         delayed[0]()

@@ -26,7 +26,7 @@ def persist(call: Callable[[], T], seconds: float = TIMEOUT_SECONDS) -> T:
     while True:
         try:
             return call()
-        except Unavailable:
-            if time.monotonic() >= deadline:
+        except Unavailable as error:
+            if type(error) is not Unavailable or time.monotonic() >= deadline:
                 raise
             time.sleep(0.1)

@@ -60,10 +60,9 @@ class Session:
         """Ends the block at a wrong answer, which is written down, or when the store is silent."""
         try:
             yield
-        except Unavailable:
-            pass
         except (WrongAnswer, HedgerowError) as error:
-            self.account.complain(f"{what}: {type(error).__name__}: {error}")
+            if type(error) is not Unavailable:
+                self.account.complain(f"{what}: {type(error).__name__}: {error}")
 
 
 class Cycle:

@@ -25,7 +25,7 @@ def report_failure(error: Exception) -> int:
         click.echo(f"Error: {safe(error)}", err=True)
         if isinstance(error, Conflict):
             _echo_conflict(error)
-        elif isinstance(error, Unavailable) and error.op_id:
+        elif type(error) is Unavailable and error.op_id:
             click.echo(f"It may still have happened. Its op id is {exact(error.op_id)}", err=True)
     return {Conflict: EXIT_CONFLICT, Unavailable: EXIT_UNAVAILABLE}.get(type(error), EXIT_FAILED)
 

@@ -7,23 +7,17 @@ from functools import cache
 from typing import Any
 
 
+class Drawn(str):
+    """An op id that was made for one call, so no other has tried it. Answers and errors give it back as plain text."""
+
+
 def signed(op_id: str | None, message: str | None = None) -> dict[str, Any]:
     """The fields that every operation has. A call without an op id gets one, so that its retries are safe."""
     return {
-        "op_id": _prefix(os.getpid()) + os.urandom(8).hex() if op_id is None else op_id,
+        "op_id": Drawn(os.urandom(16).hex()) if op_id is None else op_id,
         "author": _author(),
         "message": message or "",
     }
-
-
-def is_drawn_here(op_id: str) -> bool:
-    """If so, no other process has tried it first."""
-    return op_id.startswith(_prefix(os.getpid()))
-
-
-@cache
-def _prefix(pid: int) -> str:
-    return os.urandom(8).hex()
 
 
 @cache

@@ -10,11 +10,20 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 import msgspec
 import pyarrow as pa
 
-from hedgerow.api.outcomes import Failure, Outcome
+from hedgerow.api.outcomes import Failure
 from hedgerow.api.request import Request
 from hedgerow.client import keyring, op_ids, uploads
 from hedgerow.client.transport import Cut, Transport
-from hedgerow.errors import Barred, HedgerowError, InvalidInput, OpIdReused, Unavailable, Unreached
+from hedgerow.errors import (
+    Barred,
+    HedgerowError,
+    InvalidInput,
+    OpIdReused,
+    Unauthorized,
+    Unavailable,
+    Unreached,
+    Unsettled,
+)
 from hedgerow.service.fingerprints import fingerprint
 from hedgerow.service.messages import BarTries, ImportRows, Operation
 from hedgerow.util import giving_up
@@ -70,13 +79,13 @@ class Session:
         return self.exchange(request, data)[1]
 
     def operate(self, request: Operation, data: pa.Table | None = None) -> Any:
-        request = _checked(request)
+        given, request = request, _checked(request)
         try:
             outcome = self._submit(request, data)
         except (Unavailable, OpIdReused):
             raise
         except HedgerowError as refusal:
-            if op_ids.is_drawn_here(request.op_id) and self._call_key(request) not in _in_doubt:
+            if isinstance(given.op_id, op_ids.Drawn):
                 raise
             outcome = self._submit_alone(request, data, refusal)
         if isinstance(outcome, Failure):
@@ -90,26 +99,21 @@ class Session:
 
     def _submit_alone(self, request: Operation, data: pa.Table | None, refusal: HedgerowError) -> Any:
         """A refusal that is not recorded is final only once no earlier call's try can land. So bar those first."""
-        key = self._call_key(request)
         try:
-            if ticket := self.call(BarTries(request.op_id, request.target, fingerprint(request, ""))):
-                _in_doubt.discard(key)
+            ticket = self.call(BarTries(request.op_id, request.target, fingerprint(request, "")))
         except Unavailable as error:
             raise Unavailable(
                 f"{error}, after a refusal that is not final: {refusal}", request.op_id
             ) from None
-        except HedgerowError:
-            pass
-        else:
-            try:
-                return self._submit(msgspec.structs.replace(request, ticket=ticket or 0), data)
-            except (Unavailable, OpIdReused):
-                raise
-            except HedgerowError as error:
-                refusal = error
-        if key in _in_doubt:
-            raise _refused_in_doubt(refusal, request.op_id) from None
-        raise refusal from None
+        except HedgerowError as error:
+            # No try can have a name that is malformed, and a bare error says nothing of the outcome.
+            if isinstance(error, InvalidInput) or type(refusal) is HedgerowError:
+                raise refusal from None
+            raise Unsettled.of(refusal, request.op_id) from None
+        try:
+            return self._submit(msgspec.structs.replace(request, ticket=ticket or 0), data)
+        except Unauthorized as error:  # With no ticket, the op id has an outcome.
+            raise (error if ticket else Unsettled.of(error, request.op_id)) from None
 
     def exchange(self, request: Request[T], data: pa.Table | None = None) -> tuple[T, pa.Table | None]:
         request = _checked(request)
@@ -119,10 +123,7 @@ class Session:
         pause, renewals, doubted = _FIRST_PAUSE_SECONDS, 0, set() if self.doubted is None else self.doubted
         while True:
             try:
-                reply = self._transport().send(request, data, deadline)
-                if _in_doubt and isinstance(request, Operation) and isinstance(reply[0], Outcome):
-                    _in_doubt.discard(self._call_key(request))
-                return reply
+                return self._transport().send(request, data, deadline)
             except Barred as barred:
                 if (bars := bars + 1) > 1 and time.monotonic() > deadline:
                     message = "another call with this op id is refused again and again, which stops this one's tries"
@@ -132,7 +133,6 @@ class Session:
             except Unavailable as error:
                 if isinstance(request, Operation) and not isinstance(error, Unreached):
                     doubted.add(request.op_id)
-                    _in_doubt.add(self._call_key(request))
                 if isinstance(error, Cut) and (renewals := renewals + 1) <= _MOST_RENEWALS:
                     deadline = max(deadline, error.moved_at + timeout)
                 if is_given_up() and time.monotonic() - began >= _GIVEN_UP_SECONDS:
@@ -142,14 +142,12 @@ class Session:
                     raise Unavailable(message, getattr(request, "op_id", None)) from None
             except HedgerowError as error:  # A refusal that is recorded comes as an answer.
                 if doubted and not isinstance(error, OpIdReused):
-                    raise _refused_in_doubt(error, min(doubted)) from None
+                    message = f"one try got no answer, and the next was refused: {error}"
+                    raise Unavailable(message, min(doubted)) from None
                 raise
             request = _failing_over(request)
             time.sleep(min(left, random.uniform(0, pause)))
             pause = min(pause * 2, _LONGEST_PAUSE_SECONDS)
-
-    def _call_key(self, request: Operation) -> tuple[str, str, bytes]:
-        return self.target, request.op_id, fingerprint(request, "")
 
     def _transport(self) -> Transport:
         token = keyring.own_token(self.target, self.handle) if self.handle else None
@@ -175,13 +173,17 @@ class Session:
 
 def _checked(request: R) -> R:
     try:
-        return cast("R", msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=type(request)))
+        return cast(
+            "R", msgspec.msgpack.decode(msgspec.msgpack.encode(request, enc_hook=_plain), type=type(request))
+        )
     except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
         raise InvalidInput(f"bad argument: {error}") from None
 
 
-def _refused_in_doubt(refusal: HedgerowError, op_id: str) -> Unavailable:
-    return Unavailable(f"one try got no answer, and the next was refused: {refusal}", op_id)
+def _plain(value: object) -> str:
+    if isinstance(value, op_ids.Drawn):
+        return str(value)
+    raise TypeError(f"Encoding objects of type {type(value).__name__} is unsupported")
 
 
 def _failing_over(request: Request[Any]) -> Request[Any]:
@@ -207,5 +209,3 @@ def _for_a_child(session: Session) -> tuple[Any, ...]:
 
 ForkingPickler.register(Session, _for_a_child)
 _transports: dict[tuple[int, str, str | None, str | None], Transport] = {}
-_in_doubt: set[tuple[str, str, bytes]] = set()
-"""The stores, op ids and calls of this process's tries that got no answer, until they are answered or barred."""

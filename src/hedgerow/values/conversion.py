@@ -1,7 +1,6 @@
 """Giving values another type, which the caller has asked for."""
 
 import pyarrow as pa
-import pyarrow.compute as pc
 from pyarrow import types
 
 from hedgerow.errors import InvalidInput
@@ -30,6 +29,8 @@ def converted(column: pa.ChunkedArray, type: pa.DataType) -> pa.Array:
 
 def _require_room(array: pa.Array, type: pa.DataType) -> None:
     """Even Arrow's safe cast parses text, drops fields, assumes zones and overflows floats."""
+    import pyarrow.compute as pc  # It is slow to load.
+
     array, type = getattr(array, "storage", array), storage_type(type)
     own = array.type
     if own == type or types.is_null(own):
