@@ -6,7 +6,6 @@ import os
 
 import pytest
 
-from hedgerow.errors import Unavailable
 from hedgerow.storage import cached_pages
 
 SIZES = [0, 1, 4095, 4096, 4097, 1 << 20, (2 << 20) + 1]
@@ -25,7 +24,7 @@ def test_a_file_is_read_exactly_and_not_written(tmp_path, monkeypatch, size, is_
         assert cached_pages.read_past(file.fileno()) == data
         for count in SIZES[1:]:
             assert cached_pages.read_past(file.fileno(), count) == data[:count]
-        cached_pages.require_current(file.fileno(), path)
+        assert cached_pages.are_current(file.fileno())
         assert not fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT
 
 
@@ -33,8 +32,8 @@ def test_a_cache_that_stays_old_is_refused(tmp_path, monkeypatch):
     (path := tmp_path / "file").write_bytes(b"new")
     monkeypatch.setattr(cached_pages, "_read_directly", lambda *_: b"new")
     monkeypatch.setattr(os, "pread", lambda *_: b"old")
-    with path.open("r+b") as file, pytest.raises(Unavailable, match="cache"):
-        cached_pages.require_current(file.fileno(), path)
+    with path.open("r+b") as file:
+        assert not cached_pages.are_current(file.fileno())
     assert path.read_bytes() == b"new"
 
 
@@ -43,5 +42,5 @@ def test_a_file_that_another_host_changes_meanwhile_is_not_refused(tmp_path, mon
     answers = iter([b"old", b"new"])
     monkeypatch.setattr(cached_pages, "_read_directly", lambda *_: next(answers))
     with path.open("r+b") as file:
-        cached_pages.require_current(file.fileno(), path)
+        assert cached_pages.are_current(file.fileno())
     assert path.read_bytes() == b"new"

@@ -89,7 +89,7 @@ def test_a_store_that_is_made_for_a_team_takes_each_members_writes(machine):
 def test_another_user_who_reads_or_writes_does_not_shut_the_owner_out(machine, reader):
     os.chown(machine.store, ADA, ADA)
     assert machine.once(ADA, 0o022, WORK) == "(1, [])"
-    subprocess.run(["rm", "-r", machine.store / "index", machine.store / "writer"], check=True)
+    subprocess.run(["rm", "-rf", machine.store / "index", machine.store / "writer"], check=True)
     if reader != ROOT:
         subprocess.run(["chgrp", "-R", str(TEAM), machine.store], check=True)
         subprocess.run(["chmod", "-R", "g+w", machine.store], check=True)
@@ -102,28 +102,27 @@ def test_another_user_who_reads_or_writes_does_not_shut_the_owner_out(machine, r
     assert machine.once(ADA, 0o022, WORK) == "(4, [])"
 
 
-REPLACE = (
-    """hedgerow.storage.sqlite_copy.SqliteCopy(hedgerow.storage.mounts.Path(folder, "refs.sqlite"), "")"""
-)
-REPLACE += ".replace_original()"
+REPLACE = "hedgerow.connect(folder).create_branch('b').name"
 
 
-def test_refs_that_a_stranger_replaces_after_a_reboot_stay_open_to_everyone(machine):
+def test_refs_that_a_stranger_moves_to_a_new_generation_stay_open_to_everyone(machine):
     os.chown(machine.store, ADA, ADA)
     machine.store.chmod(0o777)
     assert machine.once(ADA, 0, WORK) == "(1, [])"
     subprocess.run(["chmod", "-R", "a+w", machine.store], check=True)
-    assert machine.once(BOB, 0, REPLACE) == "None"
+    os.link(machine.store / "refs.sqlite", machine.top / "link")
+    assert machine.once(BOB, 0, REPLACE) == "b"
     assert machine.once(ADA, 0, WORK) == "(2, [])"
 
 
-def test_a_member_who_replaces_the_refs_after_a_reboot_keeps_off_the_founders_working_files(machine):
+def test_a_member_who_starts_a_generation_keeps_off_the_founders_working_files(machine):
     os.chown(machine.store, ADA, TEAM)
     machine.store.chmod(0o2775)
     enrich = "bool(hedgerow.connect(folder).enrich('main', '%s', ['k'], lambda t: {'id': t['id'], 'k': [1]}))"
     assert machine.once(ADA, 0o002, WORK) == "(1, [])"
     assert machine.once(ADA, 0o022, enrich % "p") == "True"
-    assert machine.once(BOB, 0o022, REPLACE) == "None"
+    os.link(machine.store / "refs.sqlite", machine.top / "link")
+    assert machine.once(BOB, 0o022, REPLACE) == "b"
     assert machine.once(BOB, 0o022, enrich % "q") == "True"
     assert machine.once(ADA, 0o022, enrich % "r") == "True"
 

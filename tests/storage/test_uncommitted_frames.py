@@ -29,7 +29,7 @@ def writer(tmp_path):
 
 def from_afar(folder):
     reader = SqliteRefs(folder / "refs.sqlite")
-    reader._lock.is_local = False
+    reader._turns.is_local = False
     return reader
 
 

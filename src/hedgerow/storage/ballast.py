@@ -61,6 +61,7 @@ def _grow(store: Path, more_bytes: int) -> None:
         return
     disk = shutil.disk_usage(store)
     if disk.free - count >= max(reserve_bytes(disk.total), MOST_BYTES):
+        rights.mkdir(path.parent, like=store / "objects")
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666), "wb") as file:
             rights.match(file.fileno(), path.parent)
             file.seek(size)

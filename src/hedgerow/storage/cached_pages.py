@@ -9,9 +9,6 @@ import fcntl
 import mmap
 import os
 from collections.abc import Iterator
-from pathlib import Path
-
-from hedgerow.errors import Unavailable
 
 _PIECE_BYTES = 1 << 20
 
@@ -33,15 +30,6 @@ def are_current(descriptor: int) -> bool:
         if cached != piece == _read_directly(descriptor, start, _PIECE_BYTES):
             return False
     return True
-
-
-def require_current(descriptor: int, path: Path) -> None:
-    """A write would reach the old pages, but after a pause it might undo another host's."""
-    if not are_current(descriptor):
-        raise Unavailable(
-            f"this host's cache has old pages of {path}, which another program keeps in use. "
-            "Wait for it or end it, or mount the folder again"
-        )
 
 
 def _pieces(descriptor: int) -> Iterator[bytes]:

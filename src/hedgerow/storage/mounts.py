@@ -54,7 +54,7 @@ def working_folder(folder: Path) -> Path:
     """Where a store keeps the files that it can make again. They are locked and mapped, which suits only one host.
 
     Only the store's owner keeps them in it, since another user's would have rights that shut the owner out.
-    Whoever has replaced the refs after a reboot owns them, but not the files that were kept before.
+    Whoever has replaced `refs.sqlite` owns that, but not the files that were kept before.
     """
     owners = {each.stat().st_uid for each in (folder / "refs.sqlite", folder / "objects") if each.exists()}
     if is_local(folder) and may_write(folder) and owners <= {os.geteuid()}:

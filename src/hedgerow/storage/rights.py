@@ -24,6 +24,19 @@ def mkdir(path: Path, like: Path | None = None) -> None:
         match_path(path, like or path.parent)
 
 
+def put_file(path: Path, content: bytes, like: Path) -> None:
+    """Make or replace a file. It has its rights before it has its name, so a kill leaves none without."""
+    draft = path.with_name(f".{path.name}.{os.urandom(8).hex()}")
+    try:
+        with draft.open("xb") as file:
+            match(file.fileno(), like)
+            file.write(content)
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+
+
 def match_path(path: Path, like: Path) -> None:
     with suppress(OSError):
         descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW)

@@ -1,6 +1,6 @@
 """Refs in a SQLite file, for the embedded store. Any number of processes may share it.
 
-Hosts take turns to write: a process has a connection only while it holds the `HostLock`. The others read a copy.
+Hosts take turns to write, each in files of its own: see `turns`. The others read a copy.
 """
 
 import asyncio
@@ -9,8 +9,8 @@ import sqlite3
 import threading
 import time
 import weakref
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import ExitStack, closing, suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import cache
 from math import inf
 from multiprocessing.util import Finalize
@@ -18,17 +18,17 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
-from hedgerow.storage import sqlite_commits
-from hedgerow.storage.host_lock import HostLock
+from hedgerow.storage import rights, sqlite_commits
 from hedgerow.storage.mounts import may_write
 from hedgerow.storage.refs import Entry, Guard, Life, Moved, up_to_bytes
 from hedgerow.storage.sqlite_copy import SqliteCopy
 from hedgerow.storage.sqlite_files import WAIT_SECONDS, Database
+from hedgerow.storage.turns import Passing, Turn, Turns
 from hedgerow.util.tasks import Batcher, Waiting
 
 T = TypeVar("T")
 
-IDLE_SECONDS = 0.5
+_PASSING_SECONDS = 0.02
 _QUICK_KEYS = 512
 
 _CLOCK_PAGE = "SELECT rootpage FROM sqlite_master WHERE name = 'clock'"
@@ -47,9 +47,10 @@ class SqliteRefs:
         self._path = path
         self._database: Database | None = None
         self._commits: Batcher[str, int | None] = Batcher(self._commit_all)
-        self._lock = HostLock(path.parent)
-        self._copy = SqliteCopy(path, _CLOCK_PAGE, self._lock.is_local)
-        self._is_busy = False
+        self._turns = Turns(path)
+        self._turn = Turn()
+        """That of the connection."""
+        self._copy: SqliteCopy | None = None
         self._has_existed = self._is_fenced = self._is_replaced = False
         _all.add(self)
 
@@ -80,18 +81,21 @@ class SqliteRefs:
         await asyncio.to_thread(locked)
 
     def disconnect(self) -> None:
-        """Close the connection, which leaves every commit in the main file, and give up the lock."""
+        """Close the connection, which leaves every commit in the main file."""
+        self.is_replaced()
         with _reading:
             database, self._database = self._database, None
         if database:
-            self._is_replaced |= not database.is_in_place()
-            database.close(may_checkpoint=self._lock.unsettle())  # Otherwise another host may be writing.
-            self._lock.release()
+            database.close(may_checkpoint=not self._turns.is_linked(self._turn))
 
     def is_replaced(self) -> bool:
         """Whether other files have taken the place of those that were open. From then on every call fails."""
         with _reading:
-            self._is_replaced |= bool(self._database and not self._database.is_in_place())
+            if self._database and not (self._is_replaced or self._database.is_in_place()):
+                try:
+                    self._is_replaced = self._turns.current().number <= self._turn.number
+                except (OSError, Passing) as error:
+                    self._is_replaced = isinstance(error, OSError)
         return self._is_replaced
 
     async def _select(
@@ -104,7 +108,9 @@ class SqliteRefs:
         with _reading:
             is_quick = most <= _QUICK_KEYS and not self._is_replaced
             found = self._database.read_at_once(select) if self._database and is_quick else None
-        return await self._run(lambda: self._read(select)) if found is None else found
+            if found is not None and self._turns.is_held(self._turn):
+                return found
+        return await self._run(lambda: self._read(select))
 
     async def _commit_all(self, waiting: list[Waiting[str, int | None]]) -> None:
         spelled = [each.item for each in waiting]
@@ -123,81 +129,115 @@ class SqliteRefs:
                     is_full = getattr(error, "sqlite_errorcode", 0) == sqlite3.SQLITE_IOERR_SHMSIZE
                     raise Unavailable(f"{self._path}: {'the disk is full' if is_full else error}") from error
                 except sqlite3.DatabaseError as error:
+                    self._turns.require_present()
                     raise HedgerowError(f"{self._path} is damaged: {error}") from error
                 finally:
                     if _exiting.is_set() or self._is_replaced:
                         self.disconnect()
 
-        return await asyncio.to_thread(locked)
+        deadline = time.monotonic() + WAIT_SECONDS
+        while True:
+            try:
+                return await asyncio.to_thread(locked)
+            except Passing:
+                if time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(_PASSING_SECONDS)
 
     def _write(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        self._is_busy = True
-        if not self._lock.is_held():
+        if self._database and (self._turns.is_linked(self._turn) or not self._turns.is_held(self._turn)):
             self.disconnect()
-        database = self._database or self._connect()
-        if not self._is_fenced:
-            _fence(database)
-            self._is_fenced = True
-
-        def in_turn(db: sqlite3.Connection) -> T:
-            self._lock.renew()  # It may have waited for a paused process of this host.
-            return work(db)
-
-        result = database.write(in_turn)
-        self._lock.renew()  # If the turn was lost meanwhile, so may the write be.
-        return result
+        database = self._database or self._connect(self._turns.current())
+        try:
+            if not self._is_fenced:
+                _fence(database)
+                self._is_fenced = True
+            return database.write(work)
+        finally:
+            if not self._turns.is_held(self._turn):  # The next generation may or may not have the write.
+                raise Unavailable(
+                    f"another host took the turn to write to {self._path.parent} during a write"
+                )
 
     def _read(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        """On a shared file system a reader takes no lock, so that it keeps no host from writing, even if killed."""
-        if self._lock.is_local and not self._database:
-            with suppress(
-                Unavailable, Unauthorized, OSError, sqlite3.OperationalError
-            ):  # Such as a full disk's.
-                self._connect()
-        elif not (self._lock.is_local or self._lock.is_held()):  # Another host may have written since.
+        """A reader takes a turn only to finish what a killed process began."""
+        if self._database and not self._turns.is_held(self._turn):
             self.disconnect()
-        if self._database:
+        if not self._database:
+            turn = self._turns.current()
+            if turn.is_closed or (self._turns.is_local and self._turns.is_ours(turn)):
+                # Such as a full disk's.
+                with suppress(Unavailable, Unauthorized, OSError, sqlite3.OperationalError):
+                    self._connect(turn)
+        if not self._database:
+            return self._read_copy(turn, work)
+        try:
             return self._database.read(work)
-        db = self._copy.current()
-        if not _has_tables(db):
-            if self._has_existed:
-                raise Unavailable(f"{self._path} is gone")
-            db.executescript(_SCHEMA)
-        else:
-            self._has_existed = True
-        return work(db)
+        finally:
+            if not self._turns.is_held(self._turn):
+                raise Passing(self._path)
 
-    def _connect(self) -> Database:
-        for needed in self._path.parent, self._path:
+    def _read_copy(self, turn: Turn, work: Callable[[sqlite3.Connection], T]) -> T:
+        if turn.is_closed:
+            raise Passing(self._path)
+        with self._unless_passed(turn):
+            result = work(self._copy_of(self._turns.main_file(turn)))
+        if self._turns.current() != turn:
+            raise Passing(self._path)
+        return result
+
+    def _copy_of(self, main: Path) -> sqlite3.Connection:
+        if not self._copy or self._copy.path != main:
+            self._drop_copy()
+            self._copy = SqliteCopy(main, _CLOCK_PAGE, self._turns.is_local)
+        if _has_tables(db := self._copy.current()):
+            self._has_existed = True
+        elif self._has_existed or main != self._path:
+            raise Unavailable(f"{main} is gone")
+        else:
+            self._copy = None  # It is no copy any more.
+            db.executescript(_SCHEMA)
+        return db
+
+    def _drop_copy(self) -> None:
+        if self._copy:
+            self._copy.close()
+        self._copy = None
+
+    def _connect(self, turn: Turn) -> Database:
+        for needed in self._path.parent, self._turns.main_file(turn):
             if not may_write(needed):
                 raise Unauthorized(f"this process has no right to write to {needed}")
-        with ExitStack() as undo:
-            self._lock.acquire()
-            undo.callback(self._lock.release)
-            self._lock.fence_displaced(self._copy.replace_original)
-            database = Database(self._path, _prepare, not self._has_existed, self._lock.is_local)
-            undo.callback(database.close, may_checkpoint=False)
-            self._lock.settle()
-            undo.pop_all()
-        self._database, self._has_existed, self._is_fenced = database, True, False
-        self._copy.close()
+        if not self._turns.is_ours(turn):
+            turn = self._turns.take(turn, lambda old, new: _save(self._copy_of(old), new, like=old))
+        with self._unless_passed(turn):
+            self._turns.settle(turn)
+            may_create = not (self._has_existed or turn.number)
+            database = Database(self._turns.main_file(turn), _prepare, may_create, self._turns.is_local)
+        with _reading:
+            self._database, self._turn = database, turn
+        self._has_existed, self._is_fenced = True, False
+        self._drop_copy()
         _disconnect_at_exit(os.getpid())
-        if not self._lock.is_local:
-            with suppress(RuntimeError):  # Python 3.12 starts no threads during exit handlers.
-                threading.Thread(
-                    target=self._watch, args=(database,), name="hedgerow-idle", daemon=True
-                ).start()
         return database
 
-    def _watch(self, database: Database) -> None:
-        """Disconnect once idle, so that another host can have its turn."""
-        while self._database is database:
-            time.sleep(IDLE_SECONDS)
-            with _in_use:
-                if self._database is database:
-                    if not (self._lock.is_held() and self._is_busy):
-                        self.disconnect()
-                    self._is_busy = False
+    @contextmanager
+    def _unless_passed(self, turn: Turn) -> Iterator[None]:
+        """The files of a turn that has passed may be in any state."""
+        try:
+            yield
+        except (OSError, sqlite3.Error, Unavailable):
+            if self._turns.current() != turn:
+                raise Passing(self._path) from None
+            raise
+
+
+def _save(source: sqlite3.Connection, new: Path, like: Path) -> None:
+    rights.put_file(new, b"", like)
+    with closing(sqlite3.connect(new)) as db:
+        db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
+        source.backup(db)
+        db.executescript("PRAGMA journal_mode = WAL")
 
 
 def _prepare(db: sqlite3.Connection) -> None:

@@ -12,11 +12,10 @@ from contextlib import closing
 from pathlib import Path
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import cached_pages, rights
+from hedgerow.storage import cached_pages
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.mounts import forget_names, refresh
 from hedgerow.storage.sqlite_layout import WAL_HEADER_BYTES, Index
-from hedgerow.storage.syncing import sync_folder
 
 _ATTEMPTS = 10
 
@@ -24,8 +23,8 @@ _ATTEMPTS = 10
 class SqliteCopy:
     def __init__(self, path: Path, head_query: str, is_local: bool = False) -> None:
         """`head_query` gives the number of a page. Every commit must change that one, or one before it."""
-        self._path, self._wal_path, self._index_path = layout.files_of(path)
-        self._unlocked_uri = f"{self._path.absolute().as_uri()}?immutable=1"
+        self.path, self._wal_path, self._index_path = layout.files_of(path)
+        self._unlocked_uri = f"{self.path.absolute().as_uri()}?immutable=1"
         self._head_query = head_query
         self._is_local = is_local
         self._db: sqlite3.Connection | None = None
@@ -38,7 +37,7 @@ class SqliteCopy:
         if self._db and self._is_current():
             return self._db
         self.close()
-        self._stamp = _stamp(self._path)
+        self._stamp = _stamp(self.path)
         main, self._wal, self._counted_by = self._read_whole()
         try:
             with tempfile.TemporaryDirectory(prefix="hedgerow-") as folder:
@@ -60,27 +59,6 @@ class SqliteCopy:
         self._db = db
         return db
 
-    def replace_original(self) -> None:
-        """Put new files in the database's place, out of reach of whoever has it open. Each step leaves it whole."""
-        main = self._path.resolve()
-        if not main.exists():
-            return
-        draft = main.with_name(f"{main.name}.new")
-        draft.unlink(missing_ok=True)
-        try:
-            with closing(sqlite3.connect(draft)) as db:
-                rights.match_path(draft, main)
-                db.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
-                self.current().backup(db)
-            draft.replace(main)
-        finally:
-            if main.exists():
-                draft.unlink(missing_ok=True)
-        for spent in self._wal_path, self._index_path:
-            sync_folder(main.parent)
-            spent.unlink(missing_ok=True)
-        sync_folder(main.parent)
-
     def close(self) -> None:
         if self._db:
             self._db.close()
@@ -92,35 +70,35 @@ class SqliteCopy:
         wal = self._read(self._wal_path)
         if len(wal) > WAL_HEADER_BYTES:
             return wal == self._wal
-        if _stamp(self._path) != self._stamp:  # Another database may have had as many commits.
+        if _stamp(self.path) != self._stamp:  # Another database may have had as many commits.
             return False
-        return bool(self._head) and self._read(self._path, len(self._head)) == self._head
+        return bool(self._head) and self._read(self.path, len(self._head)) == self._head
 
     def _require_current_pages(self) -> None:
         """SQLite reads through the cache."""
-        with self._path.open("rb") as file:
+        with self.path.open("rb") as file:
             if not (self._is_local or cached_pages.are_current(file.fileno())):
-                raise Unavailable(f"this host has old pages of {self._path} in use, and no room for a copy")
+                raise Unavailable(f"this host has old pages of {self.path} in use, and no room for a copy")
 
     def _read_whole(self) -> tuple[bytes, bytes, Index | None]:
         """The main file, the part of the WAL that has committed, and the index that says so."""
         for _ in range(_ATTEMPTS):
             header, earlier = self._wal_header(), self._index()
-            main, index, wal = self._read(self._path), self._index(), self._read(self._wal_path)
+            main, index, wal = self._read(self.path), self._index(), self._read(self._wal_path)
             if not header == wal[:WAL_HEADER_BYTES] == self._wal_header():
                 continue
             if not header:  # With no WAL before or after, a writer may still have come and gone.
-                if main == self._read(self._path) and not self._wal_header():
+                if main == self._read(self.path) and not self._wal_header():
                     return main, b"", None
             elif not layout.is_fenced(main):  # The index may lag.
-                if not layout.is_fenced(self._read(self._path, layout.MAIN_HEADER_BYTES)):
+                if not layout.is_fenced(self._read(self.path, layout.MAIN_HEADER_BYTES)):
                     return main, wal, None
             elif index is None:  # The next process to open it will take the whole WAL.
                 if earlier is None and self._index() is None:
                     return main, wal, None
             elif earlier and earlier.salt == index.salt and (committed := index.committed(wal)) is not None:
                 return main, committed or header, index
-        raise Unavailable(f"{self._path} changes too fast to be read from here")
+        raise Unavailable(f"{self.path} changes too fast to be read from here")
 
     def _wal_header(self) -> bytes:
         return self._read(self._wal_path, WAL_HEADER_BYTES)

@@ -14,10 +14,9 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import byte_locks, cached_pages, rights, sqlite_turns
+from hedgerow.storage import byte_locks, rights
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.byte_locks import Range
-from hedgerow.storage.mounts import forget_names, refresh
 from hedgerow.storage.sqlite_layout import Index
 from hedgerow.storage.syncing import sync_folder
 
@@ -49,9 +48,6 @@ class Database:
         self._is_local = is_local
         self._published: bytes | None = None
         self._has_failed_checkpoint = False
-        if not is_local:  # Another host may have deleted, made or replaced them.
-            forget_names(*self._paths)
-        refresh(path.parent, *self._paths)
         with ExitStack() as undo:
             undo.callback(self.close)
             self._main = self._open(path, os.O_CREAT if may_create else 0)
@@ -127,13 +123,8 @@ class Database:
             if is_in_use := bool(byte_locks.held(descriptor, layout.INDEX_USERS)):
                 self._descriptors.push(probe.pop_all())
                 self._share(descriptor, layout.INDEX_USERS)
-        for path in () if self._is_local else (main, wal):  # Another host may have written since.
-            with suppress(FileNotFoundError), path.open("r+b") as file:
-                cached_pages.forget(file.fileno())
-        if not (self._is_local or is_in_use):  # Otherwise a process of this host has, and may be writing.
-            self._start_turn()
         if wal.exists():
-            if self._is_local and not is_in_use:
+            if not is_in_use:
                 # SQLite is about to recover, from a cache that may hold what the disk refused.
                 _write_again(self._open(wal))
                 sync_folder(wal.parent)
@@ -141,6 +132,8 @@ class Database:
             raise Unavailable(
                 f"{wal} was deleted while in use. End the programs that have {main.parent} open"
             )
+        if not is_in_use:
+            self._make_absent(wal, index)
         connect = partial(
             sqlite3.connect,
             f"{main.absolute().as_uri()}?mode=rw",
@@ -155,20 +148,17 @@ class Database:
         self._index = self._open(index)
         self._share(self._main, layout.MAIN_USERS)
         self._share(self._index, layout.INDEX_USERS)
-        for made in wal, index:  # SQLite gives them the main file's mode, but not its group.
-            rights.match_path(made, main)
         self._inodes = [_inode(self._main), _inode(wal), _inode(self._index)]
 
-    def _start_turn(self) -> None:
-        main, wal, _ = self._paths
-        cached_pages.require_current(self._main, main)
-        if byte_locks.try_lock(self._main, layout.MAIN_USERS):  # A release before 0.6.0 may be opening it.
+    def _make_absent(self, *paths: Path) -> None:
+        """SQLite would give them the main file's mode only after their names, and never its group."""
+        if byte_locks.try_lock(self._main, layout.MAIN_USERS):  # Otherwise another program is opening them.
             try:
-                sqlite_turns.clear_wal(main, self._main)
+                for path in paths:
+                    if not path.exists():
+                        rights.put_file(path, b"", like=self._paths[0])
             finally:
                 byte_locks.unlock(self._main, layout.MAIN_USERS)
-        if wal.exists():
-            sqlite_turns.secure_wal(wal)
 
     def _open(self, path: Path, flags: int = 0) -> int:
         descriptor = os.open(path, os.O_RDWR | flags, 0o666)

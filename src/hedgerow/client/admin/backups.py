@@ -31,6 +31,7 @@ from hedgerow.util.threads import Pool
 
 T = TypeVar("T")
 
+_LEFT_BY_A_START = {BACKUP_LOCK, "lost+found", "writer", "refs.turns"}
 _NOTICE_SECONDS = 2.5
 """A node looks at the store's role once a second."""
 
@@ -38,7 +39,7 @@ _NOTICE_SECONDS = 2.5
 def back_up(session: Session, folder: Path, verify: bool, progress: Progress) -> Copied:
     session.call(FindLacking([]))  # A caller who may not back up leaves no folder behind.
     with _entering(folder):
-        found_there = {path.name for path in folder.glob("[!.]*")} - {BACKUP_LOCK, "lost+found", "writer"}
+        found_there = {path.name for path in folder.glob("[!.]*")} - _LEFT_BY_A_START
     if found_there and "refs.sqlite" not in found_there:
         raise InvalidInput(
             f"{folder} holds other files, such as {min(found_there)!r}; give the backup a new folder"
