@@ -81,8 +81,6 @@ def reads(node):
         (messages.MissingAmong(head, "p", "k"), ids),
         (questions.ListRemoved(head), ids),
         (questions.SubsetSources(head), None),
-        (questions.OnlyAdd([head]), None),
-        (questions.MadeRemoval(head, "a", "p", "k"), None),
         (questions.NamePayloads(head), ids),
         (named := questions.NameCells(head, "p", "k"), ids),
         (questions.KeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),

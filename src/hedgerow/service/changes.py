@@ -20,8 +20,6 @@ class Compare(Request[None], frozen=True):
     old: str
     new: str
     parts: list[Part]
-    detached: bool = False
-    """Asks instead for the values that `new` has detached since `old`, be they shown or hidden."""
 
 
 class GetHistory(Request[list[Origin]], frozen=True):

@@ -109,6 +109,12 @@ def fill_detached(t):
 CHANGES = {
     "a branch": (lambda t: op(messages.CreateRef, "branch", t.name + "/x", t.name), None, WRITERS, WRITERS),
     "a pin": (lambda t: op(messages.CreateRef, "pin", t.name + "/x", t.name), None, WRITERS, WRITERS),
+    "a branch without ids": (
+        lambda t: op(messages.BranchWithout, t.name + "/x", t.name),
+        IDS,
+        WRITERS,
+        WRITERS,
+    ),
     "exist_ok": (lambda t: op(messages.CreateRef, "branch", t.name, None, True), None, WRITERS, WRITERS),
     "delete": (lambda t: op(messages.DeleteBranch, t.name, False), None, WRITERS, NOBODY),
     "delete by force": (lambda t: op(messages.DeleteBranch, t.name, True), None, ADMINS, NOBODY),
@@ -145,7 +151,7 @@ CHANGES = {
     "merge a removal": (merge_of(lambda b: b.remove(["a"])), None, WRITERS, REPLACERS),
     "merge a detach": (merge_of(lambda b: b.detach("p")), None, WRITERS, REPLACERS),
     "merge a restored row": (
-        merge_restoring(lambda b: b.remove(["a"]), lambda b: b.import_rows(ROW, replace=True)),
+        merge_restoring(lambda b: b.remove(["a"]), lambda b: b.import_rows(ROW, restore=True)),
         None,
         WRITERS,
         REPLACERS,
@@ -206,8 +212,6 @@ READS = [
     messages.MissingAmong("x", "p", "k"),
     questions.ListRemoved("x"),
     questions.SubsetSources("x"),
-    questions.OnlyAdd(["x"]),
-    questions.MadeRemoval("x", "a"),
     questions.NamePayloads("x"),
     questions.NameCells("x"),
     questions.KeptOut("x"),

@@ -15,10 +15,8 @@ from hedgerow.values import as_objects
 _PARTS_A_REQUEST = 1024
 
 
-def diff(session: Session, old: str, new: str, detached: bool = False) -> pa.RecordBatchReader:
-    tables = prefetch(
-        lambda parts: session.fetch(Compare(old, new, parts, detached)), _groups(session, old, new)
-    )
+def diff(session: Session, old: str, new: str) -> pa.RecordBatchReader:
+    tables = prefetch(lambda parts: session.fetch(Compare(old, new, parts)), _groups(session, old, new))
     batches = (batch for table in tables for batch in table.to_batches() if len(batch))
     return failing.reader(DIFF_SCHEMA, batches)
 

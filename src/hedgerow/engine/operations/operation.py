@@ -63,7 +63,6 @@ class Intent(msgspec.Struct, frozen=True):
     """What earlier formats recorded for the same request."""
     is_failover: bool = False
     ticket: int = 0
-    repeats: str = ""
     call: bytes = b""
     """The hash of the request without its data."""
 

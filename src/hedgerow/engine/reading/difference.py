@@ -39,9 +39,7 @@ async def parts(engine: Engine, old: Version, new: Version, after: int) -> list[
     ]
 
 
-async def compare(
-    engine: Engine, old: Version, new: Version, wanted: Sequence[Part], detached: bool = False
-) -> pa.Table:
+async def compare(engine: Engine, old: Version, new: Version, wanted: Sequence[Part]) -> pa.Table:
     """The differences that these parts account for. Each difference belongs to one part."""
     refusal = (
         f"a comparison takes parts that one of the commits holds, of at most {MAX_CELLS:,} values in all"
@@ -69,9 +67,6 @@ async def compare(
         stored = ranges(np.array(list(members)) << POSITION_BITS, sizes)
         in_old, in_new = await old.holds(stored), await new.holds(stored)
         rows = await _rows_of(engine, producer, list(members.values())) if producer else stored
-        if detached:
-            at = np.flatnonzero(in_new & ~in_old)
-            return await _detached(engine, new, producer, held, rows[at], stored[at]) if producer else []
         sides = (
             (_Side(engine, old, new, False), in_old & ~in_new),
             (_Side(engine, new, old, True), in_new & ~in_old),
@@ -86,18 +81,6 @@ async def compare(
 
     batches = [batch for found in await map_limited(find, kinds, 4) for batch in found]
     return pa.Table.from_batches(batches, DIFF_SCHEMA).combine_chunks()
-
-
-async def _detached(
-    engine: Engine, version: Version, producer: str, keys: Sequence[str], rows: I64, stored: I64
-) -> list[pa.RecordBatch]:
-    """Where a removal stands at one of these addresses, whether or not the version holds its row."""
-    standing, found = await lookup.find_values(engine, version, producer, keys, rows, with_removals=True), []
-    for key in keys:
-        at = np.flatnonzero((standing[key] == stored) & ~await engine.segments.have_values(stored))
-        rest = [pa.repeat(pa.scalar(text, pa.string()), len(at)) for text in (producer, key, "detached")]
-        found.append(pa.record_batch([await lookup.ids_at(engine, rows[at]), *rest], schema=DIFF_SCHEMA))
-    return found
 
 
 async def _rows_of(engine: Engine, producer: str, segments: list[Segment]) -> I64:

@@ -247,8 +247,6 @@ class _Join:
         if self.offer.source:
             return await self._take_short_cuts_of_merge(self.offer.source)
         if policy == "undo":
-            if self.draft.attempt.intent.repeats:  # A bare link would name the removal after its segment.
-                return left & (ours.present | theirs.present)
             self._take(left & ~theirs.present & ours.present, ours.links_of_writes(policy))
             return left & theirs.present
         stays = self.equal | (ours.present & (policy != "replace") & ~self.renews)
@@ -339,7 +337,6 @@ class _Join:
             self.policy,
             np.zeros(len(at), bool),
             not self.is_mended,
-            self.draft.attempt.intent.repeats,
         )
         ruled = await offload(len(at) * rulings.WORK_BYTES, rulings.rule, *args)
         for why, refused in ruled.refusals.items():

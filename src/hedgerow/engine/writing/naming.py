@@ -14,6 +14,7 @@ from hedgerow.engine.operations.operation import Attempt, Stale
 from hedgerow.engine.writing import merged, subsets
 from hedgerow.errors import AlreadyExists, NotFound, NotMerged
 from hedgerow.format import records
+from hedgerow.format.claims import Claims
 from hedgerow.format.pack import Manifest, StoredCommit
 from hedgerow.format.records import Ref, decode, encode
 from hedgerow.storage.objects import Lost
@@ -24,7 +25,12 @@ PAGE = 2000
 
 
 async def create(
-    attempt: Attempt, kind: RefKind, name: str, source: str | None, exist_ok: bool, where: bytes = b""
+    attempt: Attempt,
+    kind: RefKind,
+    name: str,
+    source: str | None,
+    exist_ok: bool,
+    where: bytes | Claims = b"",
 ) -> Outcome:
     existing, revision = attempt.ref(name)
     if existing and exist_ok and existing.kind == kind:

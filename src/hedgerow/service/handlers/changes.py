@@ -19,7 +19,7 @@ async def list_parts(engine: Engine, request: ListParts) -> list[Part]:
 @handler
 async def compare(engine: Engine, request: Compare) -> pa.Table:
     old, new = await version_at(engine, request.old), await version_at(engine, request.new)
-    return await difference.compare(engine, old, new, request.parts, request.detached)
+    return await difference.compare(engine, old, new, request.parts)
 
 
 @handler

@@ -35,7 +35,6 @@ def intent_of(
         former,
         request.is_failover,
         request.ticket,
-        repeats=request.repeats,
         call=fingerprint(request, "") if data_digest else exact,
     )
 
@@ -56,6 +55,19 @@ async def create_ref(engine: Engine, permit: Permit, request: messages.CreateRef
         lambda attempt: naming.create(
             attempt, request.kind, request.name, request.source, request.exist_ok, request.where
         ),
+    )
+
+
+@handler
+async def branch_without(
+    engine: Engine, permit: Permit, request: messages.BranchWithout, data: pa.Table
+) -> Outcome:
+    intake = await _take_in_ids(engine, data)
+    return await perform(
+        engine,
+        intent_of(permit, request, intake.digest),
+        [request.name, request.source],
+        lambda attempt: naming.create(attempt, "branch", request.name, request.source, True, intake.claims),
     )
 
 

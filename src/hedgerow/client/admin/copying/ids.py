@@ -1,47 +1,109 @@
-"""Which of some ids a commit has. They are looked up, so the cost is that of the ids and not of the commit."""
+"""Sets of ids, and asking a commit about them. They are looked up, so the cost is theirs and not the commit's."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow.client.reading.streams import Source
+from hedgerow.api.column_names import producer_and_key
+from hedgerow.api.request import Request
+from hedgerow.client.reading.streams import Source, prefetch
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.service.messages import Take
-from hedgerow.service.questions import MAX_LOCATED, ListRemoved, Locate, NamePayloads
+from hedgerow.service.questions import KeptOut, ListRemoved, Locate, NameCells
+
+_PART_IDS = 1 << 15
 
 
-def held(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
-    source = Source(snapshot.session, snapshot.id, snapshot.count())
-    located = filter(len, _answers(snapshot, Locate(snapshot.id), ids))
-    return _ids([table for each in located for table in source.answers(Take(snapshot.id, ["id"]), each)])
+@dataclass(frozen=True, eq=False)
+class Ids:
+    """Distinct ids. Python's sets would take several times the memory."""
+
+    array: pa.Array
+
+    @classmethod
+    def of(cls, tables: Iterable[pa.Table | pa.RecordBatch]) -> "Ids":
+        chunks = [chunk for each in tables for chunk in pa.table(each)["id"].cast(pa.large_string()).chunks]
+        return cls(pa.chunked_array(chunks, pa.large_string()).unique())
+
+    def __len__(self) -> int:
+        return len(self.array)
+
+    def __or__(self, other: "Ids") -> "Ids":
+        return Ids(pa.concat_arrays([self.array, (other - self).array])) if other else self
+
+    def __and__(self, other: "Ids") -> "Ids":
+        return Ids(self.array.filter(pc.is_in(self.array, other.array))) if self and other else NONE
+
+    def __sub__(self, other: "Ids") -> "Ids":
+        return (
+            Ids(self.array.filter(pc.invert(pc.is_in(self.array, other.array)))) if self and other else self
+        )
+
+    def parts(self) -> Iterator[pa.Table]:
+        """Each fits any request."""
+        for start in range(0, len(self), _PART_IDS):
+            yield pa.table({"id": self.array[start : start + _PART_IDS].cast(pa.string())})
 
 
-def removed(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
-    return _ids(list(_answers(snapshot, ListRemoved(snapshot.id), ids)))
+NONE = Ids.of([])
 
 
-def known(snapshot: Snapshot, ids: pa.Array) -> pa.Array:
-    """Those that it holds or has removed. A removal or a detach may name no others."""
-    return pa.concat_arrays([held(snapshot, ids), removed(snapshot, ids)])
+def read(snapshot: Snapshot, ids: Ids, columns: list[str]) -> Iterator[pa.Table]:
+    """Those of these rows that it shows, in its order."""
+    located = [each["position"].to_numpy() for each in _answers(snapshot, Locate(snapshot.id), ids)]
+    if len(positions := np.sort(np.concatenate([np.zeros(0, np.int64), *located]))):
+        source = Source(snapshot.session, snapshot.id, snapshot.count())
+        yield from source.answers(Take(snapshot.id, columns), pa.table({"position": positions}))
 
 
-def payload_names(snapshot: Snapshot, ids: pa.Array) -> set[tuple[str, bytes]]:
-    """Those that have a payload, each with its name. Equal payloads have one name in every store."""
-    tables = _answers(snapshot, NamePayloads(snapshot.id), ids)
-    return {(row["id"], row["name"]) for table in tables for row in table.to_pylist()}
+def shown(snapshot: Snapshot, ids: Ids) -> Ids:
+    return Ids.of(read(snapshot, ids, ["id"]))
 
 
-def without(ids: pa.Array, others: pa.Array) -> pa.Array:
-    return ids.filter(pc.invert(pc.is_in(ids, others)))
+def removed(snapshot: Snapshot) -> Ids:
+    """All that it has removed, be it by `remove` or by a revert."""
+    pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})
+    while page := snapshot.session.fetch(ListRemoved(snapshot.id, after), none):
+        pages.append(page)
+        after = page["segment"][0].as_py()
+    return Ids.of(pages)
 
 
-def _answers(
-    snapshot: Snapshot, request: Locate | ListRemoved | NamePayloads, ids: pa.Array
-) -> Iterator[pa.Table]:
-    for at in range(0, len(ids), MAX_LOCATED):
-        yield snapshot.session.fetch(request, pa.table({"id": ids[at : at + MAX_LOCATED]}))
+def withdrawn(snapshot: Snapshot, ids: Ids) -> Ids:
+    return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True), ids))
 
 
-def _ids(tables: list[pa.Table]) -> pa.Array:
-    return pa.chunked_array([each["id"].combine_chunks() for each in tables], pa.string()).combine_chunks()
+def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids:
+    """Those whose row in the pin, or whose value of a key, is kept out by a removal in another commit."""
+    named = filter(len, _answers(pin, NameCells(pin.id, *_owner(column)), ids))
+    return Ids.of(keeper.session.fetch(KeptOut(keeper.id, *_owner(column)), each) for each in named)
+
+
+def compare(old: Snapshot, new: Snapshot, ids: Ids, column: str = "") -> tuple[Ids, Ids]:
+    """Across stores: the rows, or values of a key, that only `new` has as they are; and those that it lacks."""
+
+    def sides(part: pa.Table) -> tuple[pa.Table, pa.Table]:
+        before, after = (
+            each.session.fetch(NameCells(each.id, *_owner(column)), part).select(["id", "content"])
+            for each in (old, new)
+        )
+        written = after.join(before, ["id", "content"], join_type="left anti", use_threads=False)
+        return written.select(["id"]), before.select(["id"]).filter(
+            pc.invert(pc.is_in(before["id"], after["id"]))
+        )
+
+    found = list(prefetch(sides, ids.parts()))
+    return Ids.of(each[0] for each in found), Ids.of(each[1] for each in found)
+
+
+def _owner(column: str) -> tuple[str, ...]:
+    return producer_and_key(column) if column else ()
+
+
+def _answers(snapshot: Snapshot, request: Request[Any], ids: Ids) -> Iterator[pa.Table]:
+    return prefetch(partial(snapshot.session.fetch, request), ids.parts())

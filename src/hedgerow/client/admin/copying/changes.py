@@ -1,0 +1,82 @@
+"""How the pin differs from an earlier one that both stores have, and which of its samples a copy must not use."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hedgerow.api.column_names import key_column
+from hedgerow.client.admin.copying import pasts
+from hedgerow.client.admin.copying.ids import NONE, Ids, kept_out, removed, withdrawn
+from hedgerow.client.snapshot import Snapshot
+from hedgerow.client.store import Store
+
+_PLACE = ["producer", "key", "change"]
+
+
+class Changes(NamedTuple):
+    added: Ids
+    changed: Ids
+    lost: Ids
+    values: dict[str, Ids]
+    """By column, where a value differs though the row does not."""
+
+    @classmethod
+    def between(cls, store: Store, old: str, new: str) -> "Changes":
+        rows, values = (defaultdict[str, list[pa.Table]](list) for _ in range(2))
+        for batch in store.diff(old, new):
+            groups = pa.table(batch).group_by(_PLACE, use_threads=False).aggregate([("id", "list")])
+            for place, ids in zip(groups.select(_PLACE).to_pylist(), groups["id_list"], strict=True):
+                producer, key, change = map(place.get, _PLACE)
+                listed = values[key_column(producer, key)] if producer else rows[change]
+                listed.append(pa.table({"id": ids.values}))
+        added, changed, lost = (Ids.of(rows[each]) for each in ("added", "changed", "removed"))
+        own = added | changed | lost
+        return cls(
+            added, changed, lost, {column: Ids.of(values.pop(column)) - own for column in list(values)}
+        )
+
+    @property
+    def written(self) -> Ids:
+        return self.added | self.changed
+
+    @property
+    def earlier(self) -> Ids:
+        """The samples of the earlier pin in which anything differs."""
+        ids = Ids.of(part for each in self.values.values() for part in each.parts())
+        return ids | self.changed | self.lost
+
+
+class Base(NamedTuple):
+    """A twin that the copy builds on."""
+
+    twin: Snapshot
+    """In the store that receives."""
+    changes: Changes
+    dropped: Ids
+    """What the copy takes nothing of from this twin, be it shown or removed there."""
+    removed: Ids
+    """The other ids that the twin has removed."""
+
+    @classmethod
+    def of(cls, source: Store, ours: Snapshot, theirs: Snapshot, pin: Snapshot) -> "Base":
+        """Neither store is asked about an id that only the other has, unless the pin shows it."""
+        changes = Changes.between(source, ours.id, pin.id)
+        here, there = removed(ours), removed(theirs)
+        returning = changes.added & there
+        dropped = pasts.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
+
+        # To build on a removal that the sender has not seen would end it. Such a sample arrives as a new one.
+        dropped |= (returning - here) | (withdrawn(theirs, returning) - withdrawn(ours, returning))
+        rows = changes.changed | returning
+        for column in "", *pin.keys():
+            out = kept_out(theirs, pin, rows | changes.values.get(column, NONE), column)
+            dropped |= out - kept_out(ours, pin, out, column)
+        return cls(theirs, changes, dropped, there - dropped)
+
+
+def takes_away(store: Store, old: str, new: str) -> bool:
+    """Whether `new` has removed or replaced anything of an ancestor's."""
+    taken = Ids.of(batch.filter(pc.field("change") != "added") for batch in store.diff(old, new))
+    return len(pasts.rejected(store, old, new, taken)) < len(taken)

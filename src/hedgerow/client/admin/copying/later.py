@@ -1,0 +1,149 @@
+"""A later copy: the earlier pins that both stores have are merged, and the pin's content is written over them.
+
+The diffs say where to look. What is sent is what still differs there, so a rerun goes on from where the last one got.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from functools import reduce
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from blake3 import blake3
+
+from hedgerow.client.admin.copying.changes import Base
+from hedgerow.client.admin.copying.ids import NONE, Ids, compare, read, removed, shown, withdrawn
+from hedgerow.client.admin.copying.scratch import Scratch
+from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, odd_columns, row_columns
+from hedgerow.client.snapshot import Snapshot
+from hedgerow.errors import Conflict
+
+
+class LaterCopy:
+    def __init__(
+        self,
+        pin: Snapshot,
+        bases: list[Base],
+        scratch: Scratch,
+        message: str,
+        progress: Callable[[int], object],
+    ) -> None:
+        self._pin, self._bases, self._scratch, self._done = pin, bases, scratch, 0
+        branch = scratch.branch(" and ".join(base.twin.id for base in bases))
+        self._work = Writer(pin, branch, message, lambda: progress(self._done))
+        self._lost = _union(base.changes.lost - base.dropped for base in bases)
+        self._removed = removed(pin)
+        self._withdrawn = withdrawn(
+            pin, self._removed & (self._lost | _union(base.removed for base in bases))
+        )
+
+    def write(self) -> Snapshot:
+        for base in self._bases:
+            self._join(self._scratch.without(base.twin.id, base.dropped))
+        self._take_away(self._work)
+        rows = _union(base.changes.written | base.dropped for base in self._bases)
+        self._write_rows(rows, self._work)
+        self._work.free_columns()  # Hidden values may have returned with their rows.
+        self._put_in_order()
+        self._write_values(rows)
+        self._work.declare_columns()
+        return self._work.head()
+
+    def _join(self, start: str) -> None:
+        """Either side may be preferred, since the pin is written over both."""
+        try:
+            return self._work.merge(start, "into")
+        except Conflict:  # Their types clash, or a row has a payload on one side only.
+            side = replace(self._work, branch=self._scratch.branch(f"{start} in the pin's types"))
+        side.merge(start, "into")
+        for each in self._work, side:
+            self._take_away(each)
+        while True:
+            try:
+                return self._work.merge(side.branch.name, "into")
+            except Conflict as conflict:
+                ids = Ids.of([conflict.cells.filter(pc.field("id").is_valid())])
+                if not self._write_rows(ids, self._work) | self._write_rows(ids, side):
+                    raise
+
+    def _take_away(self, writer: Writer) -> None:
+        """A row that only a revert took is not withdrawn, so that the corrected job can import it again."""
+        head = writer.head()
+        lost = shown(head, self._lost)
+        reverted = (lost & self._removed) - self._withdrawn
+        again = self._withdrawn & removed(head)
+        writer.remove((lost - reverted) | (again - withdrawn(head, again)), withdraws=True)
+        writer.remove(reverted, withdraws=False)
+        writer.free_columns()
+
+    def _write_rows(self, ids: Ids, writer: Writer) -> bool:
+        """Returns whether any differed."""
+        pin, columns = self._pin, row_columns(self._pin)
+        if any(set(odd_columns(base.twin, pin)).intersection(columns) for base in self._bases):
+            ids = Ids.of(pin.scan(["id"]))  # Freeing that column has emptied it in rows that are in no diff.
+        differing, _ = compare(writer.head(), pin, ids)
+        self._done = pin.count() - len(differing)
+        for rows in in_steps(read(pin, differing, columns)):
+            try:
+                writer.put(rows)
+            except (
+                Conflict
+            ) as clash:  # A returning row has hidden values, in a type that their key no longer has.
+                ids, head = Ids.of([rows]), writer.head()
+                for cell in clash.cells.to_pylist():
+                    writer.detach_hidden(
+                        cell["producer"], cell["key"], shown(head, ids) | (ids & removed(head))
+                    )
+                writer.put(rows)
+            self._done += len(rows)
+        return bool(differing)
+
+    def _put_in_order(self) -> None:
+        """From the first row that is out of place, all are stored again. That changes no cell."""
+        start = _in_order(self._pin, self._work.head())
+        for rows in in_steps(self._pin.scan(row_columns(self._pin), start=start)):
+            self._work.put(rows)
+
+    def _write_values(self, rows: Ids) -> None:
+        """Those in the diffs, and all of these rows'. Then all of any key that was freed."""
+        pin, bases = self._pin, self._bases
+        counts = pin.keys()
+        self._set({c: rows | _union(base.changes.values.get(c, NONE) for base in bases) for c in counts})
+        head = self._work.head()
+        if freed := [column for column, count in counts.items() if head.count(column) != count]:
+            self._set(dict.fromkeys(freed, Ids.of(pin.scan(["id"]))))
+
+    def _set(self, asked: dict[str, Ids]) -> None:
+        """Keys that the same rows need are written together."""
+        head, groups = self._work.head(), dict[bytes, tuple[Ids, list[str]]]()
+        for column, ids in asked.items():
+            differing, lacking = compare(head, self._pin, ids, column)
+            self._work.detach(column, lacking)
+            name = blake3(b"".join(map(pa.Buffer.to_pybytes, differing.array.sort().buffers()[1:]))).digest()
+            groups.setdefault(name, (differing, []))[1].append(column)
+        for ids, group in groups.values():
+            for columns in by_owner(group):
+                for table in in_steps(read(self._pin, ids, ["id", *columns])):
+                    self._work.attach(table)
+
+
+def _union(sets: Iterable[Ids]) -> Ids:
+    return reduce(Ids.__or__, sets, NONE)
+
+
+def _in_order(pin: Snapshot, other: Snapshot) -> int:
+    """How many of the pin's first rows another commit has in that order, whatever lies between them."""
+    count, batches, held = 0, iter(other.scan(["id"])), pa.array([], pa.string())
+    for batch in pin.scan(["id"]):
+        wanted = batch["id"]
+        while len(wanted):
+            if not len(held):
+                if (following := next(batches, None)) is None:
+                    return count
+                held = following["id"]
+            places = pc.index_in(wanted, held).fill_null(-1).to_numpy()
+            found = int(np.argmin(np.append(np.diff(places, prepend=-1) > 0, False)))
+            count, wanted = count + found, wanted[found:]
+            held = held[:0] if len(wanted) else held[places[-1] + 1 :]
+    return count

@@ -1,0 +1,81 @@
+"""What a copy asks of history: which twins the pin grew from, and what subsets left out on the way."""
+
+from collections.abc import Collection, Iterator
+from datetime import datetime
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.client.admin.copying.ids import NONE, Ids, shown
+from hedgerow.client.admin.copying.twins import Twin
+from hedgerow.client.store import Store
+
+
+class Past:
+    """A commit's ancestors, and itself. The log is read only as far back as the questions need."""
+
+    def __init__(self, store: Store, head: str, past_subsets: bool = True) -> None:
+        self._log, self._past_subsets = store.log(head, merged=True), past_subsets
+        self._reached = {head}
+        self._time: datetime | None = None
+
+    def has(self, commit: Commit) -> bool:
+        while commit.id not in self._reached and not (self._time and self._time < commit.time):
+            if (each := next(self._log, None)) is None:
+                break
+            self._time = each.time
+            if each.id in self._reached and (self._past_subsets or not each.is_subset):
+                self._reached.update(each.parents)
+        return commit.id in self._reached
+
+
+def commit_at(store: Store, head: str) -> Commit:
+    return next(store.log(head, limit=1))
+
+
+def filtered_from(store: Store, head: str) -> list[Commit]:
+    """The commit and, as long as it is a subset, its source."""
+    found = [commit_at(store, head)]
+    while found[-1].is_subset:
+        found.append(commit_at(store, found[-1].parents[0]))
+    return found
+
+
+def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> Iterator[Twin]:
+    """The twins that are ancestors of the pin, or subsets of one, newest first. None that a newer one holds is needed.
+
+    Only a twin that reaches the pin through no subset but the pin's own can stand for another, since any other may
+    have samples dropped which the older one brings by another way.
+    """
+    past, whole = Past(source, pin), Past(source, filtered_from(source, pin)[-1].id, past_subsets=False)
+    commits = {ours: filtered_from(source, ours) for ours in {twin.ours for twin in twins}}
+    theirs = {twin.theirs: commit_at(target, twin.theirs) for twin in twins}
+    holders, found = list[Past](), set[str]()
+    for twin in sorted(
+        twins, key=lambda it: (commits[it.ours][0].time, theirs[it.theirs].time), reverse=True
+    ):
+        if twin.theirs in found or any(each.has(theirs[twin.theirs]) for each in holders):
+            continue
+        if any(map(past.has, commits[twin.ours])):
+            found.add(twin.theirs)
+            yield twin
+            if any(map(whole.has, commits[twin.ours])):
+                holders.append(Past(target, twin.theirs, past_subsets=False))
+
+
+def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
+    """Those that a subset's filter rejects on every way from a base to the pin."""
+    ends = {each.id: each.time for each in filtered_from(store, base)}
+    passing, left, oldest = {pin: ids}, ids, min(ends.values())
+    for commit in store.log(pin, merged=True):
+        if not left or commit.time < oldest:
+            break
+        here = passing.pop(commit.id, NONE)
+        if commit.id in ends:
+            left -= here
+        if commit.is_subset:
+            here -= shown(store.snapshot(commit.parents[0]), here - shown(store.snapshot(commit.id), here))
+        for parent in commit.parents:
+            # Most ways meet no subset, and share one set.
+            other = passing.setdefault(parent, here)
+            if other is not here and len(other) < len(ids):
+                passing[parent] = here if len(here) == len(ids) else other | here
+    return left
