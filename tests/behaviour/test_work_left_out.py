@@ -139,3 +139,28 @@ def test_a_subset_of_the_target_does_not_pass_for_having_merged_as_much(store, n
     fork(n.small, n.less)
     store.merge(n.subset, n.small)
     assert set(ids(store, n.small)) == set("abcxy")
+
+
+@pytest.mark.parametrize("depth", [0, 9, 20])
+@pytest.mark.parametrize("deep", ["target", "source"])
+def test_the_answer_after_a_revert_of_another_branchs_merge_is_the_same_at_any_depth(store, n, deep, depth):
+    def forked(name, depth):
+        for level in range(depth):
+            store.create_branch(fork := f"{n.fork}{level}", name).attach("p", {"id": ["a"], f"k{level}": [1]})
+            name = fork
+        return name
+
+    store.create_branch(n.main).import_rows({"id": ["a"]})
+    job, _, other = (store.create_branch(name, n.main) for name in (n.job, n.team, n.other))
+    job.import_rows({"id": ["work"]})
+    teams_merge = store.merge(n.job, n.team)
+    store.merge(n.job, n.main)
+    store.merge(n.main, n.other)
+    other.import_rows({"id": ["own"]})
+    target = forked(n.main, depth * (deep == "target"))
+    store.revert(teams_merge.id, target)
+    if deep == "target":
+        merge = store.merge(n.other, target)
+        assert (merge.added, merge.suppressed) == (1, 1)
+    else:
+        assert store.merge(forked(n.team, depth), target).suppressed == 0

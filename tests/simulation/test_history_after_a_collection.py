@@ -7,6 +7,7 @@ from world import simulate
 
 from hedgerow.api.access import OWNER
 from hedgerow.engine.landing.batch import Proposal
+from hedgerow.engine.writing import whole_commits
 from hedgerow.errors import NotFound
 from hedgerow.format import records
 from hedgerow.service import messages
@@ -22,8 +23,18 @@ async def ask(world, ref):
     return origins, await process.request(messages.ListSampleCommits(ref, "a", True))
 
 
+@pytest.fixture
+def any_commit_reverts(monkeypatch):
+    """As before format 5."""
+
+    async def require_nothing(*_):
+        pass
+
+    monkeypatch.setattr(whole_commits, "require", require_nothing)
+
+
 @pytest.mark.parametrize("on", ["main", "a branch that main merges"])
-def test_a_row_that_a_revert_brought_from_another_branch(on):
+def test_a_row_that_a_revert_brought_from_another_branch(any_commit_reverts, on):
     async def story(world):
         history = History(world, [process := await world.start()])
         await history.branch("main")
@@ -47,7 +58,7 @@ def test_a_row_that_a_revert_brought_from_another_branch(on):
     simulate(0, story)
 
 
-def test_a_corrected_row_that_a_revert_brought_from_another_branch():
+def test_a_corrected_row_that_a_revert_brought_from_another_branch(any_commit_reverts):
     async def story(world):
         history = History(world, [process := await world.start()])
         await history.branch("main")
@@ -91,15 +102,12 @@ def test_a_merge_is_judged_the_same_once_the_branch_of_a_reverted_merge_is_colle
     simulate(0, story)
 
 
-_KEEPS_NOTHING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a revert keeps no merge")
-
-
-@pytest.mark.parametrize("is_of_an_earlier_release", [False, pytest.param(True, marks=_KEEPS_NOTHING)])
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
 @pytest.mark.parametrize(("source", "target"), [("job", "fork"), ("fork", "main")])
 def test_it_is_judged_the_same_if_the_reverted_merge_had_brought_nothing(
     monkeypatch, is_of_an_earlier_release, source, target
 ):
-    """Only the named branch's further work is refused."""
+    """Only the named branch's further work is refused, unless the revert did not keep the merge, which says that."""
     if is_of_an_earlier_release:
         monkeypatch.setattr(Proposal, "kept_packs", lambda _: [])
 
@@ -117,7 +125,32 @@ def test_it_is_judged_the_same_if_the_reverted_merge_had_brought_nothing(
         answers = [await history.merge(source, target)]
         await collect(process)
         answers.append(await history.merge(source, "twin", on=await world.start()))
-        assert ["revert that commit" in str(each) for each in answers] == [source == "job"] * 2
+        assert ["revert that commit" in str(each) for each in answers] == [
+            source == "job" or is_of_an_earlier_release
+        ] * 2
+
+    simulate(0, story)
+
+
+def test_it_is_judged_the_same_if_the_merged_commit_is_collected_too(any_commit_reverts, monkeypatch):
+    """That changed nothing, so it stood for the commit that the source has."""
+    monkeypatch.setattr(Proposal, "kept_packs", lambda _: [])
+
+    async def story(world):
+        history = History(world, [process := await world.start()])
+        for name in "main", "job", "side":
+            await history.branch(name)
+        await history.add("job", {"a": 1})
+        await history.branch("source", "job")
+        await history.add("job", {"a": 1})
+        await history.do(messages.Revert, (await history.merge("job", "side")).id, "main")
+        for name in "job", "side":
+            await history.delete(name)
+        await history.branch("twin", "main")
+        answers = [await history.merge("source", "main")]
+        await collect(process)
+        answers.append(await history.merge("source", "twin", on=await world.start()))
+        assert ["revert that commit" in str(each) for each in answers] == [False] * 2
 
     simulate(0, story)
 

@@ -15,6 +15,7 @@ from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import Attempt, outcomes, writers
 from hedgerow.engine.reading import ancestry
 from hedgerow.engine.reading.provenance import known_writers
+from hedgerow.engine.writing import lineage
 from hedgerow.errors import HedgerowError
 from hedgerow.format.claims import I64, POSITION_BITS
 from hedgerow.format.pack import Pointer, StoredCommit
@@ -79,15 +80,15 @@ async def last_change(engine: Engine, commit_id: Pointer) -> tuple[Pointer, Stor
     return None
 
 
-def follows(commit: StoredCommit, earlier: StoredCommit) -> bool:
-    """Whether a commit is `earlier`, or has it among the first parents on its nearest lines."""
-    return {**commit.forks, commit.line: commit.depth}.get(earlier.line, -1) >= earlier.depth
+async def follows(engine: Engine, commit: StoredCommit, earlier: StoredCommit) -> bool:
+    """Whether a commit is `earlier`, or has it among its first parents since the last subset."""
+    return (await lineage.lines(engine, commit, earlier.depth)).get(earlier.line, -1) >= earlier.depth
 
 
 async def descends(engine: Engine, head: Pointer, earlier: StoredCommit) -> bool:
     waiting, visited = deque([head]), {head}
     while waiting:
-        if follows(commit := await engine.commits.get(waiting.popleft()), earlier):
+        if await follows(engine, commit := await engine.commits.get(waiting.popleft()), earlier):
             return True
         if commit.time > earlier.time:
             waiting += (unvisited := [parent for parent in commit.parents if parent not in visited])

@@ -37,11 +37,11 @@ class Revert:
     written: dict[int, Segment]
     """Its segments, less those of the rows that it brought back."""
 
-    def spares(self, commit: StoredCommit) -> bool:
+    async def spares(self, engine: Engine, commit: StoredCommit) -> bool:
         """Whether a commit has all the reverted work by way of the reverted merge."""
         if self.merges is None:
-            return descent.follows(self.commit, commit)
-        return any(descent.follows(commit, merge) for merge in self.merges)
+            return await descent.follows(engine, self.commit, commit)
+        return any([await descent.follows(engine, commit, merge) for merge in self.merges])
 
     def may_spare_a_parent(self, commit: StoredCommit) -> bool:
         return self.merges is None or any(merge.time < commit.time for merge in self.merges)

@@ -39,7 +39,8 @@ async def count(draft: Draft, source_id: Pointer, source: Version, policy: Polic
     reverts = [
         each
         for each in reverts
-        if not each.spares(work) and not await repeats.was_counted(draft, work_id, work, each.commit.op_id)
+        if not await each.spares(engine, work)
+        and not await repeats.was_counted(draft, work_id, work, each.commit.op_id)
     ]
     for op_id in await _Search(draft, source_id, source, policy, reverts).count() if reverts else ():
         repeats.note_counted(draft, work_id, work, op_id)
@@ -169,7 +170,7 @@ class _Search:
         is_direct, waiting = np.zeros(len(at), bool), [(self.source_id, np.arange(len(at)), stored)]
         while waiting:
             commit_id, which, stored = waiting.pop()
-            if revert.spares(commit := await commits.get(commit_id)):
+            if await revert.spares(self.draft.engine, commit := await commits.get(commit_id)):
                 continue
             for parent_id in commit.parents if revert.may_spare_a_parent(commit) else ():
                 parent = await commits.version(parent_id)

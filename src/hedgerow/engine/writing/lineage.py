@@ -1,6 +1,7 @@
 """What lies behind a commit along first parents, where its `forks` stop: at a subset, or after `MAX_FORKS` lines."""
 
 from collections.abc import AsyncGenerator
+from contextlib import aclosing
 
 from hedgerow.engine.core import Engine
 from hedgerow.engine.landing.batch import MAX_FORKS
@@ -28,6 +29,22 @@ async def landmarks(engine: Engine, commit_id: Pointer) -> AsyncGenerator[Stored
             found = await (_at_depth(engine, commit_id, depth) if is_full else _subset_of(engine, line))
             engine.landmarks.put(key, found, 1)
         commit_id = found
+
+
+async def lines(engine: Engine, commit: StoredCommit, down_to: int = 0) -> dict[str, int]:
+    """How deep its first parents go on each line, back to a subset. Those that end below this depth may be missing."""
+
+    def is_enough(each: StoredCommit) -> bool:
+        return len(each.forks) < MAX_FORKS or min(each.forks.values()) <= down_to
+
+    found = {**commit.forks, commit.line: commit.depth}
+    if not is_enough(commit):
+        async with aclosing(landmarks(engine, commit.parents[0])) as earlier:
+            async for each in earlier:
+                found = each.forks | found
+                if is_enough(each):
+                    break
+    return found
 
 
 async def comes_from(engine: Engine, commit_id: Pointer, line: str) -> bool:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hedgerow.engine.graph.version import Difference, Version
+from hedgerow.engine.writing import lineage
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.states import LIVE, SEEN
@@ -55,7 +56,7 @@ async def difference(draft: Draft, source_id: Pointer, head: StoredCommit, sourc
     """What the source has beyond the target. A part of a segment that was merged before counts as seen."""
     numbers, ours, theirs = await source.beyond(draft.target)
     is_part = (ours & LIVE != 0) & ((ours | theirs) & SEEN == 0)
-    for line in [head.line, *head.forks] if is_part.any() else ():
+    for line in await lineage.lines(draft.engine, head) if is_part.any() else ():
         if merged_id := draft.target.reverts.get(key(line)):
             since = await source.beyond(await draft.engine.commits.version(merged_id))
             theirs = theirs | SEEN * (is_part & ~np.isin(numbers, since.numbers))

@@ -18,7 +18,7 @@ import numpy as np
 
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.operations.commit_ids import is_collected
+from hedgerow.engine.writing import lineage
 from hedgerow.engine.writing.conflicts import revert_conflict
 from hedgerow.engine.writing.descent import (
     commit_of,
@@ -29,7 +29,6 @@ from hedgerow.engine.writing.descent import (
     unless_collected,
 )
 from hedgerow.engine.writing.draft import Draft
-from hedgerow.format import pack
 from hedgerow.format.claims import Mask
 from hedgerow.format.pack import Pointer, StoredCommit
 from hedgerow.format.states import LIVE, SEEN
@@ -40,8 +39,8 @@ _UNDONE_BY = "/"
 """Joins an entry to a commit that undid its revert, and was itself reverted. That key keeps the earlier revert."""
 _LISTED = "/revert "
 """Begins a key that only lists a revert, be it of another branch's merge. It is never cleared."""
-_old_merges: dict[tuple[Pointer, str, int], Pointer] = {}
-"""What `merge_of` has found, by the commit that was merged and the revert's line and depth."""
+_merges: dict[tuple[str, ...], Pointer] = {}
+"""What `merge_of` has found, by the entry, and the revert's parent and packs."""
 _witnesses: dict[str, int] = {}
 """For each entry of `Version.reverts`, the `_witness` of the commit that was merged. Its id fixes that."""
 
@@ -64,19 +63,36 @@ def split(entry: str) -> tuple[Pointer, Pointer]:
 
 
 async def merge_of(engine: Engine, entry: str, revert: StoredCommit) -> StoredCommit | None:
+    """None unless the revert keeps it from being collected, so that no collection changes an answer."""
+    if (key := (entry, *revert.parents, *revert.packs)) not in _merges:
+        merged_id, merge_id = split(entry)
+        merge_id = merge_id or await _unrecorded_merge(engine, merged_id, revert)
+        _merges[key] = merge_id if await _keeps(engine, revert, merge_id) else ""
+    return await if_kept(engine, _merges[key])
+
+
+async def _unrecorded_merge(engine: Engine, merged_id: Pointer, revert: StoredCommit) -> Pointer:
     """For format 2, the one merge of that source behind the revert, or the one that its message names."""
-    merged_id, merge_id = split(entry)
-    if not merge_id and (key := (merged_id, revert.line, revert.depth)) not in _old_merges:
-        merged, commit, found = await if_kept(engine, merged_id), revert, []
-        while merged and commit.parents and commit.time > merged.time:
-            commit = await engine.commits.get(commit_id := commit.parents[0])
-            found += [commit_id] * (commit.parents[1:] == (merged_id,))
-        found = [each for each in found if len(found) == 1 or each in revert.message]
-        _old_merges[key] = found[0] if found else ""
-    merge = await if_kept(engine, merge_id := merge_id or _old_merges[key])
-    # A cache may still have a merge that an earlier release's revert did not keep, but not what lies behind it.
-    is_held = not merge or follows(revert, merge) or pack.split(merge_id)[0] in revert.packs
-    return merge if is_held or not await is_collected(engine, merge_id) else None
+    merged, commit, found = await if_kept(engine, merged_id), revert, []
+    while merged and commit.parents and commit.time > merged.time:
+        commit = await engine.commits.get(commit_id := commit.parents[0])
+        found += [commit_id] * (commit.parents[1:] == (merged_id,))
+    return next((each for each in found if len(found) == 1 or each in revert.message), "")
+
+
+async def _keeps(engine: Engine, commit: StoredCommit, kept_id: Pointer) -> bool:
+    """A commit keeps its history. Since format 4, a revert that lists a pack also keeps what it reverted."""
+    if not (kept := await if_kept(engine, kept_id)):
+        return False
+    while commit.packs and commit.reverted:
+        if commit.reverted == kept_id or await _has_behind_it(engine, commit, kept):
+            return True
+        commit = await engine.commits.get(commit.reverted)
+    return await _has_behind_it(engine, commit, kept)
+
+
+async def _has_behind_it(engine: Engine, commit: StoredCommit, earlier: StoredCommit) -> bool:
+    return any([await descends(engine, parent, earlier) for parent in commit.parents])
 
 
 def note_revert(
@@ -106,7 +122,7 @@ async def note_merge(draft: Draft, source: Version) -> None:
     for entry, op_id in _beyond(source, target):
         if op_id:
             merge = await if_kept(engine, split(entry)[1])
-            is_own = merge and follows(await engine.commits.get(ref.head), merge)
+            is_own = merge and await follows(engine, await engine.commits.get(ref.head), merge)
             if is_own and not await _has(engine, ref.head, await commit_of(draft.attempt, op_id)):
                 draft.reverts[entry] = op_id
         elif ours := target.reverts.get(entry):
@@ -129,11 +145,16 @@ async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: V
             await _has(engine, source_id, revert_id) or await _has_earlier_revert(draft, source_id, entry)
         ):
             continue
+        merge = await merge_of(engine, entry, revert := await commits.get(revert_id))
+        merged = await commits.get(merged_id)
+        if not (
+            merge or await descends(engine, source_id, merged) or await _keeps(engine, revert, merged_id)
+        ):
+            continue  # Nothing keeps the merged commit, so it may not decide.
         if (further := await last_change(engine, source_id)) == work:
             raise revert_conflict(action, revert_id, source_id, source_id)
-        revert = await commits.get(revert_id)
-        route = _Route(engine, *work, merge := await merge_of(engine, entry, revert), revert)
-        is_same = merge and further and _continues(further[1], await commits.get(merged_id), merge.source)
+        route = _Route(engine, *work, merge, revert)
+        is_same = merge and further and await _continues(engine, further[1], merged, merge.source)
         if (is_same or await route.brought_work()) and await route.is_direct(source_id):
             raise revert_conflict(action, revert_id, source_id, merged_id)
 
@@ -183,9 +204,7 @@ class _Route:
 
     async def brought_work(self) -> bool:
         """If the branch had the source's commit already, a revert of the merge leaves nothing out."""
-        if not self.merge:  # Only a merge that changed something leaves its revert anything to write.
-            return bool(self.revert.segments) or not follows(self.revert, self.merged)
-        if not await self._has_work(self.merge.parents[0]):
+        if not self.merge or not await self._has_work(self.merge.parents[0]):
             return True
         return not await descends(self.engine, self.merge.parents[0], self.merged)
 
@@ -200,12 +219,12 @@ class _Route:
             commit, version = await commits.get(commit_id), await commits.version(commit_id)
             if commit.time < self.merged.time or not (await _may_follow(version, [witness]))[0]:
                 continue
-            if follows(self.revert, commit):
+            if await follows(self.engine, self.revert, commit):
                 if await self._has_work(commit_id):
                     return False
-            elif self.merge and follows(commit, self.merge):
+            elif self.merge and await follows(self.engine, commit, self.merge):
                 return False
-            elif follows(commit, self.merged):
+            elif await follows(self.engine, commit, self.merged):
                 return True
             else:
                 waiting += reversed(commit.parents)
@@ -224,12 +243,11 @@ class _Route:
         )
 
 
-def _continues(commit: StoredCommit, earlier: StoredCommit, branch: str) -> bool:
+async def _continues(engine: Engine, commit: StoredCommit, earlier: StoredCommit, branch: str) -> bool:
     """Whether a commit is `earlier` with further ones, all of them made on a branch of this name."""
-    lines = [
-        line for line, depth in {**commit.forks, commit.line: commit.depth}.items() if depth > earlier.depth
-    ]
-    return follows(commit, earlier) and all(line.startswith(f"{branch}\t") for line in lines)
+    lines = await lineage.lines(engine, commit, earlier.depth)
+    is_own = all(line.startswith(f"{branch}\t") for line, depth in lines.items() if depth > earlier.depth)
+    return is_own and await follows(engine, commit, earlier)
 
 
 async def _witness(engine: Engine, commit_id: Pointer) -> int:
