@@ -8,6 +8,7 @@ from faults.client import CRASH
 from faults.contents import check_contents
 from faults.enrichment import check_garden, is_garden
 from faults.history import History, Line, Operation, Violation
+from faults.orchards import check_orchard, is_orchard
 from faults.record import Call, Reply
 
 REFUSALS = {
@@ -31,11 +32,9 @@ def check(calls: list[Call]) -> list[Violation]:
     live: set[str] = set()
     for space, own in spaces.items():
         history = History(own)
-        own_rules = (
-            [check_garden]
-            if is_garden(space)
-            else [History.order, _heads, _logs, _ancestries, _lists, _deletes, check_contents]
-        )
+        own_rules = [History.order, _heads, _logs, _ancestries, _lists, _deletes, check_contents]
+        if is_garden(space) or is_orchard(space):
+            own_rules = [check_garden if is_garden(space) else check_orchard]
         for rule in (_errors, _replays, _names, _pins, _garbage, *own_rules):
             rule(history)
         live |= {ref.partition("#")[0] for ref, line in history.lines.items() if not line.deleted}

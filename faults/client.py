@@ -11,7 +11,7 @@ from typing import Any
 
 import hedgerow
 from audit.recorder import Recorder
-from faults import enrichment, samples, study
+from faults import enrichment, orchards, samples, study
 from faults.record import NO_ANSWER, Reply, Request
 
 CRASH = "Crash"
@@ -97,6 +97,8 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
             return heads[0] if heads else hedgerow.NotFound(f"refs() lacks {name}")
         case "read" if enrichment.is_garden(request.space):
             return enrichment.harvest(store.snapshot(name))
+        case "read" if orchards.is_orchard(request.space):
+            return orchards.harvest(store.snapshot(name))
         case "read":
             return samples.read(request.space, store.snapshot(name))
         case "study":
@@ -124,6 +126,8 @@ def _send(store: hedgerow.Store, request: Request) -> Any:
                 orphaned=found.orphaned,
                 unrepaired=found.damaged + found.short_of_copies,
             )
+        case "enrich" if orchards.is_orchard(request.space):
+            return orchards.enrich(store, name)
         case "enrich":
             report = store.enrich(name, enrichment.PRODUCER, enrichment.KEYS, enrichment.produce, ["id", "n"])
             return Reply(added=report.committed)

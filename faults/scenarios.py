@@ -119,6 +119,21 @@ def enrich(actor: Actor) -> None:
         send(Request("read", trunk))
 
 
+def refresh(actor: Actor) -> None:
+    """Corrects an input of a chain of producers and runs the chain, on a trunk where others do the same."""
+    plan, rng, send = actor.plan, actor.rng, actor.client.insist
+    while plan.running:
+        trunk, bed = f"{plan.run}/orchard{int(plan.elapsed // GARDEN_SECONDS)}/main", rng.randrange(4) * BED
+        send(actor.request("create", trunk))
+        send(actor.request("import", trunk, blocks=((Block(bed, BED), 1),)))
+        blocks = ((Block(bed, rng.randint(1, BED)), rng.randint(1, 2)),)
+        send(actor.request("attach", trunk, blocks=blocks, producer="p", keys=("a",), force=True))
+        send(Request("read", trunk))
+        send(Request("enrich", trunk))
+        send(Request("read", trunk))
+        actor.rest(2 * rng.random())
+
+
 def read_around(actor: Actor) -> None:
     """Looks at what the contenders are making, or made long ago, through one node at a time."""
     plan, rng = actor.plan, actor.rng

@@ -41,6 +41,7 @@ def _serve(target: Target, plan: Plan, folder: Path, number: int, predecessor: i
                 for _ in range(SCATTERED_WRITERS)
             ]
             jobs.append(pool.submit(scattered.keep_reading, next(actors)))
+            jobs.append(pool.submit(scenarios.refresh, next(actors)))
         if number == 0:
             jobs += [pool.submit(scenarios.watch, next(actors)) for _ in range(client.node_count)]
             jobs.append(pool.submit(scenarios.collect, next(actors)))

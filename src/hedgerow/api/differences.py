@@ -42,3 +42,5 @@ class Origin(msgspec.Struct, frozen=True):
     is_removal: bool = False
     merged_by: Commit | None = None
     """The merge that brought it to the ref's branch, if one did."""
+    is_stale: bool = False
+    """Whether it is the current value, and `enrich` computed it from inputs that have changed since."""

@@ -12,4 +12,4 @@ class EnrichmentReport(msgspec.Struct, frozen=True):
     computed: int
     committed: int
     skipped: int = 0
-    """How many samples of the whole run stay missing: they lack a key in `columns`, or an undo overtook them."""
+    """How many of the whole run stay missing or stale: they lack a key in `columns`, or an undo overtook them."""

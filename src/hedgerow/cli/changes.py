@@ -63,7 +63,8 @@ def history(store: Store, sample_id: str, ref: str, as_json: bool) -> None:
             what += " detached" if origin.producer else " removed"
         elif origin.producer:
             what += f" = {describe(origin.value, _VALUE_CHARACTERS)}"
-        click.echo(f"{what}  ({'left with its row' if origin.state == 'removed' else origin.state})")
+        state = "left with its row" if origin.state == "removed" else origin.state
+        click.echo(f"{what}  ({state}{', stale' * origin.is_stale})")
         click.echo(f"  written by {_signature(origin.commit)}")
         if origin.commit.message:
             click.echo(f"             {safe(origin.commit.message)}")

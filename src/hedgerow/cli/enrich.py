@@ -33,6 +33,9 @@ from hedgerow import (
 from hedgerow.api.column_names import key_column
 from hedgerow.cli.options import json_option, store_option
 from hedgerow.cli.output import echo_json
+from hedgerow.client.enrich import worker
+from hedgerow.client.enrich.order import Order
+from hedgerow.client.reading import stale
 from hedgerow.cluster.node.children import dying_with_parent
 from hedgerow.util.giving_up import give_up_everything
 
@@ -78,7 +81,10 @@ def enrich(
     batch_mb: int,
     as_json: bool,
 ) -> None:
-    """Compute the keys that TRUNK's samples are missing. Run it on as many machines as you like, and again."""
+    """Compute the keys that are missing or stale on TRUNK. Run it on as many machines as you like, and again.
+
+    Each worker finds its number, from 0, in the environment variable HEDGEROW_RANK.
+    """
 
     def covered(snapshot: Snapshot | None = None) -> int:
         snapshot = snapshot or store.snapshot(trunk)
@@ -94,10 +100,11 @@ def enrich(
         )
 
     run = partial(
-        store.enrich,
-        trunk,
-        producer,
-        keys,
+        _run,
+        store,
+        trunk=trunk,
+        producer=producer,
+        keys=keys,
         columns=columns or None,
         where=where,
         batch_size=batch_size,
@@ -113,45 +120,54 @@ def enrich(
         smoothing=0.05,
         disable=None,
     ) as bar:
-        reports = _Crew(run, fn, workers).finish(covered, bar)
-    skipped = min(it.skipped for it in reports)
-    report = EnrichmentReport(
-        sum(it.computed for it in reports), sum(it.committed for it in reports), skipped
-    )
+        report = _Crew(run, fn, workers).finish(covered, bar)
     if as_json:
         echo_json(report)
     else:
         scope = "" if where is None else " where the filter passes"
         rest, end = "Nothing is missing", store.snapshot(trunk)
-        if skipped:
-            rest = f"{skipped:,} lack a key in --columns or changed during the run, and stay missing"
+        columns = [key_column(producer, key) for key in keys]
+        outdated = max(stale.counts(store.session, end.id, columns).values(), default=0)
+        if report.skipped:
+            rest = f"{report.skipped:,} lack a key in --columns or changed during the run, and stay missing"
+            rest += " or stale" * bool(outdated)
         elif later := lacking(end):
             rest = f"{later:,} were added or detached during the run, and are missing"
-        click.echo(f"Enriched {covered(end) - before:,} samples. {rest}{scope}.")
+        note = f" {outdated:,} are stale." if outdated and not report.skipped else ""
+        click.echo(f"Enriched {report.committed:,} samples. {rest}{scope}.{note}")
+
+
+def _run(store: Store, **arguments: Any) -> EnrichmentReport:
+    return worker.enrich(store.session, Order(**arguments))
 
 
 class _Crew:
     def __init__(self, run: Callable[..., EnrichmentReport], fn: str, size: int) -> None:
         wanted, self._wanting = multiprocessing.Pipe(duplex=False)
         """Closing it tells the workers to stop retrying."""
-        self._work = partial(_work, run, fn, os.getpid(), wanted)
+        self._counts = multiprocessing.get_context("spawn").RawArray("q", 2 * size)
+        """For each rank, the samples computed and committed. They outlast a worker that dies."""
+        self._work = partial(_work, run, fn, os.getpid(), wanted, self._counts)
         self._size = size
         self._workers: dict[Connection, BaseProcess] = {}
+        self._ranks: dict[Connection, int] = {}
 
-    def finish(self, covered: Callable[[], int], bar: tqdm) -> list[EnrichmentReport]:
-        """The workers' reports. The first error, or SIGTERM, has the others stop cleanly."""
+    def finish(self, covered: Callable[[], int], bar: tqdm) -> EnrichmentReport:
+        """What all its workers did. The first error, or SIGTERM, has the others stop cleanly."""
         signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         reports: list[EnrichmentReport] = []
-        deaths, done = 0, bar.n  # With no terminal, the bar does not count.
+        deaths, committed, done = 0, 0, bar.n  # With no terminal, the bar does not count.
         try:
-            for _ in range(self._size):
-                self._start()
+            for rank in range(self._size):
+                self._start(rank)
             while self._workers:
                 ready = wait(list(self._workers), 1)
                 with suppress(Unavailable):
                     if more := covered() - done:
                         bar.update(more)
                         deaths, done = 0, done + more
+                if committed < (committed := sum(self._counts[1::2])):
+                    deaths = 0
                 for pipe in [
                     pipe for pipe, it in self._workers.items() if pipe in ready or not it.is_alive()
                 ]:
@@ -164,7 +180,7 @@ class _Crew:
                         raise HedgerowError(f"{deaths} workers in a row died, the last with status {status}")
                     else:
                         bar.write(f"A worker died with status {status}; starting another.", sys.stderr)
-                        self._start()
+                        self._start(self._ranks.pop(pipe))
         except (KeyboardInterrupt, Unavailable):
             self._wanting.close()
             raise
@@ -173,14 +189,15 @@ class _Crew:
                 process.terminate()
             for pipe in list(self._workers):
                 self._reap(pipe)
-        return reports
+        skipped = min(report.skipped for report in reports)
+        return EnrichmentReport(sum(self._counts[::2]), sum(self._counts[1::2]), skipped)
 
-    def _start(self) -> None:
+    def _start(self, rank: int) -> None:
         context = multiprocessing.get_context("spawn")
         ours, theirs = context.Pipe(duplex=False)
-        process = context.Process(target=self._work, args=(theirs,))
+        process = context.Process(target=self._work, args=(rank, theirs))
         process.start()
-        self._workers[ours] = process
+        self._workers[ours], self._ranks[ours] = process, rank
         theirs.close()
 
     def _reap(self, pipe: Connection) -> tuple[EnrichmentReport | HedgerowError | None, int | None]:
@@ -209,14 +226,28 @@ def _kill_with_children(process: BaseProcess) -> None:
 
 
 def _work(
-    run: Callable[..., EnrichmentReport], fn: str, parent: int, wanted: Connection, pipe: Connection
+    run: Callable[..., EnrichmentReport],
+    fn: str,
+    parent: int,
+    wanted: Connection,
+    counts: Any,
+    rank: int,
+    pipe: Connection,
 ) -> None:
+    lock = threading.Lock()
+
+    def progress(computed: int, committed: int) -> None:
+        with lock:
+            counts[2 * rank] += computed
+            counts[2 * rank + 1] += committed
+
+    os.environ["HEDGEROW_RANK"] = str(rank)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent turns Ctrl-C into a clean stop.
     if sys.platform == "linux":
         dying_with_parent(parent)()
     threading.Thread(target=_give_up_with, args=(wanted,), daemon=True).start()
     try:
-        pipe.send(run(_load(fn)))
+        pipe.send(run(fn=_load(fn), progress=progress))
     except HedgerowError as error:
         if isinstance(error, EnrichmentFailed) and error.__cause__:
             print_exception(error.__cause__)

@@ -99,26 +99,23 @@ def show(store: Store, ref: str, digest: bool, at: datetime | None, as_json: boo
     """Describe REF: its commit, rows, columns and keys."""
     snapshot = store.snapshot(ref, at)
     commit = next(iter(store.log(snapshot.id, limit=1)), None)
-    rows, keys = snapshot.count(), snapshot.keys()
+    rows, keys, stale = snapshot.count(), snapshot.keys(), snapshot.stale_counts()
     columns = {field.name: str(field.type) for field in snapshot.schema}
     extra = {"digest": snapshot.digest()} if digest else {}
     if as_json:
-        echo_json(
-            {"id": snapshot.id, "commit": commit, "rows": rows, "columns": columns, "keys": keys} | extra
-        )
+        described = {"id": snapshot.id, "commit": commit, "rows": rows, "columns": columns, "keys": keys}
+        echo_json(described | {"stale": stale} | extra)
         return
     if commit is not None:
         _echo_commit(commit)
     if digest:
         click.echo(f"digest {extra['digest']}")
     click.echo(f"\n{rows:,} rows\n")
-    echo_table(
-        ["COLUMN", "COVERAGE", "TYPE"],
-        [
-            (exact(name), f"{keys[name]:,} of {rows:,}" if name in keys else "", kind)
-            for name, kind in columns.items()
-        ],
-    )
+    coverage = {name: f"{count:,} of {rows:,}" for name, count in keys.items()}
+    for name, count in stale.items():
+        coverage[name] += f", {count:,} stale"
+    lines = [(exact(name), coverage.get(name, ""), kind) for name, kind in columns.items()]
+    echo_table(["COLUMN", "COVERAGE", "TYPE"], lines)
 
 
 @click.command()

@@ -14,7 +14,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api import limits
 from hedgerow.api.column_names import is_key_column, key_column
-from hedgerow.client.reading import display, failing, filters, scans
+from hedgerow.client.reading import display, failing, filters, scans, stale
 from hedgerow.client.reading.shuffle import buffers, default_buffer_rows
 from hedgerow.client.reading.streams import Source
 from hedgerow.client.session import Session
@@ -157,12 +157,21 @@ class Snapshot:
             step = limits.MAX_READ_ROWS
             parts = (asked.slice(start, step) for start in range(0, max(len(asked), 1), step))
             return pa.concat_tables(self.session.fetch(request, part) for part in parts).to_reader()
-        if not (isinstance(producer, str) and isinstance(key, str)):
-            raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
-        count = self.count() - self.count(key_column(producer, key))
+        count = self.count() - self.count(_checked_column(producer, key))
         return failing.reader(
             self._select(["id"]), failing.counted(self._source.missing(producer, key, count), count)
         )
+
+    def stale(self, producer: str, key: str) -> pa.RecordBatchReader:
+        """The ids whose value of a key `enrich` computed from inputs that have changed since."""
+        _checked_column(producer, key)
+        pages = stale.pages(self.session, self.id, producer, [key], with_ids=True)
+        batches = (batch for _, rows in pages for batch in rows.select(["id"]).to_batches() if len(batch))
+        return failing.reader(self._select(["id"]), batches)
+
+    def stale_counts(self) -> dict[str, int]:
+        """How many stale values there are of each "producer/key" that has any."""
+        return stale.counts(self.session, self.id, self.keys())
 
     def __len__(self) -> int:
         return self.count()
@@ -240,3 +249,9 @@ def _shard(shard: tuple[int, int] | None) -> tuple[int, int]:
         case (int() | np.integer() as index, int() | np.integer() as count) if 0 <= index < count:
             return int(index), int(count)
     raise InvalidInput(f"shard must be (i, n) with 0 <= i < n, not {shard!r}")
+
+
+def _checked_column(producer: str, key: str) -> str:
+    if not (isinstance(producer, str) and isinstance(key, str)):
+        raise InvalidInput(f"a producer and a key are text, not {producer!r:.80} and {key!r:.80}")
+    return key_column(producer, key)

@@ -22,7 +22,7 @@ MAX_DEPOSIT_BYTES = 4 << 20
 MAX_ERROR_NAME = 100
 SURVEY_ROWS = 1 << 18
 
-ADDRESS, SIZE, READY = "/address", "/size", "/ready"
+ADDRESS, SIZE, READY, WHOLE = "/address", "/size", "/ready", "/whole"
 """Extra columns in answers. No column of the store starts with a slash."""
 
 
@@ -53,10 +53,12 @@ class Scope(msgspec.Struct, frozen=True, array_like=True):
     """How many values of the job's keys are missing."""
     removals: int = 0
     """The manifest's count of the same name. While it stays, the branch loses no row and no value."""
+    may_be_stale: bool = False
+    """Whether it takes a search to rule out stale values of the job's keys."""
 
     def covers(self, other: "Scope", job: Job) -> bool:
         """Whether all that the job wants of `other` is here too."""
-        if job.where or job.inputs or self.removals != other.removals:
+        if job.where or job.inputs or other.may_be_stale or self.removals != other.removals:
             return self.time >= other.time
         return self.rows >= other.rows
 
@@ -91,10 +93,12 @@ class Survey(msgspec.Struct, frozen=True, array_like=True, tag="survey"):
     stop: int
     recounts: bool = False
     """Whether it is to find those that needed it then, and that are still missing at the branch's head."""
+    of_stale: bool = False
+    """Whether it is to find a page of the stale rows instead. Then `start` is an address."""
 
 
 class Batch(msgspec.Struct, array_like=True, tag="batch"):
-    """The task of computing those of these samples that still lack a key."""
+    """The task of computing those of these samples that still lack a key, or have a stale one."""
 
     id: int
     samples: Samples
@@ -124,6 +128,8 @@ class Done(msgspec.Struct, frozen=True, array_like=True):
     failed: dict[int, str] = {}
     skipped: int = 0
     """How many samples it left for a later run, of those that pass the filter."""
+    rest: int | None = None
+    """Where the next page of stale rows starts."""
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
@@ -140,6 +146,8 @@ class Reply(msgspec.Struct, array_like=True):
     needs_scope: bool = False
     kept_deposit: bool = False
     workers: int = 0
+    has_ended_pass: bool = False
+    """Whether this message did. So one worker learns it."""
 
 
 class Sync(Request[Reply], frozen=True):
@@ -213,6 +221,27 @@ class FindGaps(Request[int], frozen=True):
     """The columns whose bytes `SIZE` estimates."""
 
 
+class Stale(msgspec.Struct, frozen=True, array_like=True):
+    counts: dict[str, int]
+    """By key."""
+    rest: int | None
+    """Where the next page starts."""
+
+
+class FindStale(Request[Stale], frozen=True):
+    """Answers a page of the rows that have a stale value of these keys: their `ADDRESS`, and `WHOLE` for those that
+    lack none of the keys.
+    """
+
+    answer = Stale
+    cost = Cost("scan", LISTS_BYTES)
+    commit: str
+    producer: str
+    keys: tuple[str, ...]
+    start: Position = 0
+    with_ids: bool = False
+
+
 class Gaps(msgspec.Struct, frozen=True, array_like=True):
     commit: str
     removals: int
@@ -222,7 +251,7 @@ class Gaps(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReadGaps(Request[Gaps], frozen=True):
-    """As `FindGaps`, for the first of these samples that lack a key at the trunk's head, and without `SIZE`.
+    """As `FindGaps`, without `SIZE`, for the first of these samples that have a gap or a stale value at the head.
 
     A row that was replaced stands for the one that has its id now.
     """
@@ -236,7 +265,7 @@ class ReadGaps(Request[Gaps], frozen=True):
 
 
 class CountFilled(Request[int], frozen=True):
-    """Answers how many samples a worker's commit gave the keys that they lacked."""
+    """Answers how many samples a worker's commit gave the keys that they lacked, or fresh ones."""
 
     answer = int
     cost = Cost("scan", LISTS_BYTES)

@@ -1,6 +1,7 @@
 """The coordinator's rules for one run. There is no I/O here, and the state can be pickled.
 
 A *pass* covers one commit. Workers survey it, newest rows first, and what they find is leased out in batches.
+Its stale rows are found meanwhile, one page after another.
 A lease lasts while its worker is heard from. Any of this state may be lost: the next coordinator waits for the
 workers to list their leases, and then starts another pass around them.
 If the branch undid anything during a pass, its surveys are made again at the end, to count what is still missing.
@@ -108,7 +109,9 @@ class Run:
             if message.leaving:
                 self._dismiss(message.worker, died=False)
             elif message.want and not self._timing.in_grace:
+                before = self._pass
                 reply.needs_scope = self._advance(worker, message.current)
+                reply.has_ended_pass = bool(before and not self._pass)
                 reply.task = None if worker.verdict else self._grant(worker, message)
         elif message.want:
             known = {task.id for task in message.holding}
@@ -172,6 +175,8 @@ class Run:
     def _finish(self, task: Task, done: Done) -> None:
         if isinstance(task, Survey):
             self._unfound -= done.gaps
+            if done.rest is not None:
+                self._surveys.append(replace(task, id=self._new_id(), start=done.rest))
         elif task.foreign:
             return
         self._skipped += done.skipped
@@ -227,7 +232,7 @@ class Run:
             if not self._is_recounting:
                 if not current:
                     return True
-                if current.gaps and current.removals != self._pass.removals:
+                if (current.gaps or current.may_be_stale) and current.removals != self._pass.removals:
                     self._begin_surveys(self._pass, recounts=True)
                     return False
             verdict = Verdict(
@@ -246,6 +251,8 @@ class Run:
     def _begin_surveys(self, scope: Scope, recounts: bool) -> None:
         self._pass, self._unsurveyed, self._unfound = scope, scope.rows, scope.gaps
         self._skipped, self._is_recounting = 0, recounts
+        if scope.may_be_stale:
+            self._surveys.append(Survey(self._new_id(), scope.commit, 0, 0, recounts, of_stale=True))
 
     def _grant(self, worker: _Worker, message: Sync) -> Task | None:
         if _holds_a_suspect(worker):

@@ -36,6 +36,7 @@ _LEAVE_SECONDS = 3.0
 class Link:
     def __init__(self, session: Session, job: Job, start: Scope, batch_size: int) -> None:
         self.verdict: Verdict | None = None
+        self.has_ended_pass = False
         self._session = session
         self._last = Sync(job, os.urandom(12).hex(), start, 0, [], batch_size=batch_size)
         self._current: Scope | None = start
@@ -140,6 +141,7 @@ class Link:
         with self._changed:
             self._current, self.verdict = current, reply.verdict
             self._urgent |= reply.needs_scope
+            self.has_ended_pass |= reply.has_ended_pass
             if reply.task:
                 self._holding[reply.task.id] = self._granted = reply.task
                 self._want = None

@@ -30,6 +30,8 @@ class Order:
     batch_size: int
     batch_bytes: int
     types: Mapping[str, pa.DataType | str] | None
+    progress: Callable[[int, int], object] = lambda computed, committed: None
+    """It is told how many more samples there are of each kind, from any thread."""
 
     def __post_init__(self) -> None:
         _ = self.filter  # Bad text is refused even if nothing is missing.

@@ -23,6 +23,7 @@ from hedgerow.client.enrich.link import Link
 from hedgerow.client.enrich.order import Order
 from hedgerow.client.enrich.sigterm import stopping_on_sigterm
 from hedgerow.client.op_ids import signed
+from hedgerow.client.reading import stale
 from hedgerow.client.session import Session
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.enrich import protocol
@@ -48,6 +49,8 @@ class _Reading(NamedTuple):
 
     commit: str
     columns: tuple[str, ...]
+    tested: tuple[str, ...]
+    """Those of the columns that only the filter read."""
     removals: int
 
 
@@ -64,12 +67,18 @@ class _Loaded(NamedTuple):
 def enrich(session: Session, order: Order) -> EnrichmentReport:
     keys = tuple(sorted(order.keys))
     start = session.call(protocol.GetScope(order.trunk, order.producer, keys))
-    if not start.gaps:
+    if not (start.gaps or _has_stale(session, start, order.producer, keys)):
         return EnrichmentReport(0, 0)
     where = blake3(order.filter.identity()).digest(16) if order.filter else b""
     snapshot = Snapshot(session, start.commit)
     job = Job(order.trunk, start.line, order.producer, keys, where, order.input_keys(snapshot))
     return _Worker(snapshot, order, job, start).run()
+
+
+def _has_stale(session: Session, scope: Scope, producer: str, keys: tuple[str, ...]) -> bool:
+    return scope.may_be_stale and any(
+        len(rows) for _, rows in stale.pages(session, scope.commit, producer, keys)
+    )
 
 
 class _Worker:
@@ -110,8 +119,17 @@ class _Worker:
         if verdict and not self._computer.broken:
             with suppress(Unavailable):
                 self._session.call(protocol.NoteStop(self._job, None))
+        if self._link.has_ended_pass:
+            self._check()
         self._raise_failures(report)
         return report
+
+    def _check(self) -> None:
+        """Search for stale values once more. The store notes the result, so no later search goes over this run."""
+        job = self._job
+        with suppress(Unavailable, NotFound):
+            if (end := self._session.call(protocol.GetScope(job.trunk, job.producer, job.keys))).may_be_stale:
+                stale.counts(self._session, end.commit, [key_column(job.producer, key) for key in job.keys])
 
     def _stop(self) -> None:
         self._computer.stopping = True
@@ -132,6 +150,7 @@ class _Worker:
                 self._job.producer, [key_types.with_types(it, self._order.key_types) for it in computed.parts]
             )
             self._computed += len(result)
+            self._order.progress(len(result), 0)
             saving = pool.submit(self._save, loaded, computed, result)
             # The next batch starts only once this result would survive us, so a death costs one batch.
             safe = [saving]
@@ -144,7 +163,9 @@ class _Worker:
     def _load(self) -> _Loaded | None:
         """The next rows for `fn`. Tasks that do not need it are done on the way."""
         while task := self._link.take(elsewhere=bool(self._computer.streak)):
-            if isinstance(task, Survey):
+            if isinstance(task, Survey) and task.of_stale:
+                self._link.finish(self._survey_stale(task))
+            elif isinstance(task, Survey):
                 self._link.finish(self._recount(task) if task.recounts else self._survey(task))
             elif len((loaded := self._read(task)).rows):
                 return loaded
@@ -167,6 +188,19 @@ class _Worker:
         lot = order.batch_size * max(1, _CHUNK_ROWS // order.batch_size)
         todo = list(map(Samples.of, _cut(addresses, sizes, lot, order.batch_bytes)))
         return Done(survey.id, todo, gaps, skipped=skipped)
+
+    def _survey_stale(self, survey: Survey) -> Done:
+        """The other surveys find the rows that also lack a key. The filter is left to the batches."""
+        job = self._job
+        page, found = self._session.exchange(
+            protocol.FindStale(survey.commit, job.producer, job.keys, survey.start)
+        )
+        assert found is not None
+        addresses = found[ADDRESS].filter(found[protocol.WHOLE]).to_numpy()
+        todo = [Samples.of(addresses)] if len(addresses) else []
+        if survey.recounts:
+            todo = [each for samples in todo for each in self._still_missing(samples)]
+        return Done(survey.id, todo, rest=page.rest)
 
     def _recount(self, survey: Survey) -> Done:
         gaps, missing = 0, list[Samples]()
@@ -226,7 +260,8 @@ class _Worker:
         assert found is not None
         wanted, skipped = self._wanted(found)
         rows = found if wanted.all() else found.filter(wanted)
-        reading = _Reading(gaps.commit, tuple(self._inputs), gaps.removals)
+        tested = tuple(name for name in self._tested if name not in self._columns)
+        reading = _Reading(gaps.commit, tuple(self._inputs), tested, gaps.removals)
         left = [gaps.rest.addresses()] if gaps.rest else []
         return _Loaded(
             task, self._select(rows, self._inputs), rows[ADDRESS].to_numpy(), reading, left, skipped
@@ -268,7 +303,9 @@ class _Worker:
     def _fill(self, result: pa.Table, reading: _Reading) -> tuple[int, bool]:
         """How many samples got values, and whether none was dropped as outdated."""
         job, read = self._job, (reading.commit, reading.columns)
-        request = messages.Attach(job.trunk, job.producer, "fill", *read, job.line, **signed(None))
+        request = messages.Attach(
+            job.trunk, job.producer, "fill", *read, job.line, reading.tested, **signed(None)
+        )
         try:
             commit = self._session.operate(request, result)
         except (InvalidInput, Conflict):  # Another worker may give a key its type at any moment.
@@ -277,8 +314,11 @@ class _Worker:
                 raise
             return self._fill(retyped, reading)
         offered, filled = len(result) * len(job.keys), commit.added // len(job.keys)
-        if len(job.keys) > 1 and 0 < commit.added < offered:  # Some may have had one of the keys.
+        if (
+            commit.added < offered and commit.added + commit.unchanged
+        ):  # Some had a key, or an equal stale value.
             filled = self._session.call(protocol.CountFilled(job, commit.id))
+        self._order.progress(0, filled)
         return filled, commit.added + commit.unchanged == offered
 
     def _stored_types(self, snapshot: Snapshot) -> dict[str, pa.DataType]:

@@ -148,7 +148,7 @@ async def are_all_first(segments: Segments, segment: Segment) -> bool:
 async def bases_at(segments: Segments, key: str, stored: I64) -> I64:
     """The basis of the value at each address, or 0."""
     column = (await segments.take(stored, {key + BASIS: pa.int64()}))[key + BASIS]
-    return _bases(column, await _own_bases(segments, stored))
+    return _bases(column, await _own_bases(segments, stored * await segments.have_values(stored)))
 
 
 async def _own_bases(segments: Segments, stored: I64) -> I64:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from hedgerow import values
 from hedgerow.api.differences import Origin, State
 from hedgerow.api.outcomes import Commit
-from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells import lookup, row_revisions, staleness, value_revisions
 from hedgerow.engine.cells.lookup import Found
 from hedgerow.engine.cells.row_revisions import Anchors
 from hedgerow.engine.core import Engine
@@ -153,9 +153,16 @@ class _Sample:
                 None,
                 is_removal,
                 merged_by,
+                state == "current" and await self._is_stale(version, cell, standing),
             )
             origins.append((origin, write.content if cell.producer and not is_removal else pa.nulls(1)))
         return origins
+
+    async def _is_stale(self, version: Version, cell: _Cell, write: _Write | None) -> bool:
+        if not (cell.producer and write and write.content is not None):
+            return False
+        row, stored = np.array([[write.row], [write.stored]])
+        return bool((await staleness.among(self.engine, version, row, {cell.key: stored}))[cell.key][0])
 
     async def _bringer(
         self, head: Pointer, cell: _Cell, writes: list[_Write], write: _Write

@@ -55,7 +55,9 @@ def may_be_any(
 
 
 async def page(engine: Engine, commit_id: Pointer, producer: str, keys: Sequence[str], start: int) -> Page:
-    version, record = await engine.commits.version(commit_id), await derived.get(engine, producer)
+    version = await engine.commits.version(commit_id)
+    keys_exist = any(version.count(key_column(producer, key)) for key in keys)
+    record = await derived.get(engine, producer) if keys_exist else Derived()
     rows, rest = np.zeros(0, np.int64), None
     if not may_be_any(record, commit_id, version, producer, keys):
         return Page(rows, {}, rows != 0, rest)

@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column, keys_by_producer
-from hedgerow.engine.cells import lookup, row_revisions, value_revisions
+from hedgerow.engine.cells import derived, lookup, row_revisions, value_revisions
 from hedgerow.engine.data import layouts
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations.commit_ids import resolve_commit
@@ -16,6 +16,7 @@ from hedgerow.engine.operations.intake import Intake
 from hedgerow.engine.writing import detach_notes
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.derivations import Derivation
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,17 @@ class Reading:
             remain[at] = await self._have_same_keys(other, read, then[at], now[at])
         self.draft.rests_on_gaps -= {key_column(producer, key) for key in keys}  # It changes those cells.
         return now, remain
+
+    async def derive(self, producer: str, keys: Sequence[str], tested: Sequence[str]) -> None:
+        """Have the draft record the inputs that can change: those of `fn`, but not the columns that were `tested`.
+
+        `rows` lets no value in unless they are the same at the draft's head, so that stands for the commit read.
+        """
+        draft, own = self.draft, {key_column(producer, key) for key in keys}
+        if inputs := tuple(sorted(set(self.inputs) - {"id", "payload", *tested, *own})):
+            place = await derived.place_of(draft.engine, draft.attempt.branch(draft.branch)[0].head)
+            draft.derivation = Derivation(place, inputs)
+            await derived.declare(draft.engine, producer, keys, draft.derivation)
 
     async def were_detached(self, stored: I64) -> Mask:
         """Which of these revisions are removals that came after the reading."""

@@ -6,14 +6,16 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from hedgerow.api import limits
 from hedgerow.api.access import Permit
 from hedgerow.api.column_names import key_column
+from hedgerow.engine.cells import derived, lookup, staleness
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.rowset import RowSet
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.commit_ids import resolve_commit
-from hedgerow.engine.reading import reads
+from hedgerow.engine.reading import reads, stale
 from hedgerow.engine.reading.gaps import find_gaps, have_keys, read_rows, row_sizes, rows_now
 from hedgerow.enrich import protocol
 from hedgerow.errors import InvalidInput, NotFound
@@ -37,11 +39,28 @@ async def list_runs(coordinator: protocol.Coordinator, request: protocol.ListRun
 
 @handler
 async def get_scope(engine: Engine, request: protocol.GetScope) -> protocol.Scope:
-    ref = await _branch(engine, request.trunk)
+    limits.check_name("the name", request.trunk)
+    limits.check_plain_name("the producer", request.producer)
+    found = await directory.read(engine, [request.trunk], [records.DERIVED + request.producer])
+    ref = directory.require_branch(request.trunk, records.ref_in(found.entries[request.trunk]))
     commit, version = await engine.commits.get(ref.head), await engine.commits.version(ref.head)
     rows = version.manifest.rows
     gaps = sum(rows - version.count(key_column(request.producer, key)) for key in request.keys)
-    return protocol.Scope(ref.line, ref.head, commit.time, rows, gaps, version.manifest.removals)
+    record = derived.record_in(found.others[0])
+    may_be_stale = stale.may_be_any(record, ref.head, version, request.producer, request.keys)
+    return protocol.Scope(
+        ref.line, ref.head, commit.time, rows, gaps, version.manifest.removals, may_be_stale
+    )
+
+
+@handler
+async def find_stale(engine: Engine, request: protocol.FindStale) -> tuple[protocol.Stale, pa.Table]:
+    await version_at(engine, request.commit)
+    page = await stale.page(engine, request.commit, request.producer, request.keys, request.start)
+    found = {protocol.ADDRESS: page.rows, protocol.WHOLE: page.are_whole}
+    if request.with_ids:
+        found["id"] = await lookup.ids_at(engine, page.rows)
+    return protocol.Stale(page.counts, page.rest), pa.table(found)
 
 
 @handler
@@ -121,9 +140,16 @@ async def _stops(engine: Engine, key: str) -> tuple[list[str], int]:
 
 
 async def _lacking(engine: Engine, version: Version, job: protocol.Job, among: I64) -> I64:
+    """The rows that lack a fresh value of one of the keys."""
     if not len(among):
         return among
-    return (await find_gaps(engine, version, job.producer, job.keys, RowSet.of(among)))[0]
+    gaps, _ = await find_gaps(engine, version, job.producer, job.keys, RowSet.of(among))
+    if len(gaps) == len(among):
+        return gaps
+    whole = np.setdiff1d(among, gaps, assume_unique=True)
+    stored = await lookup.find_values(engine, version, job.producer, job.keys, whole)
+    are_stale = (await staleness.among(engine, version, whole, stored)).values()
+    return np.union1d(gaps, whole[np.logical_or.reduce(list(are_stale))])
 
 
 async def _branch(engine: Engine, name: str) -> records.Ref:

@@ -112,7 +112,14 @@ async def attach(engine: Engine, permit: Permit, request: messages.Attach, data:
         if request.line not in ("", attempt.branch(request.branch)[0].line):
             raise NotFound(f"the branch {request.branch!r} was deleted during the run")
         return await writes.attach(
-            attempt, request.branch, request.producer, intake, request.policy, request.read_at, request.inputs
+            attempt,
+            request.branch,
+            request.producer,
+            intake,
+            request.policy,
+            request.read_at,
+            request.inputs,
+            request.tested,
         )
 
     intent = intent_of(permit, request, intake.digest, intake.former_digest)

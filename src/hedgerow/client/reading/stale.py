@@ -1,0 +1,30 @@
+"""Asking for a commit's stale values."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+
+import pyarrow as pa
+
+from hedgerow.api.column_names import key_column, keys_by_producer
+from hedgerow.client.session import Session
+from hedgerow.enrich.protocol import FindStale, Stale
+
+
+def pages(
+    session: Session, commit: str, producer: str, keys: Sequence[str], with_ids: bool = False
+) -> Iterator[tuple[Stale, pa.Table]]:
+    start: int | None = 0
+    while start is not None:
+        page, rows = session.exchange(FindStale(commit, producer, tuple(keys), start, with_ids))
+        assert rows is not None
+        yield page, rows
+        start = page.rest
+
+
+def counts(session: Session, commit: str, columns: Iterable[str]) -> dict[str, int]:
+    """For those of these "producer/key"s that have any."""
+    found = Counter[str]()
+    for producer, keys in keys_by_producer(sorted(columns)).items():
+        for page, _ in pages(session, commit, producer, keys):
+            found.update({key_column(producer, key): count for key, count in page.counts.items() if count})
+    return dict(found)
