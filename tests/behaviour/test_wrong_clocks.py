@@ -39,28 +39,33 @@ def write(store, clock, time, name, branch="main"):
     return store.branch(branch).import_rows(table([name]))
 
 
-def test_a_fast_clock_hides_no_later_commit(store, clock):
+def test_the_times_that_a_fast_clock_skipped_are_refused(store, clock):
     before = write(store, clock, START + MINUTE, "before")
     made = [write(store, clock, START + YEAR, "fast")]
     for at in range(3, 150):
         made.append(write(store, clock, START + at * MINUTE + YEAR * (at == 70), str(at)))
-    assert store.snapshot("main", at=START + 2 * MINUTE).id == before.id
+    assert store.snapshot("main", at=before.time).id == before.id
     for at, commit in enumerate(made, 2):
         assert store.snapshot("main", at=commit.time).id == commit.id
-        if at not in (2, 70):
-            assert store.snapshot("main", at=START + (at + 0.5) * MINUTE).id == commit.id
-    assert list(store.log("main", 3, until=START + 4.5 * MINUTE)) == made[2::-1]
+        with pytest.raises(InvalidInput, match=f"clocks disagreed.*{made[0].id}.*{before.id}"):
+            store.snapshot("main", at=START + (at + 0.5) * MINUTE)
+    clock.time = START + 2 * YEAR
+    with pytest.raises(InvalidInput, match="clocks disagreed"):
+        store.snapshot("main", at=START + 4.5 * MINUTE)
 
 
-def test_a_fast_clock_hides_no_merge_of_its_work_and_no_subset(store, clock):
+@pytest.mark.parametrize("later", [4 * MINUTE, 2 * YEAR])
+def test_so_they_are_after_a_merge_of_its_work_and_in_a_subset(store, clock, later):
     store.create_branch("job", "main")
     write(store, clock, START + YEAR, "fast", "job")
     clock.time = START + MINUTE
-    merge = store.merge("job", "main")
+    store.merge("job", "main")
     clock.time = START + 3 * MINUTE
-    subset = store.pin("main", "subset", where="id == 'fast'")
-    assert store.snapshot("subset", at=START + 2 * MINUTE).id == merge.id
-    assert store.snapshot("subset", at=START + 4 * MINUTE).id == subset.id
+    store.pin("main", "subset", where="id == 'fast'")
+    clock.time = START + later
+    for name in "main", "subset":
+        with pytest.raises(InvalidInput, match="clocks disagreed"):
+            store.snapshot(name, at=START + 2 * MINUTE)
 
 
 def test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other(store, clock):
@@ -75,19 +80,30 @@ def test_a_time_on_which_the_clocks_disagreed_is_refused_and_no_other(store, clo
 
 
 @pytest.mark.parametrize("ahead", [timedelta(seconds=8), YEAR])
-def test_a_reader_with_a_fast_clock_dates_no_commit(store, clock, ahead):
-    clock.time = START + MINUTE + ahead
-    assert list(store.log("main", since=START))
+def test_a_reader_with_a_fast_clock_gets_an_answer_that_stays(store, clock, ahead):
+    clock.time = asked = START + MINUTE + ahead
+    answer = store.snapshot("main", at=asked).id
     commit = write(store, clock, START + MINUTE, "after")
-    assert commit.time - clock.time < timedelta(seconds=1)
-    for clock.time in (START + MINUTE + timedelta(seconds=1), START + 2 * YEAR):
-        assert store.snapshot("main", at=START + MINUTE + timedelta(seconds=1)).id == commit.id
+    with pytest.raises(InvalidInput, match=f"clocks disagreed.*{commit.id}"):
+        store.snapshot("main", at=clock.time)
+    clock.time = START + 2 * YEAR
+    assert [store.snapshot("main", at=at).id for at in (asked, clock.time)] == [answer, commit.id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a reader's fast clock")
+def test_a_time_that_has_yet_to_come_is_refused(store, clock):
+    commit = write(store, clock, START + MINUTE, "first")
+    with pytest.raises(InvalidInput, match="has yet to come"):
+        store.snapshot("main", at=START + 2 * MINUTE)
+    assert write(store, clock, START + 1.5 * MINUTE, "second").time < START + 2 * MINUTE
+    assert list(store.log("main", 1, until=commit.time)) == [commit]
+    assert len(list(store.log("main", until=datetime(9000, 1, 1, tzinfo=UTC)))) == 3
+
+
 def test_a_writer_with_a_slow_clock_changes_no_answer(store, clock):
     clock.time = asked = START + 2 * MINUTE
     answer = store.snapshot("main", at=asked).id
-    write(store, clock, START + MINUTE, "late")
+    earlier = store.snapshot("main", at=START + 1.5 * MINUTE).id
+    for name in "late", "later":
+        write(store, clock, START + MINUTE, name)
     clock.time = asked + MINUTE
-    assert store.snapshot("main", at=asked).id == answer
+    assert [store.snapshot("main", at=at).id for at in (asked, START + 1.5 * MINUTE)] == [answer, earlier]

@@ -1,5 +1,6 @@
 """A folder whose disk takes no sync for a while, or whose writer is paused."""
 
+import asyncio
 import os
 import threading
 import time
@@ -8,10 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import hedgerow
+from hedgerow.client.local import embedded
 from hedgerow.storage import byte_locks, sqlite_files
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a try waits for the disk, whatever the timeout")
 def test_a_write_ends_in_doubt_by_its_timeout(tmp_path, monkeypatch):
     hedgerow.connect(tmp_path).create_branch("main")
     main = hedgerow.connect(tmp_path, timeout=0.5).branch("main")
@@ -33,7 +34,6 @@ def test_a_write_ends_in_doubt_by_its_timeout(tmp_path, monkeypatch):
     assert hedgerow.connect(tmp_path).branch("main").import_rows({"id": ["a"]}, op_id="import").added == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each wait for the lock takes 5 s")
 def test_so_does_one_behind_a_paused_writer(tmp_path):
     hedgerow.connect(tmp_path).create_branch("main")
     main = hedgerow.connect(tmp_path, timeout=0.5).branch("main")
@@ -44,3 +44,32 @@ def test_so_does_one_behind_a_paused_writer(tmp_path):
         with pytest.raises(hedgerow.Unavailable, match="is locked by"):
             main.import_rows({"id": ["a"]})
         assert time.monotonic() - began < 3
+
+
+def test_so_does_a_read_that_hangs_on_the_event_loop(tmp_path, monkeypatch):
+    (store := hedgerow.connect(tmp_path, timeout=0.5)).create_branch("main")
+    is_thawed, stat = threading.Event(), os.stat
+
+    def hang(*arguments, **options):
+        if threading.current_thread().name == "hedgerow":
+            is_thawed.wait()
+        return stat(*arguments, **options)
+
+    monkeypatch.setattr(os, "stat", hang)
+    with ThreadPoolExecutor() as pool:
+        try:
+            assert "does not answer" in str(pool.submit(store.snapshot, "main").exception(30))
+        finally:
+            is_thawed.set()
+
+
+def test_work_that_keeps_moving_outlasts_its_timeout(tmp_path, monkeypatch):
+    hedgerow.connect(tmp_path).create_branch("main")
+    main, serve = hedgerow.connect(tmp_path, timeout=0.5).branch("main"), embedded.serve_with_help
+
+    async def long(*arguments):
+        await asyncio.sleep(2)
+        return await serve(*arguments)
+
+    monkeypatch.setattr(embedded, "serve_with_help", long)
+    assert hedgerow.connect(tmp_path, timeout=0.5).snapshot(main.name).count() == 0

@@ -1,20 +1,17 @@
 """Once a call has answered about a time, a commit that was held up does not land before that time."""
 
 import asyncio
-import os
 import signal
 import subprocess
 import sys
 from datetime import UTC, datetime, timedelta
-from types import SimpleNamespace
 
 import pytest
 
 import hedgerow
 from hedgerow.client.local import embedded
-from hedgerow.engine import core
 from hedgerow.engine.landing import swaps
-from hedgerow.storage import landings, sqlite, sqlite_files
+from hedgerow.storage import sqlite, sqlite_files
 from hedgerow.storage.sqlite import SqliteRefs
 
 LONG_AGO = datetime(2000, 1, 1, tzinfo=UTC)
@@ -45,29 +42,8 @@ def test_a_commit_that_was_stamped_before_a_question_lands_after_it(tmp_path, mo
     assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
 
 
-@pytest.mark.parametrize("is_writer", [False, True])
-def test_that_holds_after_a_fast_clock(tmp_path, monkeypatch, is_writer):
-    store, stage, answers = hedgerow.connect(tmp_path), swaps.stage, {}
-    main, tomorrow = store.create_branch("main"), datetime.now(UTC) + timedelta(days=1)
-    with monkeypatch.context() as fast:
-        fast.setattr(core, "datetime", SimpleNamespace(fromtimestamp=lambda *_: tomorrow))
-        main.import_rows({"id": ["a"]}) if is_writer else store.log("main", since=LONG_AGO)
-
-    async def held_up(*arguments):
-        if not answers:
-            now = datetime.now(UTC)
-            answers[now] = (await asyncio.to_thread(store.snapshot, "main", now)).id
-        return await stage(*arguments)
-
-    monkeypatch.setattr(swaps, "stage", held_up)
-    for name in "bc":
-        answers.clear()
-        commit = main.import_rows({"id": [name]})
-        assert {then: store.snapshot("main", at=then).id for then in answers} == answers
-        assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
-
-
-def test_a_question_is_answered_when_the_refs_cannot_be_written(tmp_path, monkeypatch):
+@pytest.mark.parametrize("question", QUESTIONS)
+def test_a_question_about_now_is_refused_when_the_refs_cannot_be_written(tmp_path, monkeypatch, question):
     store = hedgerow.connect(tmp_path, timeout=0)
     commit = store.create_branch("main").import_rows({"id": ["a"]})
 
@@ -75,66 +51,30 @@ def test_a_question_is_answered_when_the_refs_cannot_be_written(tmp_path, monkey
         raise hedgerow.Unavailable("the disk has no inodes left")
 
     monkeypatch.setattr(SqliteRefs, "commit", full)
-    assert store.snapshot("main", at=datetime.now(UTC)).id == commit.id
+    with pytest.raises(hedgerow.Unavailable, match=f"no inodes left.*name the commit {commit.id}"):
+        QUESTIONS[question](store, datetime.now(UTC))
+    assert store.snapshot("main", at=commit.time - timedelta(microseconds=1)).id == commit.parents[0]
+    assert store.snapshot(commit.id, at=datetime.now(UTC)).id == commit.id
+    assert next(store.log(commit.id, since=LONG_AGO)) == next(store.log("main", until=commit.time)) == commit
 
 
-def test_but_not_while_a_paused_writer_has_the_lock(tmp_path, monkeypatch):
+def test_a_backup_answers_only_what_its_next_run_cannot_change(tmp_path):
+    store = hedgerow.connect(tmp_path / "store")
+    commit = store.create_branch("main").import_rows({"id": ["a"]})
+    store.snapshot("main", at=(sealed := datetime.now(UTC)))
+    store.backup(tmp_path / "backup")
+    backup = hedgerow.connect(tmp_path / "backup")
+    assert backup.snapshot("main", at=sealed).id == commit.id
+    with pytest.raises(hedgerow.Unauthorized, match=f"backup.*name the commit {commit.id}"):
+        backup.snapshot("main", at=datetime.now(UTC))
+
+
+def test_so_is_one_while_a_paused_writer_has_the_lock(tmp_path, monkeypatch):
     store = hedgerow.connect(tmp_path, timeout=0)
     store.create_branch("main").import_rows({"id": ["a"]})
     monkeypatch.setattr(sqlite_files, "_soon", lambda *_: False)
     with pytest.raises(hedgerow.Unavailable, match="is locked by"):
         store.snapshot("main", at=datetime.now(UTC))
-
-
-PAUSES_AFTER_ITS_STAMP = """
-import os, signal, sys, hedgerow
-from hedgerow.storage.sqlite import SqliteRefs
-from hedgerow.format import records
-main, commit = hedgerow.connect(sys.argv[1]).branch("main"), SqliteRefs.commit
-
-async def pause(self, guards, changes):
-    if records.REF + "main" in changes:
-        SqliteRefs.commit = commit
-        os.kill(os.getpid(), signal.SIGSTOP)
-    return await commit(self, guards, changes)
-
-SqliteRefs.commit = pause
-main.import_rows({"id": ["late"]})
-"""
-
-
-@pytest.fixture
-def paused_writer(tmp_path, monkeypatch):
-    """This process cannot seal. Its questions are about times after the writer's stamp."""
-    store = hedgerow.connect(tmp_path)
-    store.create_branch("main").import_rows({"id": ["a"]})
-    store.create_branch("other")
-    monkeypatch.setattr(embedded, "may_write", lambda *_: False)
-    monkeypatch.setattr(landings, "WAIT_SECONDS", 0)
-    with subprocess.Popen([sys.executable, "-c", PAUSES_AFTER_ITS_STAMP, tmp_path]) as writer:
-        assert os.WIFSTOPPED(os.waitpid(writer.pid, os.WUNTRACED)[1])
-        yield writer
-        writer.kill()
-
-
-@pytest.mark.parametrize("question", ["at", "since"])
-def test_a_reader_that_cannot_seal_does_not_answer_before_a_paused_writer(tmp_path, paused_writer, question):
-    store, asked = hedgerow.connect(tmp_path, timeout=0), datetime.now(UTC)
-    with pytest.raises(hedgerow.Unavailable, match=f"process {paused_writer.pid}, which may be paused"):
-        QUESTIONS[question](store, asked)
-    paused_writer.send_signal(signal.SIGCONT)
-    assert paused_writer.wait() == 0
-    assert store.snapshot("main", at=asked).count() == 2
-
-
-def test_it_waits_for_no_other_branch_no_earlier_time_and_no_killed_writer(tmp_path, paused_writer):
-    store, asked = hedgerow.connect(tmp_path, timeout=0), datetime.now(UTC)
-    head = next(store.log("main"))
-    assert store.snapshot("other", at=asked).count() == 0
-    assert store.snapshot("main", at=head.time + timedelta(microseconds=1)).id == head.id
-    paused_writer.kill()
-    paused_writer.wait()
-    assert store.snapshot("main", at=asked).id == head.id
 
 
 KILLED_IN_ITS_SYNC = """
@@ -157,7 +97,6 @@ main.import_rows({"id": ["late"]})
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next writer recovers the commit")
 def test_a_writer_that_was_killed_in_its_sync_changes_no_answer(tmp_path, monkeypatch):
     if subprocess.run([sys.executable, "-c", KILLED_IN_ITS_SYNC, tmp_path]).returncode != -signal.SIGKILL:
         pytest.fail("the writer was not killed")
@@ -165,6 +104,6 @@ def test_a_writer_that_was_killed_in_its_sync_changes_no_answer(tmp_path, monkey
         for module in embedded, sqlite:
             no_right.setattr(module, "may_write", lambda *_: False)
         store, asked = hedgerow.connect(tmp_path), datetime.now(UTC)
-        answer = store.snapshot("main", at=asked).id
-    store.create_branch("other")
-    assert store.snapshot("main", at=asked).id == answer
+        with pytest.raises(hedgerow.Unauthorized, match="name the commit"):
+            store.snapshot("main", at=asked)
+    assert store.snapshot("main", at=asked).count() == 1

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from dataclasses import replace
 from datetime import timedelta
 from functools import partial
@@ -13,7 +14,8 @@ from history import History
 from world import simulate
 
 from hedgerow.engine.landing import swaps
-from hedgerow.engine.landing.batch import MOST_LATE_SECONDS
+from hedgerow.engine.landing.batch import MOST_LATE_SECONDS, TICK
+from hedgerow.errors import InvalidInput, Unauthorized
 from hedgerow.format import records
 from hedgerow.service.messages import FindCommit
 
@@ -105,21 +107,46 @@ def test_a_queue_with_a_slow_clock_heeds_a_seal_of_the_clusters(monkeypatch):
     simulate(0, story)
 
 
-def test_but_not_one_that_a_fast_clock_left():
+@pytest.mark.parametrize("seed", range(20))
+def test_no_answer_changes_whatever_the_clocks_and_the_readers_rights(seed):
     async def story(world):
-        writer, reader = await world.start(), await world.start()
-        history = await with_main(world, reader)
-        own = writer.engine.now
+        chance, answers = world.random, {}
+        processes = [await world.start() for _ in range(4)]
+        history, true_now = await with_main(world, processes[0]), processes[0].engine.now
 
-        async def ahead(by):
-            return await own() + by
+        async def off_by(seconds):
+            return await true_now() + timedelta(seconds=seconds)
 
-        reader.engine = replace(reader.engine, now=partial(ahead, timedelta(days=365)))
-        await reader.request(FindCommit("main", await now(reader)))
-        writer.engine = replace(writer.engine, now=partial(ahead, timedelta()))
-        assert (await history.add("main", {"a": 0}, on=writer)).time <= await own() + timedelta(seconds=1)
+        for process in processes[1:]:
+            process.engine = replace(process.engine, now=partial(off_by, chance.choice([-40, -8, 1, 8, 40])))
+        (stranger := await world.start()).before_call = refuse_commits
+        times = [await true_now()]
 
-    simulate(0, story)
+        async def ask(reader, at):
+            with suppress(InvalidInput, Unauthorized):
+                answer = await reader.request(FindCommit("main", at))
+                assert answers.setdefault(at, answer) == answer
+
+        for step in range(25):
+            await asyncio.sleep(chance.uniform(0, 10))
+            reader = chance.choice([*processes, stranger])
+            times.append(await now(reader) - timedelta(seconds=chance.choice([0, 5, 30])))
+            await asyncio.gather(
+                history.add("main", {f"s{step}": 0}, on=chance.choice(processes)), ask(reader, times[-1])
+            )
+            for at in times[-6:]:
+                await ask(chance.choice([*processes, stranger]), at)
+        await asyncio.sleep(100)
+        for at in times:
+            await ask(processes[0], at)
+        assert len(set(answers.values())) > 3
+
+    simulate(seed, story)
+
+
+async def refuse_commits(method, *_):
+    if method == "commit":
+        raise Unauthorized("this process has no right to write")
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -141,6 +168,9 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
         async def write(process):
             for number in range(3):
                 await history.add("main", {f"{id(process)}-{number}": 0}, on=process)
+                since = await now(process)
+                while number == 0 and not any(asked.at > since for asked, _ in answers):
+                    await asyncio.sleep(0.01)
 
         polling = [asyncio.create_task(poll()) for _ in range(3)]
         async with asyncio.timeout(20):
@@ -154,16 +184,8 @@ def test_readers_of_the_present_neither_starve_writers_nor_are_misled(seed):
     simulate(seed, story)
 
 
-@pytest.mark.parametrize(
-    "pause",
-    [
-        MOST_LATE_SECONDS / 2,
-        pytest.param(
-            30, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is on another host")
-        ),
-    ],
-)
-def test_a_reader_that_may_not_write_waits_for_a_writer(pause):
+@pytest.mark.parametrize("pause", [1, 30])
+def test_a_reader_that_may_not_write_answers_only_behind_a_later_head_or_a_seal(pause):
     async def story(world):
         writer, reader, stamped = await world.start(), await world.start(), asyncio.Event()
         history = await with_main(world, reader)
@@ -176,9 +198,12 @@ def test_a_reader_that_may_not_write_waits_for_a_writer(pause):
         writer.before_call = hold
         writing = asyncio.create_task(history.add("main", {"a": 0}, on=writer))
         await stamped.wait()
-        answer = await reader.request(asked := FindCommit("main", await now(reader), may_seal=False))
-        await writing
-        assert await reader.request(asked) == answer
+        reader.before_call = refuse_commits
+        with pytest.raises(Unauthorized, match="name the commit"):
+            await reader.request(asked := FindCommit("main", await now(reader)))
+        landed = await writing
+        assert await reader.request(FindCommit("main", landed.time - TICK)) == landed.parents[0]
+        assert await writer.request(asked) == await reader.request(asked) == landed.id
 
     simulate(0, story)
 

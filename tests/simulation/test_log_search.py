@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import replace
 from datetime import timedelta
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -45,7 +46,12 @@ def test_every_commit_is_found_in_few_reads(rewrites_old_leaves):
             ):
                 reads.append(0)
                 cold = Commits(process.engine.commits.packs, 1 << 26)
-                assert await search.commit_at(cold, log[-1].id, time) == expected
+                assert (
+                    await search.commit_as_of(
+                        SimpleNamespace(commits=cold, now=process.engine.now), log[-1].id, time
+                    )
+                    == expected
+                )
         assert max(reads) < COMMITS / 10
 
     simulate(1, story, SMALL_LEAVES)

@@ -35,7 +35,6 @@ from hedgerow.format.claims import claim_ids
 from hedgerow.format.records import Epoch, decode
 from hedgerow.format.segment import Segment
 from hedgerow.index.interface import Index
-from hedgerow.storage.landings import Landings
 from hedgerow.storage.objects import Objects
 from hedgerow.storage.refs import BULK_KEYS, Entry, Life, OnDisk, Refs
 from hedgerow.util.tasks import Cache, abandon
@@ -101,7 +100,6 @@ class Engine:
     turns: Turns = field(default_factory=Turns)
     recall: Recall = field(default_factory=Recall)
     errands: Errands = field(default_factory=Errands)
-    landings: Landings = field(default_factory=Landings)
     lookups: Lookups = field(default_factory=Lookups)
     reverts: Cache[str] = field(default_factory=lambda: Cache(_WRITERS_REMEMBERED))
     """By a segment's number, the op ids of the reverts of merges that made its removals, joined by tabs."""
@@ -113,10 +111,6 @@ class Engine:
     """For stale values, between their pages."""
     lives: Callable[[], Awaitable[list[Life | None]]] | None = None
     """`OnDisk.lives`, if the refs have it."""
-
-    @property
-    def has_agreed_clock(self) -> bool:
-        return self.now is not _own_clock
 
     @classmethod
     async def open(

@@ -139,7 +139,7 @@ class Ref(msgspec.Struct, frozen=True, array_like=True):
     """The lines of the branch from which it was made, of the one from which that was made, and so on, oldest first."""
     protected: bool = False
     sealed: datetime | None = None
-    """The next commit is later than this, unless that is far ahead. See `engine.reading.sealing`."""
+    """Every commit that has landed since is later than this. See `engine.reading.sealing`."""
 
 
 class OpRecord(msgspec.Struct, frozen=True, array_like=True):

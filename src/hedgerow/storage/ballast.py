@@ -27,7 +27,6 @@ _PATH = "writer/ballast"
 class BallastedObjects(FolderObjects):
     def __init__(self, store: Path) -> None:
         super().__init__(store / "objects")
-        self._store = store
         self._counting = threading.Lock()
         self._uncounted_bytes = 0
 

@@ -23,7 +23,7 @@ from typing import TypeVar
 import pyarrow as pa
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import own_files, rights
+from hedgerow.storage import own_files, rights, stalls
 from hedgerow.storage.mounts import refresh
 from hedgerow.storage.objects import (
     EPOCH,
@@ -68,9 +68,11 @@ class FolderObjects(Local):
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path).absolute()
         self._root = str(self.path)
+        self._store = self.path.parent
         self._incoming = self.path / "incoming"
         self._marks = self.path / "marks"
         self._prepared_epoch = -1
+        self._has_marked = False
         self._next_tidy = 0.0
         self._reading_since: dict[int, float] = {}
 
@@ -116,7 +118,9 @@ class FolderObjects(Local):
 
     async def put_mark(self, name: str) -> None:
         def write() -> None:
-            self._make_subfolder(self._marks)
+            if not (self._has_marked and self._marks.is_dir()):
+                self._make_subfolder(self._marks)
+                self._has_marked = True
             (self._marks / name).touch()
             sync_folder(self._marks)
 
@@ -196,7 +200,8 @@ class FolderObjects(Local):
         work = partial(self._timed, work) if purpose == "read" else work
         try:
             threads = _threads(os.getpid(), purpose)
-            return await asyncio.get_running_loop().run_in_executor(threads, copy_context().run, work)
+            with stalls.waiting(self._store, purpose):
+                return await asyncio.get_running_loop().run_in_executor(threads, copy_context().run, work)
         except OSError as error:
             raise Unavailable(f"cannot {purpose} objects in {self._root}: {error.strerror}") from error
 

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import HedgerowError, Unauthorized, Unavailable
-from hedgerow.storage import rights, sqlite_commits
+from hedgerow.storage import rights, sqlite_commits, stalls
 from hedgerow.storage.mounts import may_write
 from hedgerow.storage.refs import Entry, Guard, Life, Moved, up_to_bytes
 from hedgerow.storage.sqlite_copy import SqliteCopy
@@ -110,11 +110,15 @@ class SqliteRefs:
             found = self._database.read_at_once(select) if self._database and is_quick else None
             if found is not None and self._turns.is_held(self._turn):
                 return found
-        return await self._run(lambda: self._read(select))
+        with stalls.waiting(self._path.parent, "read refs"):
+            return await self._run(lambda: self._read(select))
 
     async def _commit_all(self, waiting: list[Waiting[str, int | None]]) -> None:
         spelled = [each.item for each in waiting]
-        revisions = await self._run(lambda: self._write(lambda db: sqlite_commits.commit_all(db, spelled)))
+        with stalls.waiting(self._path.parent, "write refs"):
+            revisions = await self._run(
+                lambda: self._write(lambda db: sqlite_commits.commit_all(db, spelled))
+            )
         for each, revision in zip(waiting, revisions, strict=True):
             each.answer.set_result(revision)
 
@@ -139,7 +143,8 @@ class SqliteRefs:
         while True:
             try:
                 return await asyncio.to_thread(locked)
-            except Passing:
+            except Passing as passing:
+                stalls.explain(str(passing))
                 if time.monotonic() > deadline:
                     raise
             await asyncio.sleep(_PASSING_SECONDS)

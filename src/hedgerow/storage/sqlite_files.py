@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from hedgerow.errors import Unavailable
-from hedgerow.storage import byte_locks, rights
+from hedgerow.storage import byte_locks, rights, stalls
 from hedgerow.storage import sqlite_layout as layout
 from hedgerow.storage.byte_locks import Range
 from hedgerow.storage.sqlite_layout import Index
@@ -26,14 +26,11 @@ WAIT_SECONDS = 5.0
 CHECKPOINT_FRAMES = 1000
 
 _BRIEF_SECONDS = 0.005
+_UNEXPLAINED_SECONDS = 0.2
 _CLOSING_SECONDS = 1.0
 _READS = 3
 _OPENING, _WRITING = 1 << 32, 2 << 32
 """Where our locks on the main file start, far beyond SQLite's. Each is as long as its holder's process id."""
-
-
-class Locked(Unavailable):
-    """Another process has the database, perhaps in the middle of a commit."""
 
 
 class Database:
@@ -167,17 +164,24 @@ class Database:
 
     def _share(self, descriptor: int, where: Range) -> None:
         if not _soon(lambda: byte_locks.try_lock(descriptor, where, shared=True), WAIT_SECONDS):
-            raise Locked(f"{self._paths[0]} is locked by another program")
+            raise Unavailable(f"{self._paths[0]} is locked by another program")
         # A child that another thread is starting has the descriptor too, so closing it might not be enough.
         self._descriptors.callback(byte_locks.unlock, descriptor, where)
 
     @contextmanager
     def _alone(self, start: int, seconds: float | None = None) -> Iterator[None]:
         mine = Range(start, os.getpid())
-        if not _soon(lambda: byte_locks.try_lock(self._main, mine), seconds or WAIT_SECONDS):
+
+        def refusal() -> str:
             theirs = byte_locks.held(self._main, mine)
             holder = f"process {theirs.length}, which may be paused" if theirs else "busy writers"
-            raise Locked(f"{self._paths[0]} is locked by {holder}")
+            return f"{self._paths[0]} is locked by {holder}"
+
+        take = partial(byte_locks.try_lock, self._main, mine)
+        if not _soon(take, _UNEXPLAINED_SECONDS):
+            stalls.explain(refusal())
+            if not _soon(take, seconds or WAIT_SECONDS):
+                raise Unavailable(refusal())
         try:
             yield
         finally:

@@ -6,16 +6,16 @@ import threading
 import weakref
 from collections.abc import Coroutine
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
 
-import msgspec
 import pyarrow as pa
 
 import hedgerow.service.handlers  # noqa: F401
 from hedgerow.api.request import Request
 from hedgerow.backup.protocol import BeginRestore
 from hedgerow.client.local.folder import OpenFolder
+from hedgerow.client.local.watch import LOOK_SECONDS, Watch
 from hedgerow.engine.incarnation import Replaced
 from hedgerow.errors import Unauthorized, Unavailable
 from hedgerow.service.errands import serve_with_help
@@ -25,13 +25,11 @@ from hedgerow.service.messages import (
     Collect,
     DeleteBranch,
     DeleteBranches,
-    FindCommit,
     Operation,
 )
 from hedgerow.service.uploads import HoldUpload, PutPart
 from hedgerow.storage import ballast
-from hedgerow.storage.mounts import is_local, may_write
-from hedgerow.storage.sqlite_files import Locked
+from hedgerow.storage.mounts import may_write
 from hedgerow.util.tasks import abandon, spawn
 from hedgerow.util.threads import Pool
 
@@ -57,7 +55,7 @@ class Embedded:
     def send(
         self, request: Request[Any], data: pa.Table | None, deadline: float
     ) -> tuple[Any, pa.Table | None]:
-        return run(self._serve(request, data))
+        return run(self._serve(request, data), watch=Watch(self._path, deadline))
 
     async def _serve(self, request: Request[Any], data: pa.Table | None) -> tuple[Any, pa.Table | None]:
         used = _used.setdefault(os.getpid(), {})
@@ -86,16 +84,6 @@ class Embedded:
             raise Unauthorized(f"this process has no right to write to {self._path}")
         if isinstance(request, Collect | DeleteBranch | DeleteBranches):
             ballast.give_up_if_full(self._path)
-        if isinstance(request, FindCommit):
-            # On a shared file system, another host may keep the turn to write.
-            if may_write(self._path, self._path / "refs.sqlite") and is_local(self._path):
-                try:
-                    return await self._ask_engine(request, data)
-                except Locked:
-                    raise  # Its holder may be paused, with a commit that is already stamped.
-                except Unavailable:
-                    pass  # Reads go on when the disk is full.
-            request = msgspec.structs.replace(request, may_seal=False)
         answer = await self._ask_engine(request, data)
         if isinstance(request, Collect):
             ballast.refill_if_spent(self._path)
@@ -128,7 +116,7 @@ class Embedded:
             self._open = None
 
 
-def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False) -> T:
+def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False, watch: Watch | None = None) -> T:
     """Wait for work on the loop. Ctrl-C can leave the lock of a thread's future taken, which would stop the loop."""
     loop, begun, ended = event_loop(os.getpid()), set[asyncio.Task[T]](), SimpleQueue[asyncio.Task[T]]()
 
@@ -139,7 +127,13 @@ def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False) -> 
 
     try:
         loop.call_soon_threadsafe(begin)
-        return ended.get().result()
+        while True:
+            try:
+                return ended.get(timeout=LOOK_SECONDS).result()
+            except Empty:
+                pass
+            if watch:
+                watch.look(loop, _threads[loop])
     finally:
         if stops_if_interrupted:
             loop.call_soon_threadsafe(abandon, begun)
@@ -150,12 +144,14 @@ def event_loop(pid: int) -> asyncio.AbstractEventLoop:
         loop = asyncio.new_event_loop()
         loop.set_default_executor(Pool(thread_name_prefix="hedgerow"))
         # In this order, Ctrl-C cannot leave a loop that nothing runs.
-        threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True).start()
+        (thread := threading.Thread(target=loop.run_forever, name="hedgerow", daemon=True)).start()
+        _threads[loop] = thread.ident or 0
         if _loops.setdefault(pid, loop) is not loop:
             loop.call_soon_threadsafe(loop.stop)
     return _loops[pid]
 
 
 _loops: dict[int, asyncio.AbstractEventLoop] = {}
+_threads: dict[asyncio.AbstractEventLoop, int] = {}
 _used: dict[int, dict[Embedded, bool]] = {}
 """For each process, the folders that it may have open, with the last used at the end."""

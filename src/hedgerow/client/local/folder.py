@@ -4,7 +4,6 @@ import asyncio
 import errno
 import os
 from contextlib import suppress
-from dataclasses import replace
 from pathlib import Path
 from time import monotonic
 
@@ -26,7 +25,6 @@ from hedgerow.index.shard import Shard
 from hedgerow.storage import rights
 from hedgerow.storage.ballast import BallastedObjects
 from hedgerow.storage.folder import FolderObjects
-from hedgerow.storage.landings import Landings
 from hedgerow.storage.mounts import may_write, private_folder, working_folder
 from hedgerow.storage.sqlite import SqliteRefs
 from hedgerow.storage.syncing import make_folder
@@ -97,7 +95,7 @@ class OpenFolder:
             found = await identity.survey(refs, objects, (await identity.open_store(refs, objects)).store)
             if found.is_torn and not even_torn:
                 raise WrongStore(f"{identity.advice(found.kept)}. Look for a newer refs.sqlite, or its -wal")
-            engine = replace(await Engine.open(refs, objects, CACHE_BYTES, index), landings=Landings(path))
+            engine = await Engine.open(refs, objects, CACHE_BYTES, index)
             # It would save a millisecond, but keep `gc` from freeing much here. See journal/riding-packs.md.
             engine.commits.packs.may_ride = False
         except WrongStore as error:

@@ -43,18 +43,17 @@ def log(
     last = _END if until is None else instant("until", until)
     limit = sys.maxsize if limit is None else min(limit, sys.maxsize)
     commits: Iterable[Commit]
-    if (since and not until) or (until and (merged or sample_id is not None)):
-        session.call(FindCommit(ref, _END))  # From now on, nothing lands with a time that has passed.
+    head, has_passed = None, last <= datetime.now(UTC)
+    if since or until:  # From now on, nothing lands with a time that this covers and that has passed.
+        head = session.call(FindCommit(ref, last if has_passed else _END))
     if sample_id is not None:
         commits = session.call(ListSampleCommits(ref, sample_id, merged))
     elif until is None:
-        commits = _walk(session, session.call(Describe(ref)).id, limit, merged)
+        commits = _walk(session, head or session.call(Describe(ref)).id, limit, merged)
     elif merged:  # A commit of that time may have been merged at any time since.
         commits = _walk(session, session.call(Describe(ref)).id, sys.maxsize, merged)
     else:
-        head = session.call(FindCommit(ref, last))
-        commits = _walk(session, head, limit, merged) if head else ()
-        last = _END  # They were made by then, whatever a fast clock has stamped.
+        commits = _walk(session, head, limit if has_passed else sys.maxsize, merged) if head else ()
     commits = dropwhile(lambda commit: commit.time > last, commits)
     return StaysFailed(islice(takewhile(lambda commit: commit.time >= first, commits), limit))
 

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 
 import msgspec
 
@@ -29,7 +29,7 @@ TICK = timedelta(microseconds=1)
 CLOCKS_AGREE = timedelta(seconds=2)
 """The fronts of a healthy cluster differ by less."""
 MOST_LATE_SECONDS = 2.0
-"""A proposal that has waited longer is stamped anew, for the readers who cannot seal a branch."""
+"""A proposal that has waited longer is stamped anew, so that its time is near to when it landed."""
 
 
 class Proposal(msgspec.Struct, frozen=True, array_like=True):
@@ -68,8 +68,6 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """What its planner's clock read, if `time` may have been raised to follow its source's."""
     detached: Detached | None = None
     reverted: str = ""
-    has_agreed_clock: bool = False
-    """Whether readers have the same clock as its planner, so that a seal which is new to it is right."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -128,7 +126,7 @@ async def build(
     last = described[-1]
     shared = ref.shared or any(proposal.source or proposal.revision != revision for proposal in accepted)
     moved = msgspec.structs.replace(
-        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False, sealed=None
+        ref, head=last.id, updated=last.time, shared=shared, message="", leaving=False
     )
     by_proposal = dict(zip(map(id, accepted), described, strict=True))
     return Batch(moved, new, accepted, by_proposal, chain[0].depth, {*ref.origins, *chain[0].forks}, now)
@@ -167,15 +165,11 @@ def _agreeing(proposals: list[Proposal], revision: int) -> list[Proposal]:
 
 
 def _clock(proposal: Proposal, waited: timedelta, sealed: datetime | None) -> datetime:
-    """The time of its commit by the writers' clocks. A seal that is far ahead of those only has it stamped anew."""
-    planned = proposal.clock or proposal.time
-    clock = planned + waited if waited.total_seconds() > MOST_LATE_SECONDS else planned
-    if not sealed:
-        return clock
-    now = max(planned + waited, datetime.fromtimestamp(time.time(), UTC))
-    is_sound = (proposal.ref.sealed or planned) - planned <= CLOCKS_AGREE
-    is_right = (proposal.has_agreed_clock and is_sound) or sealed - now <= CLOCKS_AGREE
-    return max(clock, (sealed if is_right else now) + TICK)
+    """The time of its commit by its writer's clock, or just after the seal if that is later."""
+    clock = proposal.clock or proposal.time
+    if waited.total_seconds() > MOST_LATE_SECONDS or sealed != proposal.ref.sealed:
+        clock += waited
+    return max(clock, sealed + TICK) if sealed else clock
 
 
 async def _chain(

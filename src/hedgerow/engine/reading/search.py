@@ -18,33 +18,37 @@ from hedgerow.format.pack import Pointer, StoredCommit
 
 
 async def commit_as_of(engine: Engine, head: Pointer, time: datetime) -> Pointer | None:
-    """The head as it was at this time.
+    """The head as it was at this time. The stamps alone decide, so a wrong clock can only have it refused.
 
     A commit that was stamped by a fast clock passes its time on to those that follow. They record their own clocks.
     """
     commits = engine.commits
-    stamped = await commit_at(commits, head, time)
+    if (await commits.get(head)).time <= time:
+        return head
+    following = await earliest(commits, head, _test(commits, lambda commit: commit.time > time))
+    stamp, stamped = (late := await commits.get(following)).time, next(iter(late.parents), None)
     since = (await commits.get(stamped)).time if stamped else None
-    if since == time or not (await commits.get(head)).clock:
+    if since == time:
         return stamped
+    if stamp - (now := await engine.now()) > CLOCKS_AGREE:
+        raise _disagreement(time, following, stamp, f"the store's clock reads {now}", stamped)
     found = await _newest(commits, head, lambda commit: commit.clock is not None and commit.clock > time)
     if not found or not (clock := (await commits.get(found)).clock) or (since and clock < since):
         return stamped
     found = await earliest(commits, found, _test(commits, lambda commit: commit.clock == clock))
     if (stamp := (await commits.get(found)).time) <= time:
         return stamped
-    if stamp - await engine.now() > CLOCKS_AGREE:
-        return found
-    # Once the stamp has passed, a fast clock before that commit looks the same as a slow one for it.
-    raise InvalidInput(
-        f"the writers' clocks disagreed about {time}: the commit {found} is stamped {stamp}, but its writer's clock"
-        f" read {clock}. Give that commit's id if its clock was right, and otherwise {stamped or 'an earlier one'}"
+    raise _disagreement(time, found, stamp, f"its writer's clock read {clock}", stamped)
+
+
+def _disagreement(
+    time: datetime, commit: Pointer, stamp: datetime, but: str, stamped: Pointer | None
+) -> InvalidInput:
+    """A fast clock before a commit looks the same as a slow one for it."""
+    return InvalidInput(
+        f"the clocks disagreed about {time}: the commit {commit} is stamped {stamp}, but {but}. "
+        f"Give the id of the commit that you mean. By the stamps it is {stamped or 'none'}"
     )
-
-
-async def commit_at(commits: Commits, head: Pointer, time: datetime) -> Pointer | None:
-    """The newest of the head and its first parents that is stamped no later than this."""
-    return await _newest(commits, head, lambda commit: commit.time > time)
 
 
 async def _newest(commits: Commits, head: Pointer, is_late: Callable[[StoredCommit], bool]) -> Pointer | None:

@@ -505,39 +505,37 @@ async def propose(
         if not await (await attempt.engine.commits.version(ref.head)).admits(plan):
             raise Stale  # It was planned on a fork. Here it may supersede nothing.
         intent.permit.require(ref.protected, plan.change.supersedes)
-    with attempt.engine.landings.announce(branch):
-        time = clock = await attempt.engine.now()
-        if source:
-            time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
-        proposal = Proposal(
-            name=branch,
-            ref=ref,
-            revision=revision,
-            fence=fence,
-            op_id=intent.op_id,
-            request=intent.request,
-            author=intent.author,
-            message=intent.message,
-            time=time,
-            clock=clock,
-            has_agreed_clock=attempt.engine.has_agreed_clock,
-            plan=plan,
-            segments={number: segment.seal() for number, segment in written.items()},
-            replay=replay,
-            detached=detached,
-            reverted=reverted,
-            token=intent.permit.token,
-            source_name=source.name if source else "",
-            source=source.commit if source else None,
-            merged=dict(source.lines) if source else {},
-            reserve_seconds=attempt.reserve_seconds,
-            lease=attempt.lease,
-            reign=attempt.reign,
-            # A plan that was not made on this branch rests on its premises alone.
-            guesses=await attempt.confirmation(None if attempt.may_plan_on(branch) else branch),
-        )
-        if source:
-            attempt.engine.recall.share(branch)
-        if (commit := await attempt.engine.committer.land(proposal)) is None:
-            raise Stale
-        return commit
+    time = clock = await attempt.engine.now()
+    if source:
+        time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)
+    proposal = Proposal(
+        name=branch,
+        ref=ref,
+        revision=revision,
+        fence=fence,
+        op_id=intent.op_id,
+        request=intent.request,
+        author=intent.author,
+        message=intent.message,
+        time=time,
+        clock=clock,
+        plan=plan,
+        segments={number: segment.seal() for number, segment in written.items()},
+        replay=replay,
+        detached=detached,
+        reverted=reverted,
+        token=intent.permit.token,
+        source_name=source.name if source else "",
+        source=source.commit if source else None,
+        merged=dict(source.lines) if source else {},
+        reserve_seconds=attempt.reserve_seconds,
+        lease=attempt.lease,
+        reign=attempt.reign,
+        # A plan that was not made on this branch rests on its premises alone.
+        guesses=await attempt.confirmation(None if attempt.may_plan_on(branch) else branch),
+    )
+    if source:
+        attempt.engine.recall.share(branch)
+    if (commit := await attempt.engine.committer.land(proposal)) is None:
+        raise Stale
+    return commit
