@@ -63,19 +63,21 @@ def test_a_job_that_has_removed_the_sample_too_merges(store, n):
     assert ids(store, n.team) == ["a", "b"]
 
 
-def test_a_rerun_of_the_import_is_refused_and_only_a_replace_restores(store, n):
+def test_a_rerun_of_the_import_is_refused_and_only_a_restore_restores(store, n):
     with_a_removal(store, n)
     team = store.branch(n.team)
     for rows in ROWS, {"id": ["gone"], "payload": [b"G"]}:
-        with pytest.raises(Conflict, match="'gone' was removed"):
+        with pytest.raises(Conflict, match="'gone' was withdrawn"):
             team.import_rows(rows)
-    team.import_rows(ROWS, replace=True)
+    team.import_rows(ROWS, restore=True)
     assert ids(store, n.team) == ["a", "b", "gone"]
 
 
-def test_other_rows_are_added(store, n):
+def test_a_rejected_row_is_new_and_another_row_for_the_removed_id_is_not(store, n):
     with_a_removal(store, n)
-    assert store.branch(n.team).import_rows({"id": ["b", "gone"], "payload": [b"B", b"new"]}).added == 2
+    assert store.branch(n.team).import_rows({"id": ["b"], "payload": [b"other"]}).added == 1
+    with pytest.raises(Conflict, match="'gone' was withdrawn"):
+        store.branch(n.team).import_rows({"id": ["gone"], "payload": [b"new"]})
 
 
 def test_what_was_restored_since_comes_with_the_rest(store, n):
@@ -122,7 +124,7 @@ def with_keys(store, n):
     main = store.create_branch(n.main)
     main.import_rows(ROWS | {"payload": [b"A", b"B", b"first"]})
     main.attach("p", {"id": ["gone"], "k": [0]})
-    main.import_rows({"id": ["gone"], "payload": [b"G"]}, replace=True)
+    main.import_rows({"id": ["gone"], "payload": [b"G"]}, restore=True)
     main.attach("p", {"id": ROWS["id"], "k": [1, 2, 3]})
     return main.remove(["gone"])
 
@@ -147,9 +149,9 @@ def test_a_restore_there_is_refused_until_the_branch_has_the_keys(store, n, how)
 
     def restore():
         if how == "replace":
-            return team.import_rows({"id": ["gone"]}, replace=True)
+            return team.import_rows({"id": ["gone"]}, restore=True)
         if how == "import with a new column":
-            return team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]})
+            return team.import_rows({"id": ["gone"], "payload": [b"G"], "lang": ["cy"]}, restore=True)
         return store.revert(removal.id, n.team)
 
     with pytest.raises((Conflict, InvalidInput), match="whole commit" if "revert" in how else KEYLESS):
@@ -162,17 +164,17 @@ def test_a_restore_there_is_refused_until_the_branch_has_the_keys(store, n, how)
 
 def test_a_row_with_no_keys_is_restored_with_its_columns_and_outlasts_the_removal(store, n):
     removal = with_a_removal(store, n)
-    store.branch(n.team).import_rows({"id": ["gone"]}, replace=True)
+    store.branch(n.team).import_rows({"id": ["gone"]}, restore=True)
     store.merge(removal.id, n.team)
     assert store.snapshot(n.team).get(["gone"])["payload"].to_pylist() == [b"G"]
 
 
 def test_reverting_a_new_payload_there_takes_no_key_from_the_source(store, n):
     removal = with_keys(store, n)
-    recut = team_of(store, n).import_rows({"id": ["gone"], "payload": [b"cut again"]})
+    recut = team_of(store, n).import_rows({"id": ["gone"], "payload": [b"cut again"]}, restore=True)
     store.revert(recut.id, n.team)
     store.revert(removal.id, n.main)
-    assert store.merge(n.team, n.main).removed == 0
+    assert store.merge(n.team, n.main, "into").removed == 0
     assert gone(store, n.main) == (b"G", 3)
 
 
@@ -180,19 +182,19 @@ def test_reverting_a_new_payload_there_takes_no_key_from_the_source(store, n):
 def test_a_new_payload_there_does_not_let_an_old_one_return_without_its_keys(store, n, is_nested):
     with_keys(store, n)
     branch = team_of(store, n)
-    branch.import_rows({"id": ["gone"], "payload": [b"cut again"]})
+    branch.import_rows({"id": ["gone"], "payload": [b"cut again"]}, restore=True)
     if is_nested:
         branch.remove(["gone"])
         branch = store.create_branch(n.fork, store.pin(n.team, n.smaller, where="id == 'a'").id)
     with pytest.raises(Conflict, match=KEYLESS):
-        branch.import_rows({"id": ["gone"], "payload": [b"first"]}, replace=True)
+        branch.import_rows({"id": ["gone"], "payload": [b"first"]}, restore=True)
 
 
 def test_a_restore_there_does_not_bring_back_what_the_branch_detached(store, n):
     with_keys(store, n)
     (team := team_of(store, n)).detach("p")
     with pytest.raises(Conflict, match=KEYLESS):
-        team.import_rows({"id": ["gone"]}, replace=True)
+        team.import_rows({"id": ["gone"]}, restore=True)
 
 
 def test_the_branch_may_undo_its_own_removal_of_a_row_that_was_left_out(store, n):
@@ -203,7 +205,7 @@ def test_the_branch_may_undo_its_own_removal_of_a_row_that_was_left_out(store, n
 
 def test_reverting_a_removal_there_is_refused_if_the_row_had_changed_again(store, n):
     removal = with_keys(store, n)
-    store.branch(n.main).import_rows({"id": ["gone"], "payload": [b"third"]})
+    store.branch(n.main).import_rows({"id": ["gone"], "payload": [b"third"]}, restore=True)
     team_of(store, n)
     with pytest.raises(InvalidInput, match="whole commit"):
         store.revert(removal.id, n.team)
@@ -257,7 +259,7 @@ def test_it_stays_out_though_a_job_has_brought_an_earlier_part_of_its_past(store
     main = store.create_branch(n.main)
     main.import_rows({"id": ["a", "b"]})
     for job, data in (n.first, {"id": ["b"], "v": [1]}), (n.second, {"id": ["b"], "v": [2]}):
-        written = main.import_rows(data, replace=True) if cell == "row" else main.attach("p", data)
+        written = main.import_rows(data, restore=True) if cell == "row" else main.attach("p", data)
         removal = main.remove(["b"]) if cell == "row" else main.detach("p")
         store.create_branch(job, removal.id if job == n.first else written.id)
     team = team_of(store, n)
@@ -265,9 +267,9 @@ def test_it_stays_out_though_a_job_has_brought_an_earlier_part_of_its_past(store
     with pytest.raises(Conflict, match="'b' was removed before"):
         store.merge(n.second, n.team)
     if cell == "row":
-        with pytest.raises(Conflict, match="'b' was removed"):
+        with pytest.raises(Conflict, match="'b' was withdrawn"):
             team.import_rows(data)
-        store.create_branch(n.job, n.team).import_rows(data, replace=True)
+        store.create_branch(n.job, n.team).import_rows(data, restore=True)
         store.branch(n.job).attach("p", data)
         assert store.merge(n.job, n.team).added == 2
 
@@ -279,9 +281,9 @@ def test_a_restore_is_refused_though_a_job_has_brought_its_own_removal(store, n)
     team = team_of(store, n)
     store.merge(n.job, n.team)
     with pytest.raises(Conflict, match=KEYLESS):
-        team.import_rows({"id": ["gone"]}, replace=True)
+        team.import_rows({"id": ["gone"]}, restore=True)
     store.merge(n.main, n.team, "source")
-    team.import_rows({"id": ["gone"]}, replace=True)
+    team.import_rows({"id": ["gone"]}, restore=True)
     assert gone(store, n.team) == (b"G", 3)
 
 
@@ -290,7 +292,7 @@ def test_a_restore_on_a_job_of_the_branch_merges(store, n, is_direct):
     with_a_removal(store, n)
     store.branch(n.team).attach("p", {"id": ["a"], "k": [1]})
     job = store.create_branch(n.restoring, n.team)
-    job.import_rows({"id": ["gone"], "payload": [b"G"]}, replace=True)
+    job.import_rows({"id": ["gone"], "payload": [b"G"]}, restore=True)
     job.attach("p", {"id": ["gone"], "k": [3]})
     if not is_direct:
         store.merge(job.name, (job := store.create_branch(n.staging)).name)
@@ -320,8 +322,8 @@ def test_the_advice_on_a_refused_restore_works_and_keeps_the_held_out_rows_apart
 
     with_keys(store, n)
     with pytest.raises(Conflict, match="restore it on the branch that the subset was made from, and make"):
-        split(n.team).import_rows({"id": ["gone"]}, replace=True)
-    store.branch(n.main).import_rows({"id": ["gone"]}, replace=True)
+        split(n.team).import_rows({"id": ["gone"]}, restore=True)
+    store.branch(n.main).import_rows({"id": ["gone"]}, restore=True)
     split(n.fork)
     assert gone(store, n.fork) == (b"G", 3) and "b" not in ids(store, n.fork)
     assert store.merge(n.team, n.main).removed == store.merge(n.fork, n.main).removed == 0

@@ -10,6 +10,7 @@ from test_plain_writers import plain  # noqa: F401
 import hedgerow
 from hedgerow import InvalidInput
 from hedgerow.engine.writing import bulk, column_types, draft
+from hedgerow.service import messages
 
 EMPTY_FLOATS = pa.array([], pa.float64())
 PREFIXES = pytest.mark.parametrize("prefix", ["", "p/"], ids=["row", "key"])
@@ -283,7 +284,7 @@ def test_a_plain_value_returns_as_it_was_read_or_as_it_was_given(
             return store.merge(n.job, n.main)
         if how == "revert":
             return store.revert(removal.id, n.main)
-        return main.import_rows(table("e", payload=[b"E"]), replace=True)
+        return main.import_rows(table("e", payload=[b"E"]), restore=True)
 
     if later is not None and later.type == tensor(3, 2).type:
         with pytest.raises(hedgerow.Conflict, match="clash of types"):
@@ -335,7 +336,7 @@ def test_the_advice_brings_a_plain_value_that_was_last_read_under_a_mistaken_ext
         plain_values = store.snapshot(written.id).get(["e"])[prefix + "x"].combine_chunks().storage
         if prefix:
             main.detach("p", ["x"], ["e"])
-        main.import_rows(table("e") if prefix else table("e", x=plain_values), replace=True)
+        main.import_rows(table("e") if prefix else table("e", x=plain_values), restore=True)
         if prefix:
             main.attach("p", table("e", x=plain_values), replace=True)
     assert column(store, n.main, prefix + "x")["e"] == list(range(6))
@@ -359,3 +360,28 @@ def test_later_plain_values_return_with_their_column_to_its_plain_type(store, n,
     main.remove(["g"])
     store.revert(wrong.id, n.main)
     assert type_of(store, n.main, prefix + "x") == FLAT.type
+
+
+@pytest.mark.parametrize("has_a_value", [False, True])
+def test_the_null_of_a_row_that_the_source_has_stored_in_a_new_type_gives_way(store, n, has_a_value):
+    """So a later copy frees a column: it writes each row again, though some do not change."""
+    (main := store.create_branch(n.main)).import_rows({"id": ["a", "b"], "note": [1, None]})
+    main.attach("p", {"id": ["b"], "k": [1]})
+    store.create_branch(n.copy, n.main)
+    for op_id, more in (n.free, {}), (n.write, {"note": ["x", None]}):
+        request = messages.ImportRows(n.copy, restore=True, are_whole=True, moves=True, op_id=op_id)
+        store.session.operate(request, pa.table({"id": ["a", "b"], **more}))
+    main.attach("p", {"id": ["b"], "j": [2]})
+    if has_a_value:
+        main.import_rows({"id": ["c"], "note": [2]})
+        with pytest.raises(hedgerow.Conflict, match="clash of types"):
+            store.merge(n.copy, n.main)
+        return
+    merge = store.merge(n.copy, n.main)
+    assert (merge.added, merge.removed) == (1, 0)
+    store.merge(n.main, n.copy)
+    for ref in n.main, n.copy:
+        assert store.snapshot(ref).get(["a", "b"]).to_pylist() == [
+            {"id": "a", "note": "x", "p/j": None, "p/k": None},
+            {"id": "b", "note": None, "p/j": 2, "p/k": 1},
+        ]

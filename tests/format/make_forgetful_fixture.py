@@ -84,6 +84,13 @@ def write_missed(store):
         store.pin(name, f"digest/{name}/{store.snapshot(name).digest()}")
 
 
+def write_again(store):
+    """A revert took both rows, and a `remove` then named x."""
+    main = store.branch("main")
+    store.revert(main.import_rows({"id": ["x", "y"]}).id, on="main")
+    main.remove(["x"])
+
+
 def write_elsewhere(store):
     """`taken` reverts a removal that it never had."""
     (other := store.create_branch("other")).import_rows({"id": ["y"]})
@@ -96,7 +103,7 @@ def main(name):
         store = hedgerow.connect(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
-        writers += write_missed, write_elsewhere
+        writers += write_missed, write_again, write_elsewhere
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))

@@ -33,6 +33,32 @@ def test_an_older_job_does_not_bring_the_removed_sample(store):
         store.merge("older", "team", "source")
 
 
+@pytest.mark.parametrize("way", ["merge", "import", "replace"])
+@pytest.mark.parametrize("has_a_removal", [False, True])
+def test_nor_does_another_row_for_that_sample_come(store, way, has_a_removal):
+    team, other = store.create_branch("team", "part"), {"id": ["gone"], "payload": [b"other"]}
+    if has_a_removal:
+        imported = store.create_branch("undone").import_rows({"id": ["gone"], "v": [7]})
+        store.revert(imported.id, "undone")
+        store.merge("undone", "team")
+    with pytest.raises(Conflict, match=r"'gone' was (removed before the subset|withdrawn)"):
+        if way == "merge":
+            store.create_branch("job", "older").import_rows(other, replace=True)
+            store.merge("job", "team")
+        else:
+            team.import_rows(other, replace=way == "replace")
+
+
+def test_a_new_subset_keeps_a_withdrawal_that_was_noted_beside_its_cell(tmp_path):
+    store = unpacked("v4-again", tmp_path)
+    team = store.create_branch("team", store.pin("main", "part", where="v == 0").id)
+    store.merge("part", (trunk := store.create_branch("trunk")).name)
+    for branch in team, trunk:
+        assert branch.import_rows({"id": ["y"], "v": [1]}).added == 1
+        with pytest.raises(Conflict, match="'x' was withdrawn"):
+            branch.import_rows({"id": ["x"], "v": [1]})
+
+
 @UNDOS
 @pytest.mark.parametrize("way", ["source", "twin", "older job", "sibling", "subset", "merged note", "nested"])
 def test_what_an_undo_missed_comes_by_no_plain_merge(store, undo, way):

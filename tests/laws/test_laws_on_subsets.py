@@ -110,7 +110,7 @@ def test_the_witness_demands_the_revert_of_a_commit_that_the_branch_has_had(tmp_
     witness = (history := History(tmp_path)).witness
     part = history.part(witness.remove(history.both, ["b"]))
     assert witness.revert(part, history.both)
-    monkeypatch.setattr(whole_commits, "_lacks", lambda *_: True)
+    monkeypatch.setattr(whole_commits, "lacks", lambda *_: True)
     with pytest.raises(Broken, match=r"^law 6: a commit that the branch has had is refused"):
         witness.revert(part, history.both)
 

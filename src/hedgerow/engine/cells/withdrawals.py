@@ -102,11 +102,19 @@ def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:
 
 async def _named_again(engine: Engine, version: Version, claims: Claims) -> I64:
     matches = (await lookup.probe_past(engine, version, claims)).spread()
-    matches = matches.take(await version.states(matches.numbers()) & (SEEN | LIVE) == SEEN)
-    taken_back = _TAKEN_BACK.on(version)
-    entries = await engine.log.get(distinct(matches.numbers()).tolist())
-    notes = [n for n, each in entries.items() if each.producer == AGAIN_PRODUCER and str(n) not in taken_back]
-    return distinct(matches.queries[np.isin(matches.numbers(), notes)])
+    numbers = distinct(matches.numbers())
+    notes, taken_back = (
+        await old_notes(engine, numbers, await version.states(numbers)),
+        _TAKEN_BACK.on(version),
+    )
+    standing = [number for number in notes if str(number) not in taken_back]
+    return distinct(matches.queries[np.isin(matches.numbers(), standing)])
+
+
+async def old_notes(engine: Engine, numbers: I64, states: I64) -> list[int]:
+    """The segments of `AGAIN_PRODUCER` that a version has had, among those with these states."""
+    entries = await engine.log.get(numbers[states & (SEEN | LIVE) == SEEN].tolist())
+    return [number for number, each in entries.items() if each.producer == AGAIN_PRODUCER]
 
 
 def _withdraw_again(cell: Cell, _: Namer) -> Cell:

@@ -11,7 +11,7 @@ from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, claimed_addresses, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
 from hedgerow.format.segment import Segment, addresses_of
 
 _SEGMENTS_A_STEP = 256
@@ -54,6 +54,19 @@ async def needed(engine: Engine, version: Version, column: str, least: pa.DataTy
                 return None
             least = unified
     return least
+
+
+async def have_clashing(engine: Engine, target: Version, source: Version, rows: I64) -> Mask:
+    """Which of the target's rows at these addresses, or 0, are stored with a column that clashes with the source's."""
+    found = np.zeros(len(rows), bool)
+    columns = (
+        [each for each in target.widened(source.types)[1] if not is_key_column(each)] if rows.any() else []
+    )
+    if columns:
+        async for number, _, stored in _stored_types(engine, distinct(rows[rows != 0] >> POSITION_BITS)):
+            if any(values.unify(stored.get(each, pa.null()), source.type(each)) is None for each in columns):
+                found |= rows >> POSITION_BITS == number
+    return found
 
 
 async def may_change(engine: Engine, version: Version, column: str) -> bool:

@@ -20,9 +20,10 @@ from hedgerow.engine.cells import (
     rulings,
     stored_cells,
     value_revisions,
+    withdrawals,
 )
 from hedgerow.engine.cells.lookup import Found
-from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, are_equal
+from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Namer, Occasion, Policy, are_equal
 from hedgerow.engine.cells.rulings import Step
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
@@ -67,20 +68,28 @@ async def has_missed(version: Version, whole: Version) -> bool:
     return bool(((states & LIVE != 0) & (seen & SEEN == 0)).any())
 
 
-async def check_import(draft: Draft, claims: Claims, at: I64, table: pa.Table) -> I64:
-    """A plain import gives rows to these ids. The branch has revisions of them, perhaps only those of a merged job.
+async def check_import(
+    draft: Draft, claims: Claims, at: I64, ours: Found, table: pa.Table, policy: Policy
+) -> I64:
+    """An import gives rows to these ids. The branch has removals of them, perhaps only those of a merged job.
 
     Returns the indexes that it refuses.
     """
-    refused = at[:0]
+
+    def refuses(past: Cell, offered: Cell, name: Namer) -> bool:
+        return isinstance(merge_rules.rule(past, offered, policy, Occasion(stored_cells.NOW, b"", name)), str)
+
+    engine, refused = draft.engine, at[:0]
     async for _, whole, which, past in forgotten.known(draft, claims, at, lambda found: found.rows == 0):
         columns = {name: values.canonical(table[name].take(which)) for name in table.column_names}
-        steps = await dating.read_rows(draft.engine, whole, past, claims.take(which))
-        is_out = await _ask(_fate, steps, row_revisions.offered(columns).steps, len(which)) == _REMOVED
+        steps = await withdrawals.read_rows(engine, whole, past, own := claims.take(which))
+        is_out = await _ask(refuses, steps, row_revisions.offered(columns).steps, len(which)) != 0
+        sides = Rows(draft.target, ours.take(which)), Rows(whole, past)
+        is_out &= await ask_rows(engine, own, lacks, *sides, np.arange(len(which))) != 0
         listed = past.take(np.flatnonzero(is_out)[: draft.conflicts.room])
         anchors = await row_revisions.anchors_of(draft.engine.segments, listed)
         rows, nothing = np.array([min(each.values()) for each in anchors], np.int64), pa.nulls(len(anchors))
-        clash = Clash(None, None, rows, nothing, nothing, listed.revisions, listed.rows, "removed")
+        clash = Clash(None, None, rows, nothing, nothing, listed.revisions, listed.rows, "withdrawn")
         draft.conflicts.add(int(np.count_nonzero(is_out)), clash)
         refused = np.append(refused, which[is_out])
     return refused
@@ -105,19 +114,19 @@ async def check_keys(draft: Draft, claims: Claims, ours: Found, payloads: Mappin
         at, past = at[past.rows == 0], past.take(np.flatnonzero(past.rows == 0))
         theirs, mine = await anchors_in(past, at), await anchors_in(ours.take(at), at)
         comes = np.flatnonzero((theirs != 0) & ((mine == 0) | (mine != ours.rows[at])))
-        theirs, mine, lacks = theirs[comes], mine[comes], np.zeros(len(comes), bool)
+        theirs, mine, is_keyless = theirs[comes], mine[comes], np.zeros(len(comes), bool)
         async for producer, names, part, _ in moves.find(draft, whole, (), theirs, with_removals=True):
             had = part[mine[part] != 0]
             found = await lookup.find_values(
                 engine, draft.target, producer, names, mine[had], with_removals=True
             )
-            lacks[had] |= np.logical_or.reduce([stored == 0 for stored in found.values()])
-            lacks[part] |= mine[part] == 0
-        is_open[at[comes[lacks]]] = False
-        listed = np.flatnonzero(lacks)[: draft.conflicts.room]
+            is_keyless[had] |= np.logical_or.reduce([stored == 0 for stored in found.values()])
+            is_keyless[part] |= mine[part] == 0
+        is_open[at[comes[is_keyless]]] = False
+        listed = np.flatnonzero(is_keyless)[: draft.conflicts.room]
         nothing, stored = pa.nulls(len(listed)), past.revisions[comes[listed]]
         clash = Clash(None, None, theirs[listed], nothing, nothing, stored, stored * 0, "keyless")
-        draft.conflicts.add(int(np.count_nonzero(lacks)), clash)
+        draft.conflicts.add(int(np.count_nonzero(is_keyless)), clash)
 
 
 async def check_rows(
@@ -169,7 +178,7 @@ async def _fates(
     (whole, source, target), fates = sides, np.zeros(len(is_asked), np.int64)
     if is_asked.any():
         fates[is_asked] = await ask(_fate, whole, source, np.flatnonzero(is_asked))
-    for question, other in (_takes, source), (_lacks, whole):
+    for question, other in (_takes, source), (lacks, whole):
         if len(at := np.flatnonzero(fates * ~is_new)):
             fates[at] *= await ask(question, target, other, at)
     return fates
@@ -177,6 +186,8 @@ async def _fates(
 
 def _fate(mine: Cell, other: Cell, _: Namer) -> int:
     both, content = mine | other, other.content
+    if content is not None and mine.is_withdrawn() and not mine.withdrawals() <= other.removals.keys():
+        return _REMOVED
     if content is None or any(are_equal(each, content) for each in both.standing):
         return _STANDS
     return _REMOVED if both.keeping_out(content) else _REPLACED
@@ -188,8 +199,10 @@ def _takes(mine: Cell, other: Cell, name: Namer) -> bool:
     return is_theirs and not are_equal(mine.content, other.content)
 
 
-def _lacks(mine: Cell, other: Cell, _: Namer) -> bool:
-    return not (other.puts.keys() <= mine.puts.keys() and other.removals.keys() <= mine.removals.keys())
+def lacks(mine: Cell, other: Cell, _: Namer) -> bool:
+    """Whether it has not had all of the other. Two writes of one content may know its type unequally well."""
+    has_puts = all(any(are_equal(name, own) for own in mine.puts) for name in other.puts)
+    return not (has_puts and other.removals.keys() <= mine.removals.keys())
 
 
 async def _ask(question: Question, one: list[Step], other: list[Step], count: int) -> I64:
@@ -205,7 +218,7 @@ async def ask_rows(
     engine: Engine, claims: Claims, question: Question, one: Rows, other: Rows, at: I64
 ) -> I64:
     mine, theirs = [
-        await dating.read_rows(engine, side.version, side.found.take(at), claims.take(at))
+        await withdrawals.read_rows(engine, side.version, side.found.take(at), claims.take(at))
         for side in (one, other)
     ]
     return await _ask(question, mine, theirs, len(at))

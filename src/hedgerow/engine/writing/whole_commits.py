@@ -13,7 +13,7 @@ from hedgerow.engine.cells import lookup, row_revisions
 from hedgerow.engine.cells.merge_rules import Cell, Namer, are_equal
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
-from hedgerow.engine.writing.revivals import Rows, Values, ask_rows, ask_values
+from hedgerow.engine.writing.revivals import Rows, Values, ask_rows, ask_values, lacks
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import I64, Mask, claimed_addresses
 from hedgerow.format.segment import Segment
@@ -37,7 +37,7 @@ async def _check_rows(engine: Engine, segment: Segment, which: Mask, sides: tupl
     matches, every = await lookup.probe_live(engine, claims, *sides), np.arange(len(claims.keys))
     ours, before, after = [Rows(side, await lookup.find(side, matches, len(every))) for side in sides]
     at = np.flatnonzero(await ask_rows(engine, claims, _differs, before, after, every))
-    if len(at) and len(at := at[await ask_rows(engine, claims, _lacks, ours, after, at) != 0]):
+    if len(at) and len(at := at[await ask_rows(engine, claims, lacks, ours, after, at) != 0]):
         await _refuse(engine, "the row", np.maximum(before.found.rows, after.found.rows)[at])
 
 
@@ -55,18 +55,12 @@ async def _check_values(engine: Engine, segment: Segment, which: Mask, sides: tu
         at = np.flatnonzero(
             await ask_values(engine, producer, key, _differs, before, after, np.arange(len(rows)))
         )
-        if len(at) and len(at := at[await ask_values(engine, producer, key, _lacks, ours, after, at) != 0]):
+        if len(at) and len(at := at[await ask_values(engine, producer, key, lacks, ours, after, at) != 0]):
             await _refuse(engine, key_column(producer, key), rows[at])
 
 
 def _differs(one: Cell, other: Cell, _: Namer) -> bool:
     return not are_equal(one.content, other.content)
-
-
-def _lacks(ours: Cell, theirs: Cell, _: Namer) -> bool:
-    """Two writes of one content may know its type unequally well."""
-    has_puts = all(any(are_equal(name, own) for own in ours.puts) for name in theirs.puts)
-    return not (has_puts and theirs.removals.keys() <= ours.removals.keys())
 
 
 async def _refuse(engine: Engine, what: str, rows: I64) -> NoReturn:
