@@ -192,8 +192,17 @@ def test_a_duration_that_import_measured_comes_first(store, n):
     ]
     main.import_rows({"id": list("bd"), "duration": [5, 5000]})
     main.attach("import", {"id": ["d"], "duration": [5.0]})
-    batches = Batches(store.snapshot(n.main), ["id"], max_duration=10)
+    batches = Batches(store.snapshot(n.main), ["id"], max_duration=10, duration="duration")
     assert sorted(sorted(batch["id"]) for batch in batches) == [["a", "c"], ["b", "d"]]
+
+
+def test_a_duration_is_not_trusted_for_a_payload_that_was_not_measured(store, n):
+    main = store.create_branch(n.main)
+    main.import_rows({"id": list("ab"), "payload": [b"a", b"b"], "duration": [1.0, 1.0]})
+    main.attach("import", {"id": list("ab"), "duration": [1.0, 1.0]})
+    main.import_rows({"id": ["b"], "payload": [b"much longer"]}, replace=True)
+    with pytest.raises(InvalidInput, match=r"'import/duration' is None for 'b'.*duration='duration'"):
+        Batches(store.snapshot(n.main), ["id"], max_duration=10)
 
 
 @pytest.mark.parametrize("bad", [None, float("nan"), -1.0, 10.5])

@@ -11,6 +11,7 @@ from hedgerow.client.batching.plan import ByDuration, BySize, Epoch
 from hedgerow.client.reading.streams import prefetch
 from hedgerow.client.snapshot import whole_number
 from hedgerow.errors import InvalidInput
+from hedgerow.ordering import DURATION_KEY
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns
 from hedgerow.torch.lightning import refuse_more_ranks
@@ -48,7 +49,7 @@ class Batches(Resumable):
         *,
         batch_size: int | None = None,
         max_duration: float | None = None,
-        duration: str = "duration",
+        duration: str = DURATION_KEY,
         shuffle: int | None = 0,
         shard: tuple[int, int] | None = None,
         even: bool = False,
