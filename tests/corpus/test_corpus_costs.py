@@ -78,7 +78,7 @@ def test_replacing_asks_for_removed_rows_in_bulk(tmp_path, store, monkeypatch):
     monkeypatch.setattr(
         Session, "exchange", lambda *args, **more: requests.append(1) or exchange(*args, **more)
     )
-    import_corpus(store, tmp_path / "c", "main", replace=True)
+    import_corpus(store, tmp_path / "c", "main", restore=True)
     assert 0 < len(requests) < 50
     assert store.snapshot("main").get(["n0", "n1"])["payload"].to_pylist() == [b"found 0", b"found 1"]
 

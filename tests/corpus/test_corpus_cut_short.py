@@ -81,3 +81,19 @@ def test_damaged_headers_raise_nothing(kind):
         data[rng.integers(min(len(data), 64))] = rng.integers(256)
         sound.is_cut_short(bytes(data))
         assert (sound.seconds_of(bytes(data)) or 0) >= 0
+
+
+def test_the_other_kinds_of_audio_are_measured(lab):
+    track = box(b"trak", box(b"mdia", box(b"mdhd", struct.pack(">12xII", 8000, 0))))
+    runs = struct.pack(">II", 0, 8), struct.pack(">IIII", 0x100, 2, 7000, 9000)
+    fragments = (box(b"tfhd", struct.pack(">III", 8, 1, 1000)) + box(b"trun", run) for run in runs)
+    movie = box(b"ftyp", b"dash") + box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 0)) + track)
+    properties = bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365") + struct.pack("<48xQ8xQ", 61 * 10**6, 3100)
+    files = {
+        "a.m4a": movie + b"".join(box(b"moof", box(b"traf", each)) for each in fragments),
+        "a.aac": bytes.fromhex("fff16c40015ffc000000") * 24,
+        "a.amr": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
+        "a.wma": bytes.fromhex("3026b275") + bytes(26) + properties,
+    }
+    seconds = [row["import/duration"] for row in lab.load(files).values()]
+    assert seconds == pytest.approx([3.072, 3, 3, 3])

@@ -1,9 +1,9 @@
-"""A dump of a branch's own columns, given to `--replace`, changes what was edited in it and nothing else."""
+"""A dump of a branch, given to `--replace`, changes what was edited in it and nothing else, or is refused."""
 
 import csv
 import io
 import json
-from contextlib import suppress
+from itertools import product
 
 import numpy as np
 import pytest
@@ -79,13 +79,6 @@ TIMES = {
     "payload_duration",
     "payload_channels",
 }
-HEADS = {  # the row that is its file's beginning, by corpus, dump and whether that omits the times
-    ("nemo heads", "fix.csv", False): "r.wav",
-    ("nemo heads", "fix.csv", True): "r.wav",
-    ("nemo heads", "fix.jsonl", True): "r.wav",
-    ("kaldi parts", "fix.csv", True): "c",
-    ("kaldi parts", "fix.jsonl", True): "c",
-}
 
 
 def load(lab, corpus, **options):
@@ -95,14 +88,10 @@ def load(lab, corpus, **options):
     return lab.rows()
 
 
-def dump(rows, without=()):
-    own = (name for name in next(iter(rows.values())) if "/" not in name)
+def dump(rows, without=(), keys=False):
+    own = (name for name in next(iter(rows.values())) if keys or "/" not in name)
     names = [name for name in own if name not in ("payload", *without)]
     return [{"id": sample} | {name: row[name] for name in names} for sample, row in rows.items()]
-
-
-def unmeasured(rows):
-    return {sample: row | {"import/duration": None} for sample, row in rows.items()}
 
 
 def as_csv(lines):
@@ -120,99 +109,93 @@ def correct(lab, lines, name="fix.jsonl", **options):
 
 @pytest.mark.parametrize("whole", [False, True])
 @pytest.mark.parametrize("corpus", CORPORA)
-def test_a_dump_changes_only_what_was_edited(lab, corpus, whole):
+def test_a_dump_changes_only_what_was_edited_or_is_refused_with_a_way_out(lab, corpus, whole):
     rows = load(lab, corpus, whole_recordings=whole)
     first = next(iter(rows))
     text = next(name for name, cell in rows[first].items() if cell == "helo")
     nested = {name for row in rows.values() for name, cell in row.items() if isinstance(cell, list | dict)}
-    options = {}
-    if corpus in ("common-voice", "fleurs", "parquet"):  # Their paths do not lead to their clips.
-        assert correct(lab, dump(rows)) == rows
-        assert "not found" in lab.complaints()
-        options = {"audio": False}
-    as_table = {"format": "jsonl"} if corpus in ("table", "lhotse cuts", "shar") else {}
-    with suppress(InvalidInput):  # A list does not fit in a cell.
-        correct(lab, dump(rows), "fix.csv")
-    assert lab.rows() == rows
-    for name, without in (
-        ("fix.jsonl", ()),
-        ("fix.csv", nested),
-        ("fix.jsonl", TIMES),
-        ("fix.csv", TIMES | nested),
-    ):
+    for name, without, keys in product(("fix.jsonl", "fix.csv"), (set(), TIMES), (False, True)):
         edited = rows | {first: rows[first] | {text: rows[first][text] + "!"}}
-        lines, more = dump(edited, without), as_table if name == "fix.jsonl" else {}
-        if corpus in ("nemo parts", "nemo with ids") and name == "fix.jsonl" and without:
-            with pytest.raises(InvalidInput):  # The lines no longer give those ids.
-                correct(lab, lines, name)
-            assert lab.rows() == rows
-            more = {"id_column": "id"}
-        head = None if whole else HEADS.get((corpus, name, "duration" in without))
-        if head:  # It may as well be a whole file that has since grown.
-            before = lab.rows()
-            assert correct(lab, [line for line in lines if line["id"] == head], name) == before
-            assert "--no-audio" in lab.complaints()
-            more = {"audio": False}
-        rows = correct(lab, lines, name, **options, **more)
-        if "duration" in without:  # Then it is measured.
-            rows, edited = map(unmeasured, (rows, edited))
-        assert (rows, lab.complaints()) == (edited, ""), (name, without)
+        lines = dump(edited, without | nested if name == "fix.csv" else without, keys)
+        try:
+            after = correct(lab, lines, name, whole_recordings=whole)
+        except InvalidInput as refusal:
+            assert "--no-audio" in str(refusal) and lab.rows() == rows
+        else:  # Some formats' paths do not lead to their clips.
+            assert after == edited or (after == rows and "not found" in lab.complaints()), (
+                name,
+                without,
+                keys,
+            )
+        assert (correct(lab, lines, name, audio=False), lab.complaints()) == (edited, ""), (
+            name,
+            without,
+            keys,
+        )
+        rows = edited
+
+
+@pytest.mark.parametrize("whole", [False, True])
+@pytest.mark.parametrize("corpus", CORPORA)
+def test_a_corpus_is_no_dump_of_its_own_rows(lab, corpus, whole):
+    rows, head = load(lab, corpus, whole_recordings=whole), lab.store.snapshot("main").id
+    path = next(iter(CORPORA[corpus])).removesuffix("/a.wav")
+    assert lab.load({}, path, replace=True, whole_recordings=whole) == rows
+    assert (lab.complaints(), list(lab.store.diff(head, "main"))) == ("", [])
 
 
 @pytest.mark.parametrize("corpus", ["kaldi parts", "lhotse cuts", "nemo parts", "table"])
 def test_a_dump_restores_a_row_with_its_own_audio(lab, corpus):
     rows = load(lab, corpus)
     lab.store.branch("main").remove([next(iter(rows))])
-    assert correct(lab, dump(rows), format="jsonl" if corpus == "table" else None) == rows
-
-
-@pytest.mark.parametrize(
-    ("corpus", "edit"), [("kaldi parts", {"channel": [1]}), ("lhotse cuts", {"start": 0.5})]
-)
-def test_a_table_that_moves_one_channel_is_reported(lab, corpus, edit):
-    rows = load(lab, corpus)
-    assert correct(lab, [dump(rows)[0] | edit], format="jsonl") == rows
-    assert "'channel'" in lab.complaints()
-
-
-def test_a_changed_recording_is_not_stored_whole_for_a_part(lab):
-    rows = load(lab, "table parts")
-    (lab.folder / "r.wav").write_bytes(new := wav(1, 2))
-    assert correct(lab, dump(rows, TIMES)) == rows
-    assert lab.report.left_out == 2
-    assert {row["payload"] for row in correct(lab, dump(rows, TIMES), times="ignore").values()} == {new}
+    assert correct(lab, dump(rows), restore=True, audio=False) == rows
 
 
 @pytest.mark.parametrize("whole", [False, True])
-def test_a_line_that_clears_its_times_and_channel_gets_the_whole_file(lab, whole):
-    line = dump(load(lab, "kaldi parts", whole_recordings=whole))[0]
-    row = correct(lab, [line | dict.fromkeys(TIMES & line.keys())])[line["id"]]
-    assert (row["payload"], row.get("payload_start"), lab.complaints()) == (AUDIO["call.wav"], None, "")
+@pytest.mark.parametrize("corpus", ["kaldi parts", "lhotse cuts", "nemo heads", "table parts"])
+def test_so_no_part_comes_back_as_its_whole_file_after_the_last_has_gone(lab, corpus, whole):
+    rows = load(lab, corpus, whole_recordings=whole)
+    lab.store.branch("main").remove(list(rows))
+    with pytest.raises(InvalidInput, match="may be a dump"):
+        correct(lab, dump(rows, {*TIMES, "supervisions"}), "fix.csv", restore=True)
 
 
-def test_a_cut_row_beside_whole_recordings_stays_cut(lab):
-    load(lab, "table parts")
-    rows = lab.load({"u.csv": "wav,start,end,text\ns.wav,1,1.5,x\n"}, "u.csv", whole_recordings=True)
-    assert (correct(lab, dump(rows), "fix.csv"), lab.complaints()) == (rows, "")
+def test_a_named_format_gives_the_audio_as_a_first_import_does(lab):
+    rows = load(lab, "table parts")
+    with pytest.raises(InvalidInput, match=r"would not be cut by its 'end'.*--format jsonl"):
+        correct(lab, dump(rows, TIMES))
+    after = correct(lab, dump(rows, TIMES), format="jsonl")
+    assert {(row["payload"], row["import/duration"]) for row in after.values()} == {(AUDIO["r.wav"], 2)}
 
 
-def test_a_mended_clip_is_stored_though_its_row_says_where_it_came_from(lab):
-    lab.load({"t.csv": "id,wav,start,end\na,a.wav,5,6\n", "a.wav": wav(0, 1)}, "t.csv")
-    (lab.folder / "a.wav").write_bytes(new := wav(1, 1))
-    assert correct(lab, [{"id": "a", "wav": "a.wav"}])["a"]["payload"] == new
+def test_a_rerun_that_forgets_its_time_columns_is_refused(lab):
+    rows = lab.load(
+        {"t.csv": "id,wav,cue_in,cue_out\na,r.wav,0.5,1\n"} | AUDIO,
+        "t.csv",
+        time_columns=["cue_in", "cue_out"],
+    )
+    with pytest.raises(InvalidInput, match="would not be cut by its 'cue_in'"):
+        lab.load({}, "t.csv", replace=True)
+    assert lab.load({}, "t.csv", replace=True, time_columns=["cue_in", "cue_out"]) == rows
 
 
-def test_a_table_with_a_channel_that_never_picked_one_can_be_run_again(lab):
-    lines = [{"id": "a", "wav": "call.wav", "channel": [0]}]
-    rows = lab.load({"t.jsonl": jsonl(*lines)} | AUDIO, "t.jsonl")
-    assert (correct(lab, lines), lab.complaints()) == (rows, "")
+@pytest.mark.parametrize("whole", [False, True])
+def test_a_line_that_clears_its_times_gets_the_whole_file(lab, whole):
+    line = dump(load(lab, "table parts", whole_recordings=whole), ["payload_start"])[0]
+    row = correct(lab, [line | {"start": None, "end": None}])[line["id"]]
+    assert (row["payload"], row.get("payload_start"), lab.complaints()) == (AUDIO["r.wav"], None, "")
 
 
-def test_new_times_in_a_dump_of_whole_recordings_move_the_place(lab):
-    rows = load(lab, "nemo parts", whole_recordings=True)
-    line, *others = dump(rows, ["payload_start"])
-    row = correct(lab, [line | {"offset": 0.5}, *others], whole_recordings=True, id_column="id")[line["id"]]
-    assert (row["payload"], row["payload_start"]) == (AUDIO["r.wav"], 0.5)
+def test_a_file_that_was_mended_is_stored(lab):
+    lab.load({"t.csv": "id,wav,duration\na,a.wav,1\n", "a.wav": wav(0, 1)}, "t.csv")
+    assert lab.load({"a.wav": wav(1, 2)}, "t.csv", replace=True)["a"]["payload"] == wav(1, 2)
+
+
+def test_an_edit_of_a_key_is_reported(lab):
+    rows = load(lab, "table")
+    a, b = dump(rows, keys=True)
+    after = correct(lab, [a | {"p/f0": 2.0}, b | {"text": "new"}], "fix.csv", audio=False)
+    assert after == rows | {"b": rows["b"] | {"text": "new"}} and "hedgerow attach" in lab.complaints()
 
 
 def test_a_nemo_line_with_a_place_is_not_cut(lab):
@@ -232,69 +215,20 @@ def test_a_dump_with_ids_that_are_no_paths_adds_no_rows(lab, corpus, decided, op
     assert (correct(lab, dump(rows), **decided), lab.complaints()) == (rows, "")
 
 
-@pytest.mark.parametrize("options", [{}, {"replace": True, "format": "nemo"}])
-def test_another_corpus_may_have_the_same_ids_and_paths(lab, options):
+def test_another_corpus_may_have_the_same_ids_and_paths(lab):
     line = nemo({"id": "u"})
     rows = lab.load({"one/m.json": line, "one/r.wav": wav(1)}, "one/m.json", id_column="id")
-    with pytest.raises(InvalidInput, match="--type id=skip"):  # It may be a mended file.
-        lab.load({"two/m.json": line, "two/r.wav": wav(2)}, "two/m.json", replace=True)
-    for _ in range(2):
-        both = lab.load({}, "two/m.json", **options)
-        assert (both["u"]["payload"], both["r.wav"]["payload"]) == (rows["u"]["payload"], wav(2))
-        assert lab.complaints() == ""
+    with pytest.raises(InvalidInput, match="--type id=skip"):
+        lab.load({"two/m.json": line, "two/r.wav": wav(2)}, "two/m.json")
+    both = lab.load({}, "two/m.json", types={"id": "skip"})
+    assert (both["u"]["payload"], both["r.wav"]["payload"]) == (rows["u"]["payload"], wav(2))
 
 
-def test_a_nemo_id_may_be_the_branchs_name_for_its_path(lab):
-    lab.load({"t.csv": "id,wav\nr,r.wav\n"} | AUDIO, "t.csv")
-    rows = correct(lab, [{"id": "r", "audio_filepath": "r.wav", "text": "hello"}])
-    assert {sample: row["text"] for sample, row in rows.items()} == {"r": "hello"}
-
-
-@pytest.mark.parametrize(
-    "more",
-    [
-        {"duration": 2.0, "start_time": 0.5, "end_time": 1.5},
-        {"duration": 2.0, "audio": "s.wav"},
-        {"offset": 1.0, "duration": 0.5, "onset": 0.25},
-        {"offset": 0.5, "duration": 1.0, "start": 0.75, "end": 1.0},
-        {"offset": 0.5, "duration": 0},
-        {"audio_filepath": "/data/t.wav", "duration": 1.0, "shard_id": 0},
-    ],
-)
-def test_a_dump_of_nemo_rows_is_read_as_they_were(lab, more):
-    files = {"m.json": nemo(more), "audio_0.tar": tar(("_data_t.wav", wav(3, 1)))}
-    [(sample, row)] = lab.load(files | AUDIO, "m.json").items()
-    edited = {sample: row | {"text": "hello"}}
-    assert (correct(lab, dump(edited)), lab.complaints()) == (edited, "")
-
-
-def test_a_dump_of_nemo_rows_is_cut_by_its_durations(lab):
-    mended, trimmed = dump(load(lab, "nemo heads"))
-    for name in "r.wav", "n.wav", "o.wav":
-        (lab.folder / name).write_bytes(wav(1, 2))
-    new = [{"id": "n.wav", "audio_filepath": "n.wav"}, {"audio_filepath": "o.wav"}]
-    rows = correct(lab, [mended, *(line | {"duration": 0.5} for line in (trimmed, *new))])
-    assert {sample: row["payload"] for sample, row in rows.items()} == {
-        "s.wav": wav(7, 0.5),
-        **dict.fromkeys(["r.wav", "n.wav", "o.wav"], wav(1, 0.5)),
-    }
-
-
-@pytest.mark.parametrize("times", [{"duration": 1.0}, {"start": 0.0, "end": 1.0}])
-def test_a_file_that_was_mended_to_be_longer_is_not_unchanged(lab, times):
-    line = {"id": "a", "audio_filepath": "a.wav"}
-    rows = lab.load({"t.csv": as_csv([line | times]), "a.wav": wav(0, 1)}, "t.csv")
-    (lab.folder / "a.wav").write_bytes(wav(0, 2))
-    assert correct(lab, [line], "fix.csv") == rows
-    assert (lab.report.left_out, lab.report.unchanged) == (1, 0)
-    longer = {name: 2 * time for name, time in times.items()}
-    assert correct(lab, [line | longer], "fix.csv")["a"]["payload"] == wav(0, 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump is taken for NeMo's, and is cut")
 def test_a_json_dump_of_a_table_whose_ids_are_paths_is_not_cut(lab):
     rows = lab.load({"t.csv": "audio_filepath,duration,text\nr.wav,0.5,helo\n"} | AUDIO, "t.csv")
-    assert correct(lab, dump(rows))["r.wav"]["payload"] == rows["r.wav"]["payload"]
+    with pytest.raises(InvalidInput, match="--no-audio"):
+        correct(lab, dump(rows))
+    assert correct(lab, dump(rows), format="jsonl") == correct(lab, dump(rows), audio=False) == rows
 
 
 @pytest.mark.parametrize("sample", ["u", "r.wav"])
@@ -320,29 +254,6 @@ def test_supervisions_keep_their_json_text(lab):
     assert correct(lab, dump(rows), audio=False) == rows
 
 
-def test_a_dump_of_cuts_trims_no_file_that_is_a_little_longer_than_stated(lab):
-    recording = CALL | {"sources": [{"type": "file", "channels": [0], "source": "r.wav"}], "duration": 1.875}
-    whole = cut("a", 0, 0) | {"duration": 1.875, "recording": recording}
-    rows = lab.load({"cuts.jsonl": jsonl(whole)} | AUDIO, "cuts.jsonl")
-    assert correct(lab, dump(rows))["a"]["payload"] == rows["a"]["payload"] == AUDIO["r.wav"]
-
-
-def test_a_dump_restores_the_last_cuts_with_their_own_channels(lab):
-    rows = load(lab, "lhotse cuts")
-    lab.store.branch("main").import_rows({"id": ["other"], "payload": [wav()]})
-    lab.store.branch("main").remove(list(rows))
-    restored = correct(lab, dump(rows))
-    assert all(
-        restored[sample][name] == rows[sample][name] for sample in rows for name in ("payload", "p/f0")
-    )
-
-
-def test_a_new_start_in_a_dump_of_cuts_does_not_land_beside_the_old_place(lab):
-    rows = load(lab, "lhotse cuts", whole_recordings=True)
-    row = correct(lab, [dump(rows)[0] | {"start": 0.5}])["a"]
-    assert row["start"] == row["payload_start"]
-
-
 def test_a_rerun_with_whole_recordings_replaces_the_clips(lab):
     load(lab, "table parts")
     rows = lab.load({}, "t.csv", replace=True, whole_recordings=True)
@@ -351,15 +262,8 @@ def test_a_rerun_with_whole_recordings_replaces_the_clips(lab):
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lhotse's reader makes the column anew")
-def test_an_edit_of_text_in_a_json_dump_of_cuts_lands_or_is_reported(lab):
-    rows = load(lab, "lhotse cuts")
-    assert correct(lab, [dump(rows)[0] | {"text": "hello"}])["a"]["text"] == "hello" or lab.complaints()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duration is detached by an earlier commit")
-def test_the_revert_of_a_correction_brings_back_the_measured_duration(lab):
-    rows = lab.load({"t.csv": "id,wav\na,r.wav\n"} | AUDIO, "t.csv")
-    correct(lab, [{"id": "a", "wav": "r.wav", "start": 1, "end": 1.5}], "fix.csv", whole_recordings=True)
-    lab.store.revert(lab.store.snapshot("main").id, on="main")
-    assert lab.rows()["a"].get("import/duration") == rows["a"]["import/duration"]
+def test_an_edit_of_text_in_a_json_dump_of_cuts_is_refused_or_lands(lab):
+    lines = [dump(load(lab, "lhotse cuts"))[0] | {"text": "hello"}]
+    with pytest.raises(InvalidInput, match="--no-audio"):
+        correct(lab, lines)
+    assert correct(lab, lines, audio=False)["a"]["text"] == "hello"

@@ -16,9 +16,9 @@ def test_each_kind_of_audio_is_measured(lab, format):
     assert (lab.report.added, lab.report.commit) == (2, lab.store.snapshot("main").id)
 
 
-def test_only_a_duration_that_is_missing_or_wrong_is_recorded(lab):
+def test_every_clip_is_measured_whatever_its_duration_says(lab):
     table = "id,wav,start,end,duration\na,r.wav,,,1.01\nb,r.wav,,,\nc,r.wav,,,1000\nd,r.wav,0,0.25,1\n"
-    assert [row[KEY] for row in lab.load({"t.csv": table, "r.wav": wav(0, 1)}).values()] == [None, 1, 1, 0.25]
+    assert [row[KEY] for row in lab.load({"t.csv": table, "r.wav": wav(0, 1)}).values()] == [1, 1, 1, 0.25]
 
 
 def test_rows_that_were_imported_without_durations_gain_them_and_merge(lab):
@@ -104,21 +104,3 @@ def test_flac_with_no_total_is_cut_where_it_should_be(lab, total):
     rows = lab.load(files | {"r.flac": stating(total, encode(ramp(2), "FLAC"))}, times="seconds")
     assert decode(rows["a"]["payload"]) == list(range(8000, 16000))
     assert "lasts 2 s" in lab.complaints()
-
-
-@pytest.mark.parametrize(
-    "fix", ["id,wav,start,duration\na,a.wav,0.25,0.5\n", "id,payload_start,duration\na,0.25,0.5\n"]
-)
-def test_a_file_that_becomes_a_part_loses_the_length_of_the_whole(lab, fix):
-    lab.load({"t.csv": "id,wav\na,a.wav\nb,a.wav\n", "a.wav": wav(0, 2)}, "t.csv")
-    for _ in range(2):
-        rows = lab.load({"f.csv": fix}, "f.csv", replace=True, whole_recordings=True)
-        assert (rows["a"]["payload_start"], rows["a"][KEY], rows["b"][KEY]) == (0.25, None, 2)
-    assert lab.load({}, "t.csv", replace=True, times="ignore")["a"][KEY] == 2
-
-
-def test_a_correction_keeps_a_length_that_was_attached_to_a_part(lab):
-    files = {"t.csv": "id,wav,start,end\na,a.wav,0.25,0.5\n", "a.wav": wav(0, 2)}
-    lab.load(files, "t.csv", whole_recordings=True)
-    lab.store.branch("main").attach("import", {"id": ["a"], "duration": [0.25]})
-    assert lab.load({}, "t.csv", replace=True, whole_recordings=True)["a"][KEY] == 0.25

@@ -19,7 +19,7 @@ def test_a_reverted_import_leaves_no_audio_to_the_next(lab, path):
 def test_a_removed_row_is_not_restored_beside_other_audio(lab, path):
     lab.load(corpus("de"), "de")
     lab.store.branch("main").remove(["utt_01"])
-    assert lab.load(corpus("en"), path, replace=True) == {}
+    assert lab.load(corpus("en"), path, restore=True) == {}
     assert "--no-audio" in lab.complaints()
 
 
@@ -32,7 +32,7 @@ def test_a_removed_row_with_the_same_payload_or_none_gets_its_clip(lab, audio, m
     if merged:
         main.import_rows({"id": ["other"]})
         lab.store.merge("side", into="main")
-    assert (lab.load({}, "de", replace=True)["utt_01"]["payload"], lab.report.left_out) == (b"de", 0)
+    assert (lab.load({}, "de", restore=True)["utt_01"]["payload"], lab.report.left_out) == (b"de", 0)
 
 
 @pytest.mark.parametrize(

@@ -33,9 +33,9 @@ def test_an_id_that_leads_straight_to_a_file_replaces_no_payload(lab, sample, fi
 def test_a_removed_row_comes_back_with_its_own_audio(lab):
     before = lab.load(TRIMMED, "d")["call_01"]
     lab.store.branch("main").remove(["call_01"])
-    assert lab.load({"f.csv": "id,text\ncall_01,hello\n"}, "f.csv", replace=True) == {}
+    assert lab.load({"f.csv": "id,text\ncall_01,hello\n"}, "f.csv", restore=True) == {}
     assert "--no-audio" in lab.complaints()
-    rows = lab.load({}, "f.csv", replace=True, audio=False)
+    rows = lab.load({}, "f.csv", restore=True, audio=False)
     assert rows["call_01"]["payload"] == before["payload"]
 
 

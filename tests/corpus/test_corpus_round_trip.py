@@ -75,17 +75,24 @@ def any_type(rng, depth=2):
     return kind, lambda rng: None if rng.random() < 0.2 else make(rng)
 
 
-def assert_comes_back(lab, ref, format, **options):
+def assert_comes_back(lab, ref, format, whole=False, **options):
     folder = lab.folder.with_name(f"{ref}-{format}")
-    assert export_snapshot(lab.store.snapshot(ref), folder, format, shard_bytes=5000).left_out == 0
+    assert (
+        export_snapshot(
+            lab.store.snapshot(ref), folder, format, shard_bytes=5000, whole_recordings=whole
+        ).left_out
+        == 0
+    )
     folder = folder.rename(folder.with_suffix(".moved"))
     report = import_corpus(lab.store, folder, folder.stem, **options)
     assert (report.left_out, [note for note in report.notes if "not read" in note]) == (0, [])
     sent, back = (lab.store.snapshot(name).scan().read_all().sort_by("id") for name in (ref, folder.stem))
-    names = {name: name.replace("pitch/", "pitch.") for name in sent.column_names}
-    assert sorted(back.column_names) == sorted(names.values())
-    for name, column in zip(sent.column_names, sent.columns, strict=True):
-        other = back[names[name]]
+    names = {
+        name: name.replace("pitch/", "pitch.") for name in sent.column_names if name != "import/time_columns"
+    }
+    assert {*back.column_names, "import/duration"} == {*names.values(), "import/duration"}
+    for name in names:
+        column, other = sent[name], back[names[name]]
         assert other.type == column.type, name
         assert values.equal(values.canonical(column), values.canonical(other)).all(), (name, column.type)
 
@@ -147,10 +154,12 @@ def test_every_way_of_importing_a_segment_comes_back(tmp_path, corpus, whole):
     assert len(lab.load(files | {"r.wav": STEREO}, whole_recordings=whole)) == 1
     for format in FORMATS:
         if format == "nemo" and whole and channels == [1]:
-            report = export_snapshot(lab.store.snapshot("main"), tmp_path / "out", format)
+            report = export_snapshot(
+                lab.store.snapshot("main"), tmp_path / "out", format, whole_recordings=True
+            )
             assert "channels" in report.problems[0].message
             continue
-        assert_comes_back(lab, "main", format, whole_recordings=whole and format == "lhotse")
+        assert_comes_back(lab, "main", format, whole, whole_recordings=whole and format == "lhotse")
         # With no stamp, a manifest means what it means to its own toolkit.
         for stamp in (folder := tmp_path / f"main-{format}.moved").glob(".*"):
             stamp.unlink()
@@ -197,7 +206,9 @@ def test_an_export_takes_a_filter_and_a_text_column(tmp_path, format):
         snapshot, lab.folder, format, columns=["text"], where=pc.field("n") > 1, text_column="asr/text"
     )
     assert (report.total, report.added) == (1, 1)
-    assert lab.load({}, into="back") == {"b": {"payload": wav(), "text": "old", "asr.text": "two"}}
+    assert lab.load({}, into="back") == {
+        "b": {"payload": wav(), "text": "old", "asr.text": "two", "import/duration": 0.1}
+    }
     [file] = (path for path in lab.folder.glob("[!.]*") if path.is_file())
     assert transcript_in(file) == "two"
 

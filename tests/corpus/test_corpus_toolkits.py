@@ -96,7 +96,7 @@ def test_kaldi_joins_by_key(lab):
         "end": 0.5,
         "duration": 0.25,
         "source": "audio/my clip.wav",
-        "import/duration": None,
+        "import/duration": 0.25,
     }
     assert (rows["u2"]["duration"], rows["u2"]["import/duration"]) == (None, 0.25)
     assert (rows["u2"]["text"], decode(rows["u2"]["payload"])) == ("", list(range(6100, 8100)))

@@ -103,30 +103,23 @@ def test_a_removed_clip_stays_out_under_any_id(lab, monkeypatch, scanned):
     assert set(lab.load({"c/s/c.wav": wav(9)})) == {"s/a.wav", "c/s/c.wav"}
     assert "removed" in lab.complaints()
     (lab.folder / "c/s/a.wav").unlink()
-    assert "s/b.wav" in lab.load({}, replace=True)
+    assert "s/b.wav" in lab.load({}, restore=True)
 
 
 def test_a_removed_clip_stays_out_though_it_comes_with_other_columns(lab):
     lab.load({"c/t.csv": "id,text\na,x\nb,y\n", "c/s/a.wav": wav(0), "c/s/b.wav": wav(1)}, "c")
     lab.store.branch("main").remove(["b"])
     assert set(lab.load({"c/s/new.wav": wav(2)}, "c/s")) == {"a", "new.wav"}
-    assert "b: this clip's row was removed" in lab.complaints()
-    assert lab.load({}, "c/s", replace=True)["b"]["payload"] == wav(1)
+    assert "b.wav: its row was removed" in lab.complaints()
+    assert lab.load({}, "c/s", restore=True)["b"]["payload"] == wav(1)
 
 
-def test_new_times_move_a_part_within_its_whole_recording_or_are_refused(lab):
+def test_a_recording_that_is_found_by_name_does_not_let_a_table_move_its_row(lab):
     options = {"whole_recordings": True, "replace": True}
-    lab.load(
-        {"c/t.csv": "id,start,end,text\nrecording,0.25,0.5,x\n", "c/recording.wav": wav(0, 1)}, "c", **options
-    )
-    assert (
-        lab.load({"c/t.csv": "id,start,end,text\nrecording,0.5,0.75,x\n"}, "c", **options)["recording"][
-            "payload_start"
-        ]
-        == 0.5
-    )
-    row = lab.load({"fix/t.csv": "id,start,end\nrecording,0.125,0.75\n"}, "fix", replace=True)["recording"]
-    assert (row["start"], lab.left_out()) == (0.5, [("t.csv", 2)])
+    files = {"c/t.csv": "id,start,end,text\nrecording,0.25,0.5,x\n", "c/recording.wav": wav(0, 1)}
+    before = lab.load(files, "c", **options)
+    assert lab.load({"c/t.csv": "id,start,end,text\nrecording,0.5,0.75,x\n"}, "c", **options) == before
+    assert lab.left_out() == [("t.csv", 2)]
 
 
 def test_a_rerun_with_replace_measures_clips_that_were_found_by_name(lab):
@@ -147,8 +140,8 @@ def test_a_restored_row_brings_back_no_old_place_or_spelling(lab):
     lab.load(files, whole_recordings=True)
     lab.store.branch("main").remove(["a"])
     with pytest.raises(InvalidInput, match="spell the column 'Text'"):
-        lab.load({"t.csv": files["t.csv"].replace("text", "Text")}, replace=True)
-    assert lab.load(files, replace=True)["a"].get("payload_start") is None
+        lab.load({"t.csv": files["t.csv"].replace("text", "Text")}, restore=True)
+    assert lab.load(files, restore=True)["a"].get("payload_start") is None
 
 
 def test_an_absent_field_is_cleared_however_long_the_file(lab, monkeypatch):
@@ -181,7 +174,7 @@ def test_many_undone_rows_are_not_asked_about_one_by_one(lab, monkeypatch, is_re
     asked, history = [], Store.history
     monkeypatch.setattr(Store, "history", lambda *args: asked.append(1) or history(*args))
     files = {f"{id}.wav": "new" for id in ids} | {"t.csv": "id,text\n" + "".join(f"{id},y\n" for id in ids)}
-    assert len(lab.load(files, replace=True)) == 40 * is_reverted
+    assert len(lab.load(files, restore=True)) == 40 * is_reverted
     assert len(asked) < 5
 
 
@@ -196,4 +189,4 @@ def test_lost_audio_that_is_found_by_name_is_mended(lab, removed):
                 os.pwrite(file.fileno(), bytes(32), at)
     lab.store = hedgerow.connect(shutil.copytree(lab.target, f"{lab.target}-cold"), timeout=0.5)
     lab.store.check()
-    assert lab.load({}, replace=True)["a"]["payload"] == clip
+    assert lab.load({}, restore=True)["a"]["payload"] == clip

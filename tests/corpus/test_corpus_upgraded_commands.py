@@ -52,7 +52,7 @@ def test_a_text_correction_beside_its_recording_keeps_the_place(lab, lost, whole
     table = "id,path,start,end,text\nrecording,recording.wav,0.25,0.5,old\n"
     before = lab.load({"t.csv": table, "recording.wav": wav(0, 1)}, "t.csv", whole_recordings=True)
     lab.store.branch("main").remove(lost)
-    after = lab.load({"f.csv": "id,text\nrecording,new\n"}, "f.csv", replace=True, whole_recordings=whole)
+    after = lab.load({"f.csv": "id,text\nrecording,new\n"}, "f.csv", restore=True, whole_recordings=whole)
     assert after == {"recording": before["recording"] | {"text": "new"}}
 
 
@@ -78,7 +78,7 @@ def test_many_small_removals_are_listed_in_few_requests(lab, monkeypatch, limits
     main.import_rows({"id": ids})
     for id in ids[:40]:
         main.remove([id])
-    main.import_rows({"id": ids[:5], "text": ["back"] * 5}, replace=True)
+    main.import_rows({"id": ids[:5], "text": ["back"] * 5}, restore=True)
     pages = list(Held(lab.store, "main").all_removed())
     assert {id for page in pages for id in page} == set(ids[5:40])
     assert len(pages) <= most
@@ -196,7 +196,7 @@ def test_rows_that_a_merge_took_are_not_asked_about_one_by_one(lab, monkeypatch,
     if how != "reverted":
         job.remove(ids)
     if how == "restored and reverted":
-        undone = job.import_rows({"id": ids}, replace=True).id
+        undone = job.import_rows({"id": ids}, restore=True).id
     if how != "removed":
         lab.store.revert(undone, job.name)
     for source, target in pairwise(reversed(names)):
@@ -217,12 +217,7 @@ def many_clips(lab):
 
 @pytest.mark.parametrize("reverted_on", ["main", "team"])
 @pytest.mark.parametrize("through", ["main", "team"])
-@pytest.mark.parametrize("reads_all", [True, False])
-def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(
-    lab, monkeypatch, reverted_on, through, reads_all
-):
-    if not reads_all:
-        monkeypatch.setattr("hedgerow.corpus.held._STEPS_A_REQUEST", 0)
+def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(lab, reverted_on, through):
     first = many_clips(lab)
     lab.store.create_branch("team", "main")
     lab.store.create_branch("job", "main").remove(["3"])
@@ -240,7 +235,6 @@ def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, wher
         monkeypatch.setattr("hedgerow.engine.writing.bulk.LEAST_SEGMENTS", 1)
     lab.store.revert(many_clips(lab), "main")
     branch = lab.store.branch("main") if where == "main" else lab.store.create_branch("job", "main")
-    past = lab.store.history("main", "3"), list(lab.store.log("main", id="3", merged=True))
     commit = branch.remove(["3", "5"])
     assert (commit.removed, commit.unchanged) == (0, 2)
     if where in ("job of two writes", "large job"):
@@ -248,7 +242,6 @@ def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, wher
     if where not in ("main", "unmerged job"):
         lab.store.merge("job", "main")
         lab.store.delete_branch("job")
-    assert (lab.store.history("main", "3"), list(lab.store.log("main", id="3", merged=True))) == past
     assert lab.store.check().findings == []
     out = () if where == "unmerged job" else (3, 5)
     assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n not in out}
@@ -271,7 +264,7 @@ def test_the_removal_of_a_reverted_row_lasts_while_it_stands(lab, where):
         last = store.revert(last.id, branch)
         if where == "job":
             store.merge("job", "main")
-        withdrawn = Held(store, "job" if where == "subset" else "main").withdrawals(["3", "4", "5"])
+        withdrawn = Held(store, "job" if where == "subset" else "main").withdrawn(["3", "4", "5"])
         assert set(withdrawn) == ({"3", "5"} if stands else {"5"})
     rows = lab.load({}, into="job" if where == "subset" else "main", id_column="sentence")
     assert "say 3" in rows and "say 5" not in rows

@@ -20,7 +20,11 @@ def round_trip(lab, format, **options):
     assert not export_snapshot(lab.store.snapshot("main"), lab.folder, format).left_out
     rows = lab.load({}, into="back", **options)
     assert not lab.report.left_out
-    return rows
+    return {id: {k: cell for k, cell in row.items() if k != "import/duration"} for id, row in rows.items()}
+
+
+def own_fields(lab, ref):
+    return [field for field in lab.store.snapshot(ref).schema if field.name != "import/duration"]
 
 
 def tensors(axes):
@@ -47,7 +51,7 @@ def test_json_has_a_tensor_in_its_logical_shape(lab, axes):
 def test_a_permuted_tensor_comes_back(lab, format):
     lab.store.create_branch("main").import_rows({"id": ["a"], "payload": [wav()], **tensors((1, 2, 0))})
     assert round_trip(lab, format) == lab.rows()
-    assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+    assert own_fields(lab, "back") == own_fields(lab, "main")
 
 
 @pytest.mark.parametrize("format", FORMATS)
@@ -62,7 +66,7 @@ def test_so_does_a_tensor_of_other_items(lab, format, axes, item, flat):
     column = pa.ExtensionArray.from_storage(kind, pa.array([flat, None], kind.storage_type))
     lab.store.create_branch("main").import_rows({"id": ["a", "b"], "payload": [wav()] * 2, "t": column})
     assert round_trip(lab, format) == lab.rows()
-    assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+    assert own_fields(lab, "back") == own_fields(lab, "main")
 
 
 @pytest.mark.parametrize("axes", [None, (1, 0)])
@@ -75,7 +79,7 @@ def test_so_does_a_tensor_of_seconds_beside_another(lab, axes):
     column = pa.StructArray.from_arrays(parts, ["v", "t"])
     lab.store.create_branch("main").import_rows({"id": ["a", "b"], "c": column})
     assert round_trip(lab, "parquet") == lab.rows()
-    assert lab.store.snapshot("back").schema == lab.store.snapshot("main").schema
+    assert own_fields(lab, "back") == own_fields(lab, "main")
 
 
 @pytest.mark.parametrize("shape", ["tensor", "list", "inside"])
@@ -108,7 +112,7 @@ def test_so_does_one_that_0_5_0_exported_as_it_is_stored(lab, tmp_path):
 def test_an_empty_payload_comes_back(lab, format, other):
     lab.store.create_branch("main").import_rows({"id": list("abc"), "payload": [b"", other, None]})
     assert round_trip(lab, format) == lab.rows()
-    assert lab.load({}, into="back", replace=True) == lab.rows()
+    assert lab.rows("back") == lab.load({}, into="back", replace=True) and not lab.report.added
 
 
 @pytest.mark.parametrize("format", FORMATS)

@@ -115,7 +115,8 @@ def _run(job: Callable[..., Report], summary: Callable[[Report], str], as_json: 
 @click.option(
     "-j", "--jobs", type=click.IntRange(1, 256), default=8, help="Threads reading audio. Default: 8."
 )
-@click.option("--replace", is_flag=True, help="Correct rows that differ, and restore removed ones.")
+@click.option("--replace", is_flag=True, help="Correct rows that differ.")
+@click.option("--restore", is_flag=True, help="As --replace, and also bring back rows that were removed.")
 @click.option("--in-order", is_flag=True, help="Write one batch at a time, to keep the corpus's order.")
 @new_store_option
 @json_option
@@ -163,6 +164,7 @@ def attach(
 )
 @click.option("--where", metavar="FILTER", help="Only the rows that pass: \"lang == 'en' and duration > 1\".")
 @click.option("--text-column", metavar="NAME", help="The column or key that is the transcript; '' for none.")
+@click.option("--whole-recordings", is_flag=True, help="Write a segment's whole recording, not its part.")
 @click.option("--shard-mib", type=click.IntRange(1), default=512, help="Size of each shard. Default: 512.")
 @store_option
 @json_option

@@ -218,6 +218,13 @@ def _with_columns(chunk: Chunk, reading: Reading) -> Chunk:
             continue
         reserved = written == "id" or (written == "payload" and not reading.keys)
         name = f"source_{written}" if reserved else written.replace("/", ".")
+        if (
+            written in reading.corrected
+            and name not in reading.corrected
+            and written not in reading.exact
+            and not reserved
+        ):
+            name = written  # a key of the branch, in a dump of it
         if name != written and written in reading.exact:  # An export may have both p/k and p.k.
             own = (each for each in reading.exact if reading.options.types.get(each) != "skip")
             name = free_name(name, {*own, *columns})

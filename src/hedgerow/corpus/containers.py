@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 
 # A writer on a pipe cannot go back to fill in a size, and leaves one of about 2 GiB or more.
 PLACEHOLDER_BYTES = 0x7F000000
@@ -43,13 +44,12 @@ def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
 
 
 def seconds_of(data: memoryview) -> float | None:
-    """The length of the kinds that libsndfile does not open: MP4 and WebM."""
-    try:
-        seconds = _mp4_seconds(data) if bytes(data[4:8]) == b"ftyp" else 0
-        seconds = _webm_seconds(data) if bytes(data[:4]) == _WEBM else seconds
-    except (struct.error, IndexError, ZeroDivisionError):
-        return None
-    return seconds if 0 < seconds < 1e9 else None
+    """The length of the kinds that libsndfile does not open."""
+    for magic, measure in _MEASURES.items():
+        if re.match(magic, data, re.S):
+            with suppress(struct.error, LookupError, ZeroDivisionError):
+                return seconds if 0 < (seconds := measure(data)) < 1e9 else None
+    return None
 
 
 def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[tuple[bytes, int, int]]:
@@ -60,7 +60,7 @@ def _chunks(data: memoryview, at: int, width: int, alignment: int) -> Iterator[t
 
 
 def _boxes(data: memoryview) -> Iterator[tuple[bytes, int, int]]:
-    """The name, start and size of each body at the top of an MP4 file, and in its `moov` (ISO 14496-12, 4.2)."""
+    """The name, start and size of each body in an MP4 file, down to its tracks' headers (ISO 14496-12, 4.2)."""
     at = 0
     while at + 8 <= len(data):
         name, size, header = bytes(data[at + 4 : at + 8]), int.from_bytes(data[at : at + 4]), 8
@@ -69,17 +69,37 @@ def _boxes(data: memoryview) -> Iterator[tuple[bytes, int, int]]:
         if size < header:  # It runs to the end.
             return
         yield name, at + header, size - header
-        at += header if name == b"moov" else size
+        at += (
+            header
+            if name in (b"moov", b"trak", b"mdia", b"minf", b"stbl", b"mvex", b"moof", b"traf")
+            else size
+        )
 
 
 def _mp4_seconds(data: memoryview) -> float:
-    """A file in fragments states no total (ISO 14496-12, 8.2.2)."""
-    starts = {name: at for name, at, _ in _boxes(data)}
-    if b"mvhd" not in starts or b"mvex" in starts:
-        return 0
-    layout = ">20xIQ" if data[starts[b"mvhd"]] else ">12xII"
-    scale, ticks = struct.unpack_from(layout, data, starts[b"mvhd"])
-    return float(ticks / scale)
+    """The stated total, or in a file of fragments that of their samples (ISO 14496-12, 8.2.2, 8.4.2 and 8.8)."""
+    headers, own, ticks, usual = {}, 0, 0, 0
+    for name, at, size in _boxes(data):
+        flags = int.from_bytes(data[at + 1 : at + 4])
+        if name in (b"mvhd", b"mdhd"):
+            headers[name] = struct.unpack_from(">20xIQ" if data[at] else ">12xII", data, at)
+        elif name == b"stts":  # the samples that come before any fragment
+            runs = struct.iter_unpack(">II", data[at + 8 : at + size])
+            own = sum(count * each for count, each in runs)
+        elif name == b"trex":
+            (usual,) = struct.unpack_from(">12xI", data, at)
+        elif name == b"tfhd" and flags & 8:
+            (usual,) = struct.unpack_from(">I", data, at + 8 + 8 * (flags & 1) + 2 * (flags & 2))
+        elif name == b"trun" and flags & 0x100:
+            first, step = at + 8 + 4 * (flags & 5).bit_count(), 4 * (flags & 0xF00).bit_count()
+            ticks += sum(
+                int.from_bytes(data[each : each + 4])
+                for each in range(first, min(at + size, len(data)), step)
+            )
+        elif name == b"trun":
+            ticks += usual * int.from_bytes(data[at + 4 : at + 8])
+    scale, total = headers[b"mvhd"]
+    return float((own + ticks) / headers[b"mdhd"][0] if ticks else total / scale)
 
 
 def _elements(data: memoryview) -> Iterator[tuple[int, int, int]]:
@@ -109,3 +129,40 @@ def _webm_seconds(data: memoryview) -> float:
         elif name in _BLOCKS:
             before, last = last, cluster + struct.unpack_from(">h", body, 9 - body[0].bit_length())[0]
     return (stated or 2 * last - before) * scale / 1e9
+
+
+def _aac_seconds(data: memoryview) -> float:
+    """Counts the frames of an ADTS stream, which hold blocks of 1,024 samples."""
+    rates = (96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350)
+    at = blocks = 0
+    while at + 7 <= len(data) and data[at] == 0xFF:
+        blocks += 1 + (data[at + 6] & 3)
+        at += max(7, int.from_bytes(data[at + 3 : at + 6]) >> 5 & 0x1FFF)
+    return 1024 * blocks / rates[data[2] >> 2 & 15]
+
+
+def _amr_seconds(data: memoryview) -> float:
+    """Counts its frames of 20 ms, whose sizes follow from their types (RFC 4867, 5.3)."""
+    is_wide = data[5] == ord("-")
+    sizes = (17, 23, 32, 36, 40, 46, 50, 58, 60, 5) if is_wide else (12, 13, 15, 17, 19, 20, 26, 31, 5, 0)
+    at, frames = 9 if is_wide else 6, 0
+    while at < len(data):
+        kind = data[at] >> 3 & 15
+        at, frames = at + 1 + (sizes[kind] if kind < len(sizes) else 0), frames + 1
+    return frames / 50
+
+
+def _wma_seconds(data: memoryview) -> float:
+    """The time to play, in ticks of 100 ns, less the preroll in ms, from the File Properties Object."""
+    at = bytes(data[: 1 << 20]).find(bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365"))
+    ticks, preroll = struct.unpack_from("<64xQ8xQ", data, at if at > 0 else len(data))
+    return float(ticks / 1e7 - preroll / 1e3)
+
+
+_MEASURES = {
+    b"....ftyp": _mp4_seconds,
+    _WEBM: _webm_seconds,
+    b"\xff[\xf0\xf1\xf8\xf9]": _aac_seconds,
+    b"#!AMR(-WB)?\n": _amr_seconds,
+    b"\x30\x26\xb2\x75": _wma_seconds,
+}

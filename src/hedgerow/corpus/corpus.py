@@ -19,7 +19,7 @@ from hedgerow.corpus.held import Held
 from hedgerow.corpus.inventory import Inventory
 from hedgerow.corpus.known import KnownClips
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Reading, Report
-from hedgerow.corpus.names import DURATION_KEY, chosen_column, is_named_text
+from hedgerow.corpus.names import chosen_column, is_named_text
 from hedgerow.corpus.outside import Bounds
 from hedgerow.corpus.repeats import Repeats
 from hedgerow.corpus.text import is_text, reading_of
@@ -58,21 +58,19 @@ class Corpus:
         options = replace(options, skip=anchored(options.skip, {*tops, *filter(None, [options.audio_root])}))
         corrected = held.types if corrects else ()
         self._reading = Reading(options, Path(), {}, keys=keys, corrected=corrected, naming=naming)
-        self._dumps: set[Path] = set()  # NeMo manifests whose `id` says nothing more
         self._sources = find_sources(named, self._reading)
-        self._with_spare_ids: set[str] = set()
-        for source in self._sources if held.exists else ():
-            if dumps.has_spare_ids(source, reading := self._reading_of(source, False)):
-                if dumps.repeats_ids(source, reading, held):
-                    self._dumps.add(source.path)
-                else:
-                    self._with_spare_ids.add(str(source.path))
+        if held.exists and not keys:
+            kinds = [
+                dumps.format_of(source, self._reading_of(source, False), held) for source in self._sources
+            ]
+            self._sources = [
+                each._replace(format=kind) for each, kind in zip(self._sources, kinds, strict=True)
+            ]
         self._reading.manifests.extend(source.path for source in self._sources)
         self._reading.partitions.update(*map(partitions.filled_in, self._reading.manifests))
         self.repeats = repeats = Repeats(self._reading)
         folders = [source.root for source in self._sources if source.in_folder]
         self._in_folders = {str(source.path) for source in self._sources if source.in_folder}
-        self._tables = {str(source.path) for source in self._sources if source.format in partitions.FORMATS}
         self.inventory = Inventory(list(dict.fromkeys(folders)), self._reading)
         self.bounds = Bounds((source.root for source in self._sources), options.audio_root)
         self.known = KnownClips(held, self._sources, self._reading, self.bounds)
@@ -92,6 +90,7 @@ class Corpus:
         self._types = Types(options.types, held)
         self._total = 0
         self._given: dict[str, dict[str, None]] = {}  # under --replace, the columns of each file
+        self._tables: dict[str, str] = {}  # the formats of the files whose columns are free, as a dump's are
         self.has_audio = False
         self._kept: list[Chunk | Problem] | None = []
         size, has_rows = 0, False
@@ -114,8 +113,6 @@ class Corpus:
                 has_rows = True
                 self.inventory.enter(item.audio)
                 self.has_audio = self.has_audio or item.audio.count(None) < len(item)
-        # An export comes back as it was: with durations only if it had them.
-        self.wants_durations = not self._types.exact or DURATION_KEY in self._types.exact
         if unknown := set(options.types) - self._reading.columns:
             known = ", ".join(sorted(self._reading.columns))
             raise InvalidInput(f"a type is given for {min(unknown)!r}, but the columns are: {known:.500}")
@@ -124,7 +121,7 @@ class Corpus:
                 raise InvalidInput(f"--time-columns names {name!r}, and there is no such column")
         repeats.check(self._again(final=False))
         self.inventory.close(self._again(final=False), silent=has_rows and not self.has_audio)
-        if options.audio and not self.has_audio and not keys:
+        if options.audio and not self.has_audio and not keys and not corrected:
             self._reading.note("this corpus names no audio, so its rows have no payload; see --audio-root")
 
     def settle(self) -> Report:
@@ -137,19 +134,16 @@ class Corpus:
             notes=self.notes(),
         )
 
-    def require_clear_ids(self, held: Held) -> None:
-        """Call it once `known` has matched the rows."""
-        for chunk in self.preview() if self._with_spare_ids else ():
-            if isinstance(chunk, Chunk) and chunk.file in self._with_spare_ids:
-                ids, prefix = self.known.ids(chunk), self._reading.options.prefix_for(Path(chunk.file))
-                dumps.require_no_other_rows(chunk, ids, prefix, self._reading, held, self.bounds)
+    def require_no_dump(self, held: Held) -> None:
+        """For `--replace`, once `known` has matched the rows. A format that the user names settles it."""
+        options = self._reading.options
+        is_open = held.exists and options.audio and self.has_audio and not options.format
+        for chunk in self.preview() if is_open and self._tables else ():
+            if isinstance(chunk, Chunk) and (kind := self._tables.get(chunk.file)):
+                dumps.require_no_dump(chunk, self.known.ids(chunk), kind, options, held)
 
     def is_in_named_folder(self, file: str) -> bool:
         return file in self._in_folders
-
-    def is_table(self, file: str) -> bool:
-        """Whether its columns are free, so that it can hold the branch's own."""
-        return file in self._tables
 
     def note(self, text: str) -> None:
         self._reading.note(text)
@@ -211,14 +205,12 @@ class Corpus:
         for source in self._sources:
             yield from _chunks(source, reading := self._reading_of(source, final))
             self._types.exact.update(reading.exact)
+            if source.format in partitions.FORMATS and not reading.exact:
+                self._tables[str(source.path)] = source.format
 
     def _reading_of(self, source: Source, final: bool) -> Reading:
-        options = self._reading.options
-        if source.path in self._dumps:
-            options = replace(options, types={**options.types, "id": "skip"})
         return replace(
             self._reading,
-            options=options,
             root=source.root,
             in_folder=source.in_folder,
             final=final,

@@ -1,4 +1,8 @@
-"""What `--replace` sends. It changes the columns that a write gives. A null clears one."""
+"""What `--replace` sends. It changes the columns that a file gives, and a null clears one.
+
+A line that names audio gives the payload and its place by itself. One that names none gives its cells as they are,
+and may not change those that place its row.
+"""
 
 from __future__ import annotations
 
@@ -9,15 +13,27 @@ from itertools import product
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.api.column_names import is_key_column
+from hedgerow.corpus import places
+from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.corpus import Corpus
+from hedgerow.corpus.durations import seconds_of
 from hedgerow.corpus.held import Held
-from hedgerow.corpus.model import Chunk, Head, Problem, Segment
-from hedgerow.corpus.names import PART_COLUMNS, folded, is_audio_file
+from hedgerow.corpus.model import Chunk, Options, Problem
+from hedgerow.corpus.names import (
+    OWN_KEYS,
+    PART_COLUMNS,
+    PLACE_COLUMNS,
+    TIME_COLUMNS_KEY,
+    chosen_column,
+    folded,
+    is_audio_file,
+    is_text_column,
+)
 from hedgerow.corpus.payloads import digests
+from hedgerow.corpus.times import is_time, times_of
 from hedgerow.errors import InvalidInput
-from hedgerow.format.claims import I64
 
-_PLACE_IN_PAYLOAD = ("payload_start", "payload_duration", "payload_channels")
 _ELSEWHERE = (
     "its audio is not where its path points, and a file that is only named like it replaces no payload; "
     "say where with --audio-root"
@@ -27,12 +43,20 @@ _REMOVED = (
     f"its row was removed, and the audio that is named like it may not be the payload it had; {_DECIDE}"
 )
 _PASSED_OVER = f"the audio that is named like it differs from its payload, and was not stored; {_DECIDE}"
+_PLACES = (
+    "its {!r} places it in its recording, and changes only with its audio: give its path and all its times"
+)
+_MAY_PLACE = (
+    "its payload is a whole recording, and nothing records whether {!r} places it there; "
+    "run its import again, which records that, or give its path and all its times"
+)
+_IS_KEY = "{!r} is a key, and differs from the branch's; change it with hedgerow attach"
 
 
 def without_guesses(
     items: Iterable[Chunk | Problem], held: Held, corpus: Corpus, pass_over: Callable[[Problem], object]
 ) -> Iterator[Chunk | Problem]:
-    """Takes the audio that was found by name off the rows that have another payload already.
+    """Audio that was found by name may be the recording that a row was cut from, so it replaces no payload.
 
     `pass_over` gets each differing clip that the user named, by its folder or in an id, and whose row goes on.
     """
@@ -47,16 +71,19 @@ def without_guesses(
         theirs = present | held.removed_payloads(asked - present.keys())
         kept = [row for row in guesses if ids[row] in theirs]
         ours = digests(item.take(kept), corpus.bounds)
-        placed = _placed({ids[row] for row in kept if not _gives_place(item, row)}, present.keys(), held)
+        rows = held.last_seen({ids[row] for row in kept}, [])
+        starts = item.table["payload_start"].to_pylist() if "payload_start" in item.places else None
         for at, row in enumerate(kept):
-            if ours.get(at) == theirs[ids[row]]:
-                if ids[row] in placed:  # sent again, it would clear the place
-                    audio[row] = None
+            is_same, is_present = ours.get(at) == theirs[ids[row]], ids[row] in present
+            is_part = {rows.get(ids[row], {}).get("payload_start"), starts and starts[row]} != {None}
+            if is_same and not (guesses[row].by_id and is_part):  # Sent again, it mends a lost payload.
                 continue
             audio[row] = None
             if not guesses[row].by_id:  # its path may be meant to change the payload
                 causes[row] = _ELSEWHERE
-            elif at in ours and ids[row] not in present:
+            elif is_same:
+                continue
+            elif at in ours and not is_present:
                 causes[row] = _REMOVED
             elif at in ours and (corpus.is_in_named_folder(item.file) or is_audio_file(ids[row])):
                 pass_over(item.problem(row, _PASSED_OVER))
@@ -66,22 +93,6 @@ def without_guesses(
                     "them differ or cannot be read; to replace those, give a column of paths"
                 )
         yield from replace(item, audio=audio).without(causes)
-
-
-def _gives_place(chunk: Chunk, row: int) -> bool:
-    """Whether the row says which part of its audio it is."""
-    is_uncut = "payload_start" in chunk.places and chunk.table["payload_start"][row].is_valid
-    return is_uncut or isinstance(chunk.audio[row], Head | Segment)
-
-
-def _placed(ids: set[str], present: Collection[str], held: Held) -> set[str]:
-    """Those of the rows that are, or may have been before their removal, a part of their payload."""
-    removed = ids.difference(present)
-    rows = held.look_up(ids - removed, ["payload_start"]) if "payload_start" in held.types else {}
-    placed = {sample for sample, cells in rows.items() if cells["payload_start"] is not None}
-    if removed and ("payload_start" in held.types or "payload_start" in held.former_columns(removed)):
-        placed |= removed
-    return placed
 
 
 def without_defaults(items: Iterable[Chunk | Problem], held: Held) -> Iterator[Chunk | Problem]:
@@ -119,43 +130,111 @@ def require_same_spelling(corpus: Corpus, columns: Collection[str], held: Held) 
                 )
 
 
-def returned_places(part: pa.Table, known: Collection[str]) -> pa.Table | None:
-    """What clears the places that came back with restored rows, given the branch's columns after their write."""
-    names = [name for name in _PLACE_IN_PAYLOAD if name in known and name not in part.column_names]
-    if not names or "payload" not in part.column_names:
-        return None
-    return pa.table({"id": part["id"]} | dict.fromkeys(names, pa.nulls(len(part))))
+def corrections(items: Iterable[Chunk | Problem], held: Held, options: Options) -> Iterator[Chunk | Problem]:
+    """Chunks of just the columns to write. Their payloads are read, and their ids are the branch's."""
+    for item in items:
+        if isinstance(item, Chunk) and item:
+            yield from _by_audio(item, held, options)
+        else:
+            yield item
 
 
-def corrections(
-    batch: list[Chunk], table: pa.Table, known: Collection[str]
-) -> Iterator[tuple[I64, pa.Table]]:
-    """The rows of the batch's `table`, by index, in tables of only the columns that their own files have.
+def _by_audio(chunk: Chunk, held: Held, options: Options) -> Iterator[Chunk | Problem]:
+    names = chunk.table.column_names
+    has_audio = (
+        chunk.table["payload"].is_valid().to_numpy() if "payload" in names else np.zeros(len(chunk), bool)
+    )
+    for is_audio in sorted(set(has_audio.tolist())):
+        rows = np.flatnonzero(has_audio == is_audio).tolist()
+        whole = chunk if len(rows) == len(chunk) else chunk.take(rows)
+        for part in _with_keys_kept(whole, held):
+            if isinstance(part, Problem):
+                yield part
+            elif is_audio:
+                yield _with_own_place(part, held)
+            else:
+                yield from _with_place_kept(part.lacking(["payload", *part.places]), held, options)
 
-    A row that names no audio gives no payload, and no place in one. One that does also clears any of the branch's
-    `known` columns that placed it within its old payload.
-    """
-    layouts: dict[tuple[frozenset[str], frozenset[str]], int] = {}
-    labels = [
-        layouts.setdefault((frozenset(each.table.column_names), each.places), len(layouts)) for each in batch
-    ]
-    of_rows = np.repeat(labels, [len(chunk) for chunk in batch])
-    has_audio = np.zeros(len(table), bool)
-    if "payload" in table.column_names:
-        has_audio = table["payload"].is_valid().to_numpy()
-    for (names, places), label in layouts.items():
-        for with_audio in True, False:
-            if not len(rows := np.flatnonzero((of_rows == label) & (has_audio == with_audio))):
-                continue
-            part = table.select(
-                [
-                    c
-                    for c in table.column_names
-                    if c in names and (with_audio or c not in ("payload", *places))
-                ]
+
+def _with_keys_kept(chunk: Chunk, held: Held) -> Iterator[Chunk | Problem]:
+    """A dump has the branch's keys too. The importer's own are measured again."""
+    keys, causes = list(filter(is_key_column, chunk.table.column_names)), {}
+    if others := [name for name in keys if name not in OWN_KEYS]:
+        theirs = held.last_seen(chunk.ids(), others)
+        for row, line in enumerate(cells_of(chunk.table.select(["id", *others]))):
+            if changed := _changed(theirs.get(line.pop("id"), {}), line):
+                causes[row] = _IS_KEY.format(changed[0])
+    return chunk.lacking(keys).without(causes)
+
+
+def _with_own_place(chunk: Chunk, held: Held) -> Chunk:
+    """Nothing that stays of the branch's row may place it in its new payload."""
+    table, given = chunk.table, chunk.table.column_names
+    stays = [name for name in PLACE_COLUMNS if name not in given]
+    stays += [name for name in places.LENGTH_COLUMNS if name not in given and "payload_start" in given]
+    ids = chunk.ids() if held.types.keys() & stays else list(held.removed(chunk.ids()))
+    theirs = held.last_seen(ids, stays)
+    for name in stays:
+        if name in PLACE_COLUMNS and any(old.get(name) is not None for old in theirs.values()):
+            table = table.append_column(name, pa.nulls(len(table)))
+    if "payload_start" in given:
+        lines = cells_of(
+            table.select(
+                [c for c in table.column_names if c in ("id", *PLACE_COLUMNS, *places.LENGTH_COLUMNS)]
             )
-            part = part if len(rows) == len(table) else part.take(rows)
-            for name in _PLACE_IN_PAYLOAD:
-                if with_audio and name in known and name not in names:
-                    part = part.append_column(name, pa.nulls(len(part)))
-            yield rows, part
+        )
+        stale = [places.length(theirs.get(line["id"], {}) | line) != places.length(line) for line in lines]
+        if any(stale):
+            stated = np.array([line.get("payload_duration") for line in lines], float)
+            column = pa.array(np.where(stale, seconds_of(table)[0], stated), from_pandas=True)
+            table = table.drop_columns({"payload_duration"}.intersection(table.column_names))
+            table = table.append_column("payload_duration", column)
+    return replace(chunk, table=table)
+
+
+def _with_place_kept(chunk: Chunk, held: Held, options: Options) -> Iterator[Chunk | Problem]:
+    columns, ids, causes = places.may_place(held.types), chunk.ids(), {}
+    names = [
+        field.name
+        for field in chunk.table.schema
+        if field.name in (*PLACE_COLUMNS, "channel")
+        or not (field.type.num_fields or field.type == pa.binary())
+    ]
+    is_safe = not (columns or options.time_columns or set(PLACE_COLUMNS).intersection(names))
+    theirs = held.last_seen(list(held.removed(ids)) if is_safe else ids, names)
+    for row, line in enumerate(cells_of(chunk.table.select(names)) if theirs else ()):
+        if (sample := line.pop("id")) in theirs and (cause := _move(theirs[sample], line, options)):
+            causes[row] = cause
+    asked = {ids[row] for row in causes}
+    silent = held.among(asked) - held.payloads(asked).keys()
+    return chunk.without({row: cause for row, cause in causes.items() if ids[row] not in silent})
+
+
+def _move(old: Cells, line: Cells, options: Options) -> str | None:
+    """Why a line without audio would leave a row's columns at odds with its payload."""
+    is_whole = old.get("payload_start") is not None
+    chosen = places.chosen(old) | {chosen_column(line, name) or name for name in options.time_columns or ()}
+    fixed = set(PLACE_COLUMNS)
+    if is_whole or (options.times != "ignore" and (chosen or times_of(old))):
+        fixed |= {
+            *chosen,
+            "channel",
+            *places.LENGTH_COLUMNS,
+            *times_of(old, True),
+            *times_of(old | line, True),
+        }
+    for name in _changed(old, line):
+        if name in fixed:
+            return _PLACES.format(name) + "; if it cut nothing, use --times ignore" * (
+                not is_whole and name not in PLACE_COLUMNS
+            )
+        is_unrecorded = is_whole and old.get(TIME_COLUMNS_KEY) is None and name in old
+        if is_unrecorded and not is_text_column(name) and (is_time(old[name]) or is_time(line[name])):
+            return _MAY_PLACE.format(name)
+    return None
+
+
+def _changed(old: Cells, line: Cells) -> list[str]:
+    return [
+        name for name, cell in line.items() if cell != old.get(name) and repr(cell) != repr(old.get(name))
+    ]

@@ -1,6 +1,8 @@
-"""Records how long each clip is, where its manifest does not. A key does that and leaves the row as it was."""
+"""The keys that an import attaches: each clip's length, and the columns that placed it."""
 
 from __future__ import annotations
+
+import math
 
 import numpy as np
 import pyarrow as pa
@@ -8,25 +10,23 @@ import pyarrow.compute as pc
 
 from hedgerow import Branch, Store
 from hedgerow.api.column_names import producer_and_key
-from hedgerow.corpus import sound
-from hedgerow.corpus.names import DURATION_KEY
+from hedgerow.corpus import places, sound
+from hedgerow.corpus.cells import cells_of
+from hedgerow.corpus.model import Options
+from hedgerow.corpus.names import DURATION_KEY, PLACE_COLUMNS, TIME_COLUMNS_KEY, chosen_column
 from hedgerow.errors import Conflict
 
 ROWS_AT_ONCE = 1 << 18
-_PRODUCER, _KEY = producer_and_key(DURATION_KEY)
 
 
-def unstated(rows: pa.Table, refused: list[int]) -> pa.Table:
-    """The ids and the seconds of the clips whose `duration` is missing or wrong, or whose headers mislead."""
+def seconds_of(rows: pa.Table) -> tuple[np.ndarray, np.ndarray]:
+    """Each clip's length or NaN, and whether its headers claim another. A clip may be a part of its payload."""
     seconds, misleads = map(np.concatenate, zip(*map(_measure, rows["payload"].chunks), strict=True))
-    seconds[refused] = np.nan
-    wanted = ~np.isnan(seconds)
-    if "payload_start" in rows.column_names:  # the payload is more than the clip
-        wanted &= rows["payload_start"].is_null().to_numpy()
-    stated = rows["duration"] if "duration" in rows.column_names else pa.nulls(0)
-    if pa.types.is_floating(stated.type) or pa.types.is_integer(stated.type):
-        wanted &= misleads | ~(abs(stated.to_numpy() - seconds) <= sound.ROUNDING_S)
-    return pa.table({"id": rows["id"], _KEY: seconds, "misleads": misleads}).filter(wanted)
+    if "payload_start" in rows.column_names:
+        names = [name for name in rows.column_names if name in (*PLACE_COLUMNS, *places.LENGTH_COLUMNS)]
+        wholes = np.nan_to_num(seconds, nan=math.inf).tolist()
+        seconds = np.array(list(map(places.length, cells_of(rows.select(names)), wholes)))
+    return np.where(np.isfinite(seconds), seconds, np.nan), misleads
 
 
 def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
@@ -36,50 +36,61 @@ def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     return seconds, misleads
 
 
-class Durations:
-    """Gathers those of rows that have landed, and attaches many at once."""
+def keys_of(rows: pa.Table, options: Options, is_placed: bool, corrects: bool) -> list[pa.Table]:
+    """For each key: `id`, the key, and whether each value `supersedes` one that is there.
+
+    `is_placed` says that the import made the rows' places, which an export states by itself.
+    """
+    seconds, misleads = seconds_of(rows)
+    keys = [
+        pa.table({"id": rows["id"], DURATION_KEY: seconds, "supersedes": misleads}).filter(~np.isnan(seconds))
+    ]
+    if options.time_columns or (is_placed and "payload_start" in rows.column_names):
+        names = ",".join(
+            chosen_column(rows.column_names, name) or name for name in options.time_columns or ()
+        )
+        ids = rows["id"].filter(rows["payload" if names else "payload_start"].is_valid())
+        keys.append(
+            pa.table(
+                {
+                    "id": ids,
+                    TIME_COLUMNS_KEY: pa.repeat(names, len(ids)),
+                    "supersedes": pa.repeat(corrects, len(ids)),
+                }
+            )
+        )
+    return keys
+
+
+class Keys:
+    """Gathers the `keys_of` rows that have landed, and attaches many at once."""
 
     def __init__(self, store: Store, branch: Branch, message: str, restores: bool) -> None:
         self._store, self._branch, self._message, self._restores = store, branch, message, restores
-        self._tables: list[pa.Table] = []
+        self._tables: dict[str, list[pa.Table]] = {}
         self.notes: dict[str, None] = {}
 
     def add(self, table: pa.Table) -> None:
-        self._tables.append(table)
-        if sum(map(len, self._tables)) >= ROWS_AT_ONCE:
+        (tables := self._tables.setdefault(table.column_names[1], [])).append(table)
+        if sum(map(len, tables)) >= ROWS_AT_ONCE:
             self.flush()
 
-    def forget_parts(self, rows: pa.Table) -> None:
-        """Comes before a correction. A row that becomes a part of its payload would keep the length of the whole."""
-        if "payload_start" not in rows.column_names:
-            return
-        ids, snapshot = (
-            rows["id"].filter(rows["payload_start"].is_valid()),
-            self._store.snapshot(self._branch.name),
-        )
-        if len(ids) and DURATION_KEY in snapshot.schema.names:
-            where = pc.field("id").isin(ids.to_pylist()) & pc.field(DURATION_KEY).is_valid()
-            if "payload_start" in snapshot.schema.names:
-                where &= pc.field("payload_start").is_null()
-            if stale := snapshot.scan(["id"], where=where).read_all()["id"].to_pylist():
-                self._branch.detach(_PRODUCER, keys=[_KEY], ids=stale, message=self._message)
-
     def flush(self) -> None:
-        """A value that is there stays, unless it may have been taken from a header that misleads."""
-        if not self._tables:
-            return
-        table, self._tables = pa.concat_tables(self._tables), []
-        misleads, table = table["misleads"].to_numpy(), table.drop_columns("misleads")
-        self._attach(table.filter(misleads), replace=True)
-        try:
-            self._attach(table := table.filter(~misleads))
-        except Conflict:
-            missing = self._store.snapshot(self._branch.name).missing(_PRODUCER, _KEY, table["id"]).read_all()
-            wanted = table.filter(pc.is_in(table["id"], missing["id"].combine_chunks()))
-            if self._attach_most(wanted) < len(table):
-                self.notes[
-                    f"some durations were not recorded, since {DURATION_KEY} was changed on the branch"
-                ] = None
+        while self._tables:
+            name, tables = self._tables.popitem()
+            table = pa.concat_tables(tables)
+            supersedes, table = table["supersedes"].to_numpy(), table.drop_columns("supersedes")
+            self._attach(table.filter(supersedes), replace=True)
+            try:
+                self._attach(table := table.filter(~supersedes))
+            except Conflict:
+                snapshot = self._store.snapshot(self._branch.name)
+                missing = snapshot.missing(*producer_and_key(name), table["id"]).read_all()
+                wanted = table.filter(pc.is_in(table["id"], missing["id"].combine_chunks()))
+                if self._attach_most(wanted) < len(table):
+                    self.notes[
+                        f"some values of {name} were not recorded, since it was changed on the branch"
+                    ] = None
 
     def _attach_most(self, table: pa.Table) -> int:
         """All but those that were detached or reverted, unless it restores them. Returns how many."""
@@ -94,4 +105,7 @@ class Durations:
 
     def _attach(self, table: pa.Table, replace: bool = False) -> None:
         if table:
-            self._branch.attach(_PRODUCER, table, replace=replace, message=self._message)
+            producer, key = producer_and_key(table.column_names[1])
+            self._branch.attach(
+                producer, table.rename_columns(["id", key]), replace=replace, message=self._message
+            )

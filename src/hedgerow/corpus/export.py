@@ -12,11 +12,13 @@ import pyarrow as pa
 
 from hedgerow import Snapshot
 from hedgerow.corpus import sound
-from hedgerow.corpus.manifests import PLACE_COLUMNS
 from hedgerow.corpus.model import Problem, Report, Tally
+from hedgerow.corpus.names import PLACE_COLUMNS, TIME_COLUMNS_KEY
 from hedgerow.corpus.output import Output, require_empty
+from hedgerow.corpus.places import LENGTH_COLUMNS
 from hedgerow.corpus.supervisions import SAID_COLUMNS
 from hedgerow.corpus.text_columns import transcript_columns
+from hedgerow.corpus.trimming import cut_to_their_places, with_current_words
 from hedgerow.corpus.writers import WRITERS
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where
@@ -33,13 +35,15 @@ def export_snapshot(
     columns: Sequence[str] | None = None,
     where: Where | None = None,
     text_column: str | None = None,
+    whole_recordings: bool = False,
     shard_bytes: int = 512 << 20,
     on_problem: Callable[[Problem], object] | None = None,
     on_progress: Callable[[Report], object] | None = None,
 ) -> Report:
     """Exports into a new or empty folder. Check `left_out` in the report: a manifest needs audio.
 
-    A `text_column` of "" says that the samples have no transcript.
+    A `text_column` of "" says that the samples have no transcript. A row that is a part of its payload is cut
+    to that, unless `whole_recordings`.
     """
     if format not in WRITERS:
         raise InvalidInput(f"unknown format {format!r}; the formats are {', '.join(WRITERS)}")
@@ -50,15 +54,18 @@ def export_snapshot(
         known = ", ".join(field.name for field in snapshot.schema if field.type == pa.string())
         raise InvalidInput(f"{text_column!r} is not a column of text; those are: {known:.500}")
     # Without its place, a segment's transcript would be paired with its whole recording.
-    implied = ["id", "payload", *(PLACE_COLUMNS if "payload_start" in names else ()), text_column or "id"]
-    if format == "lhotse" and "supervisions" in (columns or ()):  # These may have been corrected since.
-        implied += SAID_COLUMNS
+    places = (*PLACE_COLUMNS, *LENGTH_COLUMNS) if "payload_start" in names else PLACE_COLUMNS
+    implied = ["id", "payload", *places, text_column or "id"]
+    if {"supervisions", "alignment"}.intersection(columns or ()):  # These may have been corrected since.
+        implied += [*SAID_COLUMNS, "recording_id"]
     wanted = columns and list(dict.fromkeys([*(name for name in implied if name in names), *columns]))
-    reader = snapshot.scan(wanted or None, where=where)
+    reader = snapshot.scan(wanted or [name for name in names if name != TIME_COLUMNS_KEY], where=where)
     if format in ("lhotse", "nemo") and "payload" not in reader.schema.names:
         raise InvalidInput(f"a {format} manifest needs audio, and this snapshot has no payload column")
+    cuts = not whole_recordings and "payload" in names and not set(PLACE_COLUMNS).isdisjoint(names)
+    schema = pa.schema(field for field in reader.schema if not (cuts and field.name in PLACE_COLUMNS))
     report = Report(format, total=snapshot.count(where=where), commit=snapshot.id)
-    report.columns = {field.name: str(field.type) for field in reader.schema}
+    report.columns = {field.name: str(field.type) for field in schema}
     texts = [text_column] if text_column else []
     if text_column is None and format in ("lhotse", "nemo"):
         texts = transcript_columns(snapshot, reader.schema, where, report)
@@ -69,13 +76,14 @@ def export_snapshot(
             step = max(1, min(SLICE_ROWS, len(batch) * min(shard_bytes, 8 << 20) // max(1, batch.nbytes)))
             for start in range(0, len(batch), step):
                 left_out = report.left_out
-                yield (part := batch.slice(start, step))
+                part = with_current_words(batch.slice(start, step), report.notes)
+                yield cut_to_their_places(part, str(folder), tally) if cuts else part
                 tally.advance(len(part) - (report.left_out - left_out))
 
     has_audio = partial(_has_audio, snapshot, where)
     output = Output(folder.absolute(), shard_bytes, tally, text_column, texts, has_audio)
     with output.writing():
-        WRITERS[format](reader.schema, slices(), output)
+        WRITERS[format](schema, slices(), output)
     report.added = report.done - report.left_out
     return report
 

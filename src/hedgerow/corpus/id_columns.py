@@ -70,7 +70,7 @@ def keep_those_held(source: Source, reading: Reading, held: Held) -> None:
             present = _names_held(held, ids, column)
             known = present.keys() | set(held.removed(ids - present.keys()))
             asked = {prefix + own for own, given in pairs if own == given or prefix + given not in known}
-            lost = held.withdrawals((asked & known) - present.keys())
+            lost = held.removals(held.withdrawn((asked & known) - present.keys()))
             theirs = dict(present)
             for before, samples in held.before(lost):
                 theirs |= _names_held(before, samples, column)

@@ -16,8 +16,9 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from hedgerow.corpus import text, tree
+from hedgerow.corpus.cells import Cells, cells_of
 from hedgerow.corpus.detect import Source
-from hedgerow.corpus.held import Cells, Held, cells_of
+from hedgerow.corpus.held import Held
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Audio, Chunk, Problem, Reading, Segment, recording_of
 from hedgerow.corpus.names import AUDIO_SUFFIXES, CLIP_ID_COLUMNS, ID_COLUMNS, find_column, is_audio_file
@@ -28,7 +29,6 @@ from hedgerow.errors import InvalidInput
 
 _TIMES = re.compile(r"@(\d+(?:\.\d+)?(?:e-\d+)?)(?:\+(\d+(?:\.\d+)?(?:e-\d+)?))?$")
 _SUFFIXES = ("", *AUDIO_SUFFIXES, *map(str.upper, AUDIO_SUFFIXES))
-_REMOVED = "this clip's row was removed from the branch; --replace restores it"
 SCANNED_FOR_A_ROW = 256
 """Looking up all the ids that one row might have takes about as long as scanning this many."""
 
@@ -64,7 +64,7 @@ class KnownClips:
         self._parquet = {str(source.path) for source in sources if source.format == "parquet"}
         self._stems, self._present, self._rows = Hashes(), Hashes(), 0
         self._others = Lookup()  # the branch's ids that may be twins, under their names
-        self._renamed, self._count = Lookup(), 0  # both ways, and the ids that stay out
+        self._renamed, self._count = Lookup(), 0  # both ways
 
     def enter(self, chunk: Chunk) -> None:
         if self._is_needed:
@@ -89,15 +89,11 @@ class KnownClips:
                     raise _refusal(place, twin)
 
     def rename(self, items: Iterable[Chunk | Problem]) -> Iterator[Chunk | Problem]:
-        """It leaves out the removed clips itself, since the store refuses only a row with the same columns."""
         for item in items:
             if self._count and isinstance(item, Chunk):
                 ids = self.ids(item)
                 item = replace(item, table=item.table.set_column(0, "id", pa.array(ids, pa.string())))
-                out = (row for row, sample in enumerate(ids) if self._renamed.get(f"-{sample}"))
-                yield from item.without(dict.fromkeys(out, _REMOVED))
-            else:
-                yield item
+            yield item
 
     def ids(self, chunk: Chunk) -> list[str]:
         """As the branch has them."""
@@ -227,8 +223,6 @@ class KnownClips:
                 and self._renamed.add(f"<{twin.id}", ids[twin.row])
             ):
                 self._renamed.add(f">{ids[twin.row]}", twin.id)
-                if not self._reading.corrected:
-                    self._renamed.add(f"-{twin.id}", ids[twin.row])
                 self._count += 1
 
     def _judge(

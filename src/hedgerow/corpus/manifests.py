@@ -9,18 +9,15 @@ from typing import Any
 
 from hedgerow.corpus import sound
 from hedgerow.corpus.model import BadRow
-from hedgerow.corpus.names import SPEAKER_COLUMNS, find_column
+from hedgerow.corpus.names import PLACE_COLUMNS, SPEAKER_COLUMNS, find_column
+from hedgerow.corpus.places import span
 from hedgerow.corpus.stamp import Stamp
-from hedgerow.corpus.supervisions import SAID_COLUMNS, said_columns
-from hedgerow.corpus.times import as_seconds
+from hedgerow.corpus.supervisions import SAID_COLUMNS, are_lhotses, corrected
 
 Sample = dict[str, Any]
 
-_AGREE_S = sound.ROUNDING_S + sound.WHOLE_WITHIN_S
-# The columns that say where a sample is within a recording that was imported whole.
-PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels", "duration", "end")
 # NeMo would apply these to the new files, and so would an import of a manifest that was edited.
-NEMO_KEYS = ("audio_filepath", "offset", "duration", "shard_id", "text_filepath", *PLACE_COLUMNS[:3])
+NEMO_KEYS = ("audio_filepath", "offset", "duration", "shard_id", "text_filepath", *PLACE_COLUMNS)
 
 # By which Lhotse knows a recording, an image or an array.
 _MANIFEST_KEYS = frozenset(("sources", "width", "array", "shape", "storage_type"))
@@ -40,26 +37,6 @@ class Manifest:
         return {self.stamp.written(name): value for name, value in sample.items()}
 
 
-def _span(sample: Sample, seconds: float) -> tuple[float, float]:
-    """Where the sample is within its payload, which is all of it unless recordings were imported uncut."""
-    if "payload_start" not in sample:
-        return 0.0, seconds
-    start, end = as_seconds(sample["payload_start"], "payload_start"), seconds
-    if duration := sample.get("payload_duration") or sample.get("duration"):
-        end = min(start + as_seconds(duration, "duration"), seconds)
-        stated = None if sample.get("payload_duration") else sample.get("end")
-        if isinstance(stated, int | float) and stated != -1 and abs(min(stated, seconds) - end) > _AGREE_S:
-            raise BadRow(
-                f"its duration is {duration} and its end {stated}, which disagree; "
-                "import it again with --time-columns and --replace"
-            )
-    elif sample.get("end") not in (None, -1):
-        end = min(as_seconds(sample["end"], "end"), seconds)
-    if end <= start:
-        raise BadRow(f"it starts at {start:g} s, and its audio lasts {seconds:g} s")
-    return start, round(end - start, 9)
-
-
 def nemo_line(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
     try:
         shape = sound.shape_of(payload)
@@ -72,7 +49,7 @@ def nemo_line(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
         seconds, every = shape.seconds, list(range(shape.channels))
         if sample.get("payload_channels", every) != every:
             raise BadRow("it is some of its recording's channels, which a NeMo manifest cannot say")
-    start, duration = _span(sample, seconds)
+    start, duration = span(sample, seconds)
     line: Sample = ({"offset": start} if "payload_start" in sample else {}) | {"duration": duration}
     if (transcript := manifest.transcript(sample)) is not None:
         line["text"] = transcript
@@ -81,7 +58,7 @@ def nemo_line(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
 
 def lhotse_cut(sample: Sample, payload: bytes, manifest: Manifest) -> Sample:
     shape, name = sound.shape_of(payload), sample.pop("id")
-    start, duration = _span(sample, shape.seconds)
+    start, duration = span(sample, shape.seconds)
     every = list(range(shape.channels))
     channels = sample.get("payload_channels", every)
     supervisions = _supervisions(sample, name, duration, channels, manifest)  # It may refuse the sample.
@@ -120,7 +97,7 @@ def _supervisions(
     before = sample.get("channel")
     moved = (
         dict(zip(before, channels, strict=False))
-        if _is_lhotse(sample.get("supervisions")) and isinstance(before, list)
+        if are_lhotses(sample.get("supervisions")) and isinstance(before, list)
         else {}
     )
     supervisions = []
@@ -153,7 +130,7 @@ def _object(name: str, text: Any) -> Sample:
 def _corrected(sample: Sample, duration: float, manifest: Manifest) -> list[Sample] | None:
     """The stored supervisions, made to agree with the sample's columns. None if they cannot be."""
     said: Any = sample.get("supervisions")
-    if not (said == [] or _is_lhotse(said)):
+    if not (said == [] or are_lhotses(said)):
         return None
     stated = sample.get("payload_duration", sample.get("duration"))
     if said and isinstance(stated, float) and abs(stated - duration) > sound.OVERSHOOT_S:
@@ -161,24 +138,4 @@ def _corrected(sample: Sample, duration: float, manifest: Manifest) -> list[Samp
     now = {name: sample.get(name) for name in SAID_COLUMNS[1:] if name in manifest.stamp.types}
     if manifest.texts or manifest.text_column == "":
         now["text"] = manifest.transcript(sample)
-    then = said_columns(said)
-    changes = {
-        name: None if value is None else str(value) for name, value in now.items() if value != then[name]
-    }
-    if (changes and not said) or (changes.get("text") and len(said) > 1):
-        return None
-    if "text" in changes:
-        changes["alignment"] = None  # of the old words
-    return [one | changes for one in said]
-
-
-def _is_lhotse(supervisions: object) -> bool:
-    return (
-        isinstance(supervisions, list)
-        and bool(supervisions)
-        and all(
-            isinstance(one, dict)
-            and {"recording_id", "start", "alignment", "custom", *SAID_COLUMNS} <= one.keys()
-            for one in supervisions
-        )
-    )
+    return corrected(said, now) if said or not any(now.values()) else None

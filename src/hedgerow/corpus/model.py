@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import os
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -223,6 +223,9 @@ class Chunk:
         yield from (self.problem(row, cause) for row, cause in causes.items())
         if len(causes) < len(self):
             yield self.take([row for row in range(len(self)) if row not in causes]) if causes else self
+
+    def lacking(self, names: Iterable[str]) -> Chunk:
+        return replace(self, table=self.table.drop_columns(list({*names} & {*self.table.column_names})))
 
     def ids(self) -> list[str]:
         return list(self.table["id"].to_pylist())

@@ -5,6 +5,7 @@ from __future__ import annotations
 import re
 from collections.abc import Container, Iterable
 
+from hedgerow.api.column_names import PLACE_COLUMNS as PLACE_COLUMNS
 from hedgerow.ordering import DURATION_KEY as DURATION_KEY
 
 # In order of preference.
@@ -23,6 +24,8 @@ TEXT_COLUMNS = (*TRANSCRIPT_COLUMNS, "wrd", "words", "raw_text", "src_text", "tg
 SPEAKER_COLUMNS = ("speaker", "speaker_id", "client_id", "spk", "spk_id")
 SECONDS_COLUMNS = ("duration", "offset", "start", "end")
 PART_COLUMNS = ("start", "duration", "channel")  # which part of its recording a row's audio is
+TIME_COLUMNS_KEY = "import/time_columns"  # those that --time-columns named, if any, with a comma between
+OWN_KEYS = (DURATION_KEY, TIME_COLUMNS_KEY)
 AUDIO_SUFFIXES = (
     *(".wav", ".flac", ".mp3", ".ogg", ".opus", ".oga", ".m4a", ".aac", ".webm", ".wma", ".sph"),
     *(".aif", ".aiff", ".au", ".caf", ".amr"),

@@ -15,7 +15,7 @@ import pyarrow as pa
 from hedgerow.corpus.model import Chunk, Options, Reading, Timed
 from hedgerow.corpus.names import SECONDS_COLUMNS, folded
 from hedgerow.corpus.sound import WHOLE_WITHIN_S
-from hedgerow.corpus.times import readings, span_columns
+from hedgerow.corpus.times import seconds_in, span_columns
 from hedgerow.errors import InvalidInput
 
 FORMATS = ("parquet", "csv", "tsv", "jsonl", "nemo")
@@ -88,7 +88,7 @@ def _is_known(name: str, reading: Reading) -> bool:
 
 def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> None:
     """Clips are cut by the columns of their file, and those who read a row would go by this one."""
-    if not options.audio or options.times == "ignore" or not any(chunk.audio) or not readings(name, value):
+    if not options.audio or options.times == "ignore" or not any(chunk.audio) or seconds_in(value) is None:
         return
     span, parts = span_columns(frozenset([name])), [row for row in chunk.audio if isinstance(row, Timed)]
     if parts and name in ("duration", "end"):
@@ -112,4 +112,4 @@ def _require_no_time(chunk: Chunk, name: str, value: str, options: Options) -> N
 def _lasts(row: Timed, value: str) -> bool:
     if not row.end or {row.start.unit, row.end.unit} - {None, "seconds"}:
         return False
-    return abs(row.end.value - row.start.value - readings("duration", value, "seconds")[0]) <= WHOLE_WITHIN_S
+    return abs(row.end.value - row.start.value - (seconds_in(value) or 0)) <= WHOLE_WITHIN_S

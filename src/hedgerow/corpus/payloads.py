@@ -18,7 +18,7 @@ import pyarrow as pa
 
 from hedgerow.corpus import sound
 from hedgerow.corpus._files import read_files
-from hedgerow.corpus.held import cells_of
+from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import (
     Audio,
     BadRow,

@@ -6,7 +6,8 @@ from collections.abc import Iterable, Iterator
 
 import xxhash
 
-from hedgerow.corpus.held import Held, cells_of
+from hedgerow.corpus.cells import cells_of
+from hedgerow.corpus.held import Held
 from hedgerow.corpus.json_values import to_json
 from hedgerow.corpus.lookup import Hashes, Lookup
 from hedgerow.corpus.model import Chunk, Problem, Reading

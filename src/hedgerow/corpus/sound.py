@@ -37,7 +37,10 @@ _MAGIC = {
     "aiff": rb"FORM....AIF",
     "sph": rb"NIST_1A",
 }
-_RARER = "^(RIFF|RF64|fLaC|OggS|ID3|FORM|NIST_1A|caff|[.]snd|riff|\\x1a\\x45\\xdf\\xa3|(?s:....)ftyp)"
+_RARER = (
+    r"(?s)^(RIFF|riff|RF64|fLaC|OggS|ID3|FORM|NIST_1A|caff|[.]snd"
+    r"|....ftyp|\x1a\x45\xdf\xa3|\xff[\xf0\xf1\xf8\xf9]|#!AMR|\x30\x26\xb2\x75)"
+)
 _KINDS = re.compile(b"|".join(b"(?P<%b>%b)" % (kind.encode(), magic) for kind, magic in _MAGIC.items()), re.S)
 
 

@@ -1,10 +1,14 @@
-"""The columns that an import of Lhotse cuts copies out of their supervisions. An export compares the two."""
+"""A Lhotse cut's row has its words twice: in columns, and in its supervisions. The columns count."""
 
 from __future__ import annotations
 
+import json
+import re
+from contextlib import suppress
 from typing import Any
 
 SAID_COLUMNS = ("text", "speaker", "language", "gender")
+_NO_WORDS = re.compile(r"<[^>]*>|\[[^]]*]|^(sil|spn?)$")  # as aligners mark silence and noise
 
 
 def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
@@ -16,3 +20,57 @@ def said_columns(supervisions: list[dict[str, Any]]) -> dict[str, Any]:
         values = {one[name] for one in supervisions}
         columns[name] = values.pop() if len(values) == 1 else None
     return columns
+
+
+def are_lhotses(supervisions: object) -> bool:
+    fields = {"recording_id", "start", "duration", "channel", "alignment", "custom", *SAID_COLUMNS}
+    return (
+        isinstance(supervisions, list)
+        and bool(supervisions)
+        and all(isinstance(one, dict) and fields <= one.keys() for one in supervisions)
+    )
+
+
+def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> list[dict[str, Any]]:
+    """Made to agree with some of the row's `SAID_COLUMNS`, with nothing left of the words that those replaced."""
+    then = said_columns(supervisions)
+    changes = {
+        name: None if cell is None else str(cell) for name, cell in columns.items() if cell != then[name]
+    }
+    if not changes:
+        return supervisions
+    gone = _words([one[name] for one in supervisions for name in changes]) - _words([*changes.values()])
+    if changes.get("text") and len(supervisions) > 1:  # Nothing says how to divide it.
+        start = min(one["start"] for one in supervisions)
+        end = max(one["start"] + one["duration"] for one in supervisions)
+        channels = sorted({channel for one in supervisions for channel in one["channel"] or ()})
+        joined = {"start": start, "duration": round(end - start, 9), "channel": channels, "custom": None}
+        supervisions = [supervisions[0] | then | joined]
+    changes |= {"alignment": None} if "text" in changes else {}
+    return [one | changes | {"custom": _without(one["custom"], gone)} for one in supervisions]
+
+
+def is_of_other_words(alignment: object, text: object) -> bool:
+    """Whether a supervision's alignment, as JSON text, has a word that its transcript lacks."""
+    with suppress(TypeError, ValueError, LookupError, AttributeError, RecursionError):
+        tiers = (items for name, items in json.loads(alignment).items() if "word" in name.lower())  # type: ignore[arg-type]
+        symbols = [item["symbol"] if isinstance(item, dict) else item[0] for items in tiers for item in items]
+        lacking = _words([_NO_WORDS.sub("", symbol) for symbol in symbols]) - _words(text)
+        return any(
+            word.isascii() or word not in str(text).casefold() for word in lacking
+        )  # Some scripts have no spaces.
+    return False
+
+
+def _words(value: object) -> set[str]:
+    if isinstance(value, dict | list):
+        return set[str]().union(*map(_words, value.values() if isinstance(value, dict) else value))
+    return set(re.findall(r"\w+", value.casefold())) if isinstance(value, str) else set()
+
+
+def _without(custom: Any, words: set[str]) -> Any:
+    """A JSON object, less the fields that have any of these words."""
+    with suppress(TypeError, ValueError, AttributeError, RecursionError):
+        kept = {name: value for name, value in json.loads(custom).items() if words.isdisjoint(_words(value))}
+        return json.dumps(kept, ensure_ascii=False, sort_keys=True)
+    return custom

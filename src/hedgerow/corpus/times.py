@@ -35,8 +35,6 @@ from hedgerow.corpus.payloads import shape_of
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
 LONG_S = 50  # A part of this many whole units may be in ms, though it is written as 50.0.
-_RATES = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000, 192000)
-_PER_SECOND = {"seconds": (1,), "ms": (1000,), "samples": _RATES, None: (1, 1000, *_RATES)}
 
 _ROLE_WORDS = {
     "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin", "t0"),
@@ -114,20 +112,19 @@ def _by_role(names: Collection[str]) -> tuple[list[_Column], list[_Column], list
 
 
 @lru_cache(256)
-def span_columns(names: frozenset[str], has_length: bool = False) -> Span:
-    """All that may have been a row's start, its end and its duration. `has_length` is of its place in the payload.
-
-    An offset beside an onset may be both a start and an end, unless nothing else can have given that length.
-    """
-    starts, ends, durations = ([column.name for column in role] for role in _by_role(sorted(names)))
-    offsets = [name for name in ends if start_column([name])]
-    durations = [name for name in durations if ends == offsets or "dur" in name.lower()]
-    if not has_length or ends + durations != offsets:
-        starts += offsets
-    return Span(starts, ends, durations)
+def span_columns(names: frozenset[str]) -> Span:
+    """Those whose names say that they are times."""
+    return Span(*([column.name for column in role] for role in _by_role(sorted(names))))
 
 
-def chosen_columns(names: Sequence[str]) -> Span:
+def times_of(row: Mapping[str, Any], is_part: bool = False) -> set[str]:
+    """The columns of usual names that give a row's part. With no start it has none, unless it `is_part`."""
+    starts, ends, durations = span_columns(frozenset(name for name, cell in row.items() if is_time(cell)))
+    durations = [name for name in durations if not ends or "dur" in name.lower()]
+    return {*starts, *ends, *durations} if starts or is_part else set()
+
+
+def _chosen(names: Sequence[str]) -> Span:
     """Those of `--time-columns`."""
     start, stop = names
     return (
@@ -135,24 +132,19 @@ def chosen_columns(names: Sequence[str]) -> Span:
     )
 
 
-def readings(name: str, cell: Any, unit: str | None = None) -> list[float]:
-    """The seconds that a value may mean, as JSON has it. `unit` serves if it has none. An open end is infinite."""
-    if cell in _OPEN_ENDS:
-        return [math.inf]
+def seconds_in(cell: Any) -> float | None:
+    """What a value says, as JSON has it, if it may be a place in a recording and counts seconds."""
     if isinstance(cell, str) and (lapse := _LAPSE.fullmatch(cell)):
-        return [float(lapse[1])]
+        return float(lapse[1])
     try:
-        time = _time({name: cell}, _column(name))
+        time = _time({"": cell}, _column(""))
     except BadRow:
-        return []
-    return [time.value / rate for rate in _PER_SECOND[time.unit or unit]] if time else []
+        return None
+    return time.value if time else None
 
 
 def is_time(cell: Any) -> bool:
-    """Whether a value, as JSON has it, may be a place in a recording."""
-    if cell is None or (isinstance(cell, float) and math.isnan(cell)):
-        return False
-    return _may_be_time(cell) and not (isinstance(cell, str) and _DATE.match(cell))
+    return cell in _OPEN_ENDS or seconds_in(cell) is not None
 
 
 class TimeColumns:
@@ -164,7 +156,7 @@ class TimeColumns:
         names = [name for name, value in columns.items() if name in SECONDS_COLUMNS or _may_be_time(value)]
         starts, ends, durations = _by_role(names)
         if options.time_columns:
-            chosen = chosen_columns([chosen_column(names, name) or name for name in options.time_columns])
+            chosen = _chosen([chosen_column(names, name) or name for name in options.time_columns])
             starts, ends, durations = ([_column(name) for name in role if name in names] for role in chosen)
         # An export of whole recordings says for itself where its samples are.
         self.start = (

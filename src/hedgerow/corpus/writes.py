@@ -7,28 +7,20 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
-import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
-from hedgerow.corpus.corrections import (
-    corrections,
-    require_same_spelling,
-    returned_places,
-    without_defaults,
-    without_guesses,
-)
-from hedgerow.corpus.durations import Durations, unstated
+from hedgerow.corpus.corrections import corrections, require_same_spelling, without_defaults, without_guesses
+from hedgerow.corpus.durations import Keys, keys_of
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
 from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
-from hedgerow.corpus.parts import without_wider_audio
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
-from hedgerow.corpus.places import without_stale_places
 from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound
 from hedgerow.util.threads import Pool
@@ -39,13 +31,18 @@ BATCH_ROWS = 1 << 16
 CONFLICTS_LISTED = 1000  # a refusal names at least this many
 WRITES_AT_ONCE = 4
 BYTES_AT_ONCE = 192 << 20  # a batch has a whole payload, however large
-_DIFFERS = "this id already has different values on the branch, or its row was removed"
-_KEYLESS = (  # the only refusal of a row under `replace`
-    "its row would be restored without its keys, which the subset that this branch comes from left out; "
-    "restore it on the branch that the subset was made from, and make the subset again"
-)
+_CAUSES = {  # of a refusal, by `replace`
+    False: "this id already has different values on the branch, or a revert took its row; see --replace",
+    True: "its row would be restored without its keys, which the subset that this branch comes from left out; "
+    "restore it on the branch that the subset was made from, and make the subset again",
+}
+_WITHDRAWN = "its row was removed from the branch, so it stays out; --restore brings it back"
 
-_Written = tuple[list[Commit], list[int], pa.Table | None]  # commits, refused rows, durations
+
+class _Written(NamedTuple):
+    commits: list[Commit]
+    refused: set[str]
+    keys: list[pa.Table]
 
 
 def import_corpus(
@@ -54,6 +51,7 @@ def import_corpus(
     into: str,
     *,
     replace: bool = False,
+    restore: bool = False,
     message: str = "",
     jobs: int = 8,
     in_order: bool = False,
@@ -65,57 +63,56 @@ def import_corpus(
 
     A row that cannot be imported does not stop the others: check `left_out` in the report.
     It is safe to run again, after a crash too: rows that are already there count as `unchanged`.
-    With `replace`, the corpus's columns correct the branch's rows, and restore those that were removed.
+    With `replace`, the corpus's columns correct the branch's rows. With `restore` they also bring back removed ones.
     Batches land in any order. `in_order` keeps the corpus's, for a repeatable digest, and halves the memory. It is
     off since it takes up to twice as long: see `journal/corpus-import.md`.
     """
     if jobs < 1:
         raise InvalidInput(f"jobs must be at least 1, not {jobs}")
-    settings = Options(**options)
+    settings, replace = Options(**options), replace or restore
     held = Held(store, into)
     corpus = _corpus(held, path if isinstance(path, str | os.PathLike) else list(path), settings, replace)
     report = corpus.settle()
     corpus.known.match(corpus.repeats.ids, corpus)
-    corpus.require_clear_ids(held)
     if replace:
+        corpus.require_no_dump(held)
         require_same_spelling(corpus, report.columns, held)
     branch = store.create_branch(into, exist_ok=True)
     tally = Tally(report, on_problem, on_progress)
     tally.advance(0)
     has_audio = settings.audio and corpus.has_audio
-    items: Iterable[Chunk | Problem] = corpus
-    if replace:
-        items = without_guesses(items, held, corpus, tally.pass_over) if has_audio else items
-        items = without_wider_audio(items, held, corpus, settings) if has_audio else items
-        items = without_stale_places(items, held, settings, has_audio, corpus.known.ids)
+    items: Iterable[Chunk | Problem] = corpus if restore else _without_withdrawn(corpus, held)
     if has_audio:
+        items = without_guesses(items, held, corpus, tally.pass_over) if replace else items
         items = with_payloads(items, jobs, corpus.bounds)
     items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
     items = without_defaults(items, held)
-    durations = Durations(store, branch, message, restores=replace)
+    items = corrections(items, held, settings) if replace else items
+    keys = Keys(store, branch, message, restores=replace)
 
     def write(batch: list[Chunk]) -> _Written:
-        table, commits, refused = _concat(batch), list[Commit](), list[int]()
-        parts = corrections(batch, table, Held(store, into).types) if replace else None
-        for rows, part in parts or [(np.arange(len(table)), table)]:
-            if replace:
-                durations.forget_parts(part)
-            made, left = _write_rows(branch, part, replace, message)
-            commits, refused = commits + made, refused + rows[left].tolist()
-            if replace and (cleared := returned_places(part, Held(store, into).types)):
-                branch.import_rows(
-                    cleared.take(np.delete(np.arange(len(part)), left)), replace=True, message=message
-                )
-        return commits, refused, unstated(table, refused) if has_audio and corpus.wants_durations else None
+        commits, refused, measured = list[Commit](), set[str](), list[pa.Table]()
+        is_placed = any("payload_start" in chunk.places for chunk in batch)
+        for table in _by_columns(batch) if replace else [_concat(batch)]:
+            made, left = _write_rows(branch, table, replace, restore, message)
+            commits, refused = commits + made, refused | left
+            if "payload" in table.column_names:
+                is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
+                measured += [
+                    each.filter(is_in) if left else each
+                    for each in keys_of(table, settings, is_placed, replace)
+                ]
+        return _Written(commits, refused, measured)
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
         commits, refused, measured = writing.result()
-        if measured:
-            durations.add(measured)
-        places = [(chunk, row) for chunk in batch for row in range(len(chunk))] if refused else []
-        for chunk, row in (places[index] for index in sorted(refused)):
-            tally.leave_out(chunk.problem(row, _KEYLESS if replace else _DIFFERS))
-        _count(tally, commits, sum(map(len, batch)) - len(refused))
+        for table in measured:
+            keys.add(table)
+        gone = Held(store, into).withdrawn(refused) if refused and not restore else ()  # while this ran
+        rows = [(chunk, *each) for chunk in batch for each in enumerate(chunk.ids())] if refused else []
+        for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
+            tally.leave_out(chunk.problem(row, _WITHDRAWN if sample in gone else _CAUSES[replace]))
+        _count(tally, commits, sum(map(len, batch)) - len(left))
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
     with Pool(writers, "hedgerow-write") as pool:
@@ -131,10 +128,10 @@ def import_corpus(
                 batch.clear()
         while pending:
             finish(*pending.popleft())
-    durations.flush()
+    keys.flush()
     # The clips of rows that were left out are unread too, and are not counted twice.
     _account(corpus, tally, wants_clips=settings.audio and not report.left_out)
-    report.notes += durations.notes
+    report.notes += keys.notes
     if report.commit:  # the last batch need not have landed last
         report.commit = store.snapshot(into).id
     return report
@@ -164,10 +161,7 @@ def attach_file(
         raise InvalidInput("there are no keys to attach: the file has no rows")
     tally = Tally(report, on_problem, on_progress)
     for batch in _batches(corpus.repeats.agreeing(corpus, held, by_column=True), tally):
-        by_keys: dict[tuple[str, ...], list[Chunk]] = {}
-        for chunk in batch:
-            by_keys.setdefault(tuple(chunk.table.column_names), []).append(chunk)
-        for table in map(_concat, by_keys.values()):
+        for table in _by_columns(batch):
             try:
                 commit = branch.attach(producer, table, replace=replace, message=message)
             except NotFound:
@@ -195,6 +189,15 @@ def _corpus(held: Held, path: PathLike | list[PathLike], options: Options, corre
             if error.column.lower() not in CLIP_ID_COLUMNS or error.column in naming.repeating:
                 raise
             naming.repeating.add(error.column)
+
+
+def _without_withdrawn(corpus: Corpus, held: Held) -> Iterator[Chunk | Problem]:
+    for item in corpus:
+        if isinstance(item, Problem) or not held.exists:
+            yield item
+            continue
+        gone = held.withdrawn(ids := corpus.known.ids(item))
+        yield from item.without({row: _WITHDRAWN for row, sample in enumerate(ids) if sample in gone})
 
 
 def _account(corpus: Corpus, tally: Tally, wants_clips: bool) -> None:
@@ -228,6 +231,14 @@ def _concat(batch: list[Chunk]) -> pa.Table:
     return pa.concat_tables([chunk.table for chunk in batch], promote_options="default")
 
 
+def _by_columns(batch: list[Chunk]) -> Iterator[pa.Table]:
+    """No row gains a null for a column that only others have."""
+    groups: dict[frozenset[str], list[Chunk]] = {}
+    for chunk in batch:
+        groups.setdefault(frozenset(chunk.table.column_names), []).append(chunk)
+    return map(_concat, groups.values())
+
+
 def _count(tally: Tally, commits: list[Commit], rows: int) -> None:
     for commit in commits:
         tally.report.added += commit.added
@@ -238,22 +249,22 @@ def _count(tally: Tally, commits: list[Commit], rows: int) -> None:
 
 
 def _write_rows(
-    branch: Branch, table: pa.Table, replace: bool, message: str
-) -> tuple[list[Commit], list[int]]:
-    """Writes all that the branch will take. Returns the commits, and the rows that it refused."""
-    commits, refused, todo = [], list[int](), [list(range(len(table)))]
+    branch: Branch, table: pa.Table, replace: bool, restore: bool, message: str
+) -> tuple[list[Commit], set[str]]:
+    """Writes all that the branch will take. Returns the commits, and the ids that it refused."""
+    commits, refused, todo = [], set[str](), [list(range(len(table)))]
     while todo:
         rows = todo.pop()
         part = table if len(rows) == len(table) else table.take(rows)
         try:
-            commits.append(branch.import_rows(part, replace=replace, message=message))
+            commits.append(branch.import_rows(part, replace=replace, restore=restore, message=message))
         except Conflict as conflict:
             named = set(conflict.cells["id"].to_pylist())
             ids = dict(zip(rows, part["id"].to_pylist(), strict=True))
             rest = [row for row in rows if ids[row] not in named]
             if len(rest) == len(rows):
                 raise
-            refused += [row for row in rows if ids[row] in named]
+            refused |= named
             step = CONFLICTS_LISTED if conflict.total > len(conflict.cells) else len(rows)
             todo += [rest[at : at + step] for at in reversed(range(0, len(rest), step))]
     return commits, refused

@@ -1,0 +1,83 @@
+"""An export has no words that a correction replaced, and no audio outside its rows."""
+
+import gzip
+import json
+
+import pyarrow.parquet as pq
+import pytest
+from corpora import RATE, jsonl, wav
+
+from hedgerow.corpus import export_snapshot
+
+FORMATS = pytest.mark.parametrize("format", ["parquet", "webdataset", "lhotse", "nemo"])
+RECORDING = {
+    "id": "r",
+    "sources": [{"type": "file", "channels": [0], "source": "r.wav"}],
+    "sampling_rate": RATE,
+    "duration": 2.0,
+}
+SAID = {
+    **{"id": "a", "recording_id": "r", "start": 0, "duration": 1.0, "text": "I am Zelda", "speaker": "Zorro"},
+    "alignment": {"word": [["<sil>", 0, 0.1], ["am", 0.1, 0.4], ["zelda", 0.5, 0.5]]},
+}
+CUT = {"id": "a", "type": "MonoCut", "duration": 2.0, "recording": RECORDING}
+MORE = {"custom": {"raw": "i am ZELDA.", "who": {"name": "Zorro"}, "room": "attic"}}
+CORPORA = {
+    "cut": {"cuts.jsonl": jsonl(CUT | {"supervisions": [SAID | MORE]})},
+    "two turns": {"cuts.jsonl": jsonl(CUT | {"supervisions": [SAID | MORE, SAID | {"start": 1.0}]})},
+    "supervision": {"supervisions.jsonl": jsonl(SAID), "recordings.jsonl": jsonl(RECORDING)},
+}
+
+
+def exported(lab, format, name="out", **options):
+    folder = lab.folder.with_name(name)
+    assert export_snapshot(lab.store.snapshot("main"), folder, format, **options).left_out == 0
+    files = [path for path in folder.iterdir() if path.is_file()]
+    if format == "parquet":
+        return str(pq.read_table(files[0]).to_pylist()).lower()
+    return str(
+        [gzip.decompress(f.read_bytes()) if f.suffix == ".gz" else f.read_bytes() for f in files]
+    ).lower()
+
+
+@FORMATS
+@pytest.mark.parametrize("corpus", CORPORA)
+@pytest.mark.parametrize("text", ["I am [name]", None])
+def test_replaced_words_are_in_no_column(lab, format, corpus, text):
+    [row] = lab.load(CORPORA[corpus] | {"r.wav": wav(0, 2)}).values()
+    assert exported(lab, format, "before").count("zelda") >= 2
+    lab.store.branch("main").import_rows({"id": ["a"], "text": [text], "speaker": ["anon"]}, replace=True)
+    for name, columns in ("all", None), ("some", list({"supervisions", "alignment"} & row.keys())):
+        found = exported(lab, format, name, columns=columns)
+        assert "zelda" not in found and "zorro" not in found and "anon" in found
+        assert "attic" in found or corpus != "cut"
+
+
+def test_an_alignment_of_the_same_words_stays(lab):
+    lab.load(CORPORA["supervision"] | {"r.wav": wav(0, 2)})
+    exported(lab, "parquet")
+    assert json.loads(lab.load({}, "../out", into="back")["a"]["alignment"]) == SAID["alignment"]
+
+
+@FORMATS
+def test_a_part_of_a_whole_recording_is_cut_unless_that_is_asked_for(lab, format):
+    table = "id,wav,start_ms,end_ms\na,r.wav,500,1000\nb,r.wav,1000,2000\nc,s.wav,,\n"
+    files = {"t.csv": table, "r.wav": wav(0, 2), "s.wav": wav()}
+    clips = lab.load(files, into="clips")
+    whole = lab.load({}, whole_recordings=True)
+    exported(lab, format)
+    assert lab.load({}, "../out", into="cut") == clips
+    exported(lab, format, "all", whole_recordings=True)
+    assert lab.load({}, "../all", into="all") == {
+        sample: {name: cell for name, cell in row.items() if name != "import/time_columns"}
+        for sample, row in whole.items()
+    }
+
+
+@FORMATS
+def test_a_part_that_cannot_be_cut_is_left_out(lab, format):
+    rows = {"id": ["a", "b"], "payload": [b"no decoder reads this", wav()], "payload_start": [1.0, None]}
+    lab.store.create_branch("main").import_rows(rows)
+    report = export_snapshot(lab.store.snapshot("main"), lab.folder, format)
+    assert (report.added, [problem.id for problem in report.problems]) == (1, ["a"])
+    assert list(lab.load({}, into="back")) == ["b"]
