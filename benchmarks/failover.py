@@ -2,7 +2,7 @@
 
     python benchmarks/failover.py [--nodes 3] [--trials 10]
 
-The victim leads etcd too. It uses the tests' rig: supervisors, journals and etcd, with no other workers.
+It uses the tests' rig: supervisors and journals, with no other workers.
 """
 
 import asyncio
@@ -13,13 +13,11 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
+from string import ascii_lowercase
 
 import click
 import psutil
-
-from hedgerow.errors import Unavailable
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests/cluster"))
 from refs_rig import Rig, group_members
@@ -33,7 +31,7 @@ async def idle_cores(rig: Rig) -> Counter[str]:
     def seconds() -> Counter[str]:
         used: Counter[str] = Counter()
         for name, supervisor in rig.processes.items():
-            roles = {rig.pid(name, role): role for role in ("etcd", "journal")}
+            roles = {rig.pid(name, "journal"): "journal"}
             for pid in group_members(supervisor.pid):
                 used[roles.get(pid, "supervisor")] += sum(psutil.Process(pid).cpu_times()[:2])
         return used
@@ -43,32 +41,21 @@ async def idle_cores(rig: Rig) -> Counter[str]:
     return Counter({role: used / IDLE_S / len(rig.names) for role, used in (seconds() - before).items()})
 
 
-async def trial(rig: Rig, fault: int) -> tuple[float, float, float]:
-    """Seconds from the fault to a claim in etcd and to a write, and then from a restart until all serve."""
+async def trial(rig: Rig, fault: int) -> tuple[float, float]:
+    """Seconds from the fault to a write, and then from a restart until all serve."""
     victim = await rig.leader()
-    await rig.lead_etcd(victim)
     survivor = rig.names.replace(victim, "")[0]
-    arbiter, refs = rig.arbiter(survivor), rig.connect(survivor)
+    refs = rig.connect(survivor)
     await rig.write(refs=refs)
     await asyncio.sleep(1)
     rig.signal(victim, fault)
     began = time.monotonic()
-
-    async def claim() -> float:
-        while True:
-            with suppress(Unavailable):
-                await arbiter.nominate(0, "none")  # Any epoch that stands outranks it.
-                return time.monotonic() - began
-
-    async def write() -> float:
-        await rig.write(refs=refs)
-        return time.monotonic() - began
-
-    claimed_s, written_s = await asyncio.gather(claim(), write())
+    await rig.write(refs=refs)
+    written_s = time.monotonic() - began
     rig.kill(victim)
     began = time.monotonic()
     await rig.serve()
-    return claimed_s, written_s, time.monotonic() - began
+    return written_s, time.monotonic() - began
 
 
 async def cold_start(rig: Rig) -> float:
@@ -87,20 +74,20 @@ def show(what: str, seconds: Sequence[float]) -> None:
 
 
 async def measure(folder: Path, nodes: int, trials: int) -> None:
-    async with Rig(folder, "abcde"[:nodes]) as rig:
+    async with Rig(folder, ascii_lowercase[:nodes]) as rig:
         await rig.serve()
         await asyncio.sleep(3)
         print("idle, cores:", {role: round(cores, 4) for role, cores in (await idle_cores(rig)).items()})
         for fault in signal.SIGKILL, signal.SIGSTOP:
             results = [await trial(rig, fault) for _ in range(trials)]
-            for what, seconds in zip(("claim", "write", "return"), zip(*results, strict=True), strict=True):
+            for what, seconds in zip(("write", "return"), zip(*results, strict=True), strict=True):
                 show(f"{fault.name} {what}", seconds)
         show("cold start", [await cold_start(rig) for _ in range(trials)])
         await rig.check()
 
 
 @click.command()
-@click.option("--nodes", type=click.Choice([3, 5]), default=3)
+@click.option("--nodes", default=3)
 @click.option("--trials", default=10)
 def main(nodes: int, trials: int) -> None:
     with tempfile.TemporaryDirectory() as folder:

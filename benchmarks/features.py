@@ -62,8 +62,8 @@ class Site:
         """The blocks of every file, index and refs included, once they have stopped changing."""
 
         def weigh() -> int:
-            # etcd sets aside a log of fixed size, and `du` fails if a file vanishes.
-            command = ["du", "-sB1", "--exclude=wal", "--exclude=*.log", str(self.folder)]
+            # `du` fails if a file vanishes.
+            command = ["du", "-sB1", "--exclude=*.log", str(self.folder)]
             return int(subprocess.run(command, capture_output=True, check=False).stdout.split()[0])
 
         before, now = 0, weigh()

@@ -42,8 +42,7 @@ def workers(node: dict) -> list[psutil.Process]:
 def cpu_seconds(folder: Path) -> Counter[str]:
     spent = Counter[str]()
     for process in (each for node in nodes(folder) for each in workers(node)):
-        command = process.cmdline()
-        spent[command[-1] if "-m" in command else "etcd"] += sum(process.cpu_times()[:2])
+        spent[process.cmdline()[-1]] += sum(process.cpu_times()[:2])
     return spent
 
 

@@ -117,7 +117,7 @@ def compare(timed, began, ended):
 def metered(cluster):
     """Each role's CPU seconds, and the most memory of its own that a front had."""
     servers = {
-        child: child.cmdline()[-1] if "hedgerow.cluster.worker" in child.cmdline() else "etcd"
+        child: child.cmdline()[-1]
         for node in cluster["nodes"]
         for child in psutil.Process(node["pid"]).children()
     }

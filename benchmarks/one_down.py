@@ -2,7 +2,7 @@
 
     python -m benchmarks.one_down DIR kill:leader pause:follower -- --rate 33
 
-The victim is the journal's `leader`, a `follower`, or the leader of `both` the journal and etcd. Each fault lasts for
+The victim is the journal's `leader`, or a `follower`. Each fault lasts for
 the middle half of a run. It uses the fault test's rig, and so needs namespaces. `DIR` keeps the nodes' logs.
 """
 
@@ -58,8 +58,6 @@ def slow(cluster: IsolatedCluster, node: int, ended: threading.Event) -> None:
 def victim(cluster: IsolatedCluster, aim: str) -> int:
     leader = cluster.leader()
     assert leader
-    if aim == "both":
-        cluster.lead_etcd(leader)
     return leader % len(cluster.nodes) + 1 if aim == "follower" else leader
 
 

@@ -1,4 +1,4 @@
-"""Wrong wall clocks for a node's processes, by libfaketime. Monotonic clocks stay right, and so does etcd's."""
+"""Wrong wall clocks for a node's processes, by libfaketime. Monotonic clocks stay right."""
 
 import subprocess
 from pathlib import Path

@@ -5,12 +5,10 @@ import json
 import os
 import shutil
 import signal
-import ssl
 import subprocess
 import sys
 import threading
 import time
-import urllib.request
 from abc import ABC, abstractmethod
 from pathlib import Path
 from typing import Any
@@ -23,7 +21,7 @@ from faults.network import Network, address
 
 HEDGEROW = [sys.executable, "-m", "hedgerow"]
 FIRST_PORT = 7400
-ETCD_PORT_OFFSET = 7
+LAST_PORT = 7405
 ELECTION_S = 1.5
 ELECTIONS = 4
 DISK_BYTES = 8 << 30
@@ -89,33 +87,6 @@ class Cluster(ABC):
             if time.monotonic() > deadline:
                 raise Stalled(f"not whole after {RECOVERY_LIMIT_S} s: {status}")
             time.sleep(0.2)
-
-    def _ask_etcd(self, node: int, call: str, **fields: str) -> Any:
-        secrets = self.folder / "secrets"
-        context = ssl.create_default_context(cafile=secrets / "ca.pem")
-        context.load_cert_chain(secrets / "node.pem", secrets / "node.key")
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        )
-        host, port = self.target.nodes()[node - 1].url.partition("://")[2].split(":")
-        url = f"https://{host}:{int(port) + ETCD_PORT_OFFSET}/v3/maintenance/{call}"
-        with opener.open(url, json.dumps(fields).encode(), timeout=1) as response:
-            return json.load(response)
-
-    def _etcd_leader(self) -> int | None:
-        for node in self.nodes:
-            with contextlib.suppress(OSError):
-                status = self._ask_etcd(node, "status")
-                if status.get("leader") == status["header"]["member_id"]:
-                    return node
-        return None
-
-    def lead_etcd(self, node: int) -> bool:
-        """Asks etcd's leader to hand over to a node's member. Returns whether that leads now."""
-        with contextlib.suppress(OSError):
-            member = self._ask_etcd(node, "status")["header"]["member_id"]
-            self._ask_etcd(self._etcd_leader() or node, "transfer-leadership", targetID=member)
-        return self._etcd_leader() == node
 
     def leader(self) -> int | None:
         """The node that leads the journal, and so queues every merge."""

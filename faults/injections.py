@@ -16,7 +16,7 @@ from pathlib import Path
 import psutil
 
 from faults import clocks, files, revisions
-from faults.clusters import DISK_BYTES, ETCD_PORT_OFFSET, FIRST_PORT, Cluster, IsolatedCluster
+from faults.clusters import DISK_BYTES, FIRST_PORT, LAST_PORT, Cluster, IsolatedCluster
 from faults.network import CLIENTS, address
 
 Injection = Callable[..., AbstractContextManager[None]]
@@ -101,7 +101,7 @@ def lossy_link(cluster: IsolatedCluster, node: int, rng: random.Random) -> Abstr
 
 def mute(cluster: IsolatedCluster, node: int, rng: random.Random) -> AbstractContextManager[None]:
     """The node takes connections and requests from anyone, and all of its answers are lost."""
-    ports = f"{FIRST_PORT}-{FIRST_PORT + ETCD_PORT_OFFSET}"
+    ports = f"{FIRST_PORT}-{LAST_PORT}"
     return cluster.network.dropping(f"ip saddr {address(node)} tcp sport {ports} tcp flags & psh == psh")
 
 
@@ -195,7 +195,7 @@ DAMAGE: dict[str, Injection] = {
     **{
         f"{harm.__name__} {part}": partial(damage, part=part, harm=harm)
         for harm in (files.flip, files.truncate, files.delete)
-        for part in ("objects", "index", "journal", "arbiter", "repair")
+        for part in ("objects", "index", "journal", "repair")
     },
     "flip hot value": partial(flip_hot_keys, aim=revisions.value),
     "flip hot revision": partial(flip_hot_keys, aim=revisions.revision),

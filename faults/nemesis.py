@@ -136,12 +136,10 @@ class Nemesis:
         if kind in injections.LASTING:
             return Fault(kind, self._rng.choice(self._fragile))
         aim, anyone = (
-            self._rng.choice(("any", "leader", "both leaders")),
+            self._rng.choice(("any", "leader", "leader")),
             self._rng.choice(self._cluster.nodes),
         )
         found = self._cluster.leader() if aim != "any" else None
-        if found and aim == "both leaders" and not self._cluster.lead_etcd(found):
-            aim = "leader"
         return Fault(kind, found, aim) if found else Fault(kind, anyone)
 
     @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Real supervisors, journals and etcd members with no other workers, and the faults that tests inflict on them."""
+"""Real supervisors and journals with no other workers, and the faults that tests inflict on them."""
 
 import asyncio
 import contextlib
@@ -13,12 +13,10 @@ import tempfile
 import time
 from pathlib import Path
 
-import aiohttp
 import psutil
 
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.etcd.arbiter import connect_arbiter
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings import config, ports, setup
 from hedgerow.cluster.settings.secrets import Secrets
@@ -101,11 +99,6 @@ class Rig(contextlib.AsyncExitStack):
         self.push_async_callback(peers.close)
         return journal.JournalRefs(self.cluster, peers)
 
-    def arbiter(self, name):
-        arbiter = connect_arbiter(self.cluster, self.cluster.node(name))
-        self.push_async_callback(arbiter.close)
-        return arbiter
-
     def edit(self, old, new):
         self.file.write_text(self.file.read_text().replace(old, new))
         self.cluster = config.load(self.file)
@@ -124,7 +117,7 @@ class Rig(contextlib.AsyncExitStack):
 
         async def serving():
             statuses = [await self.status(name) for name in names]
-            return all(status and status.is_voter and status.etcd_serving is not False for status in statuses)
+            return all(status and status.is_voter for status in statuses)
 
         await eventually(serving)
 
@@ -142,11 +135,11 @@ class Rig(contextlib.AsyncExitStack):
             time.sleep(0.01)
 
     def pid(self, name, role):
-        """That of the node's `journal` or `etcd`, or None while there is none."""
+        """That of the node's process in this role, or None while there is none."""
         for pid in group_members(self.processes[name].pid):
             with contextlib.suppress(OSError):
                 words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
-                if words and role in (words[-1], Path(words[0]).name) and "--version" not in words:
+                if words[-1:] == [role]:
                     return pid
         return None
 
@@ -175,30 +168,6 @@ class Rig(contextlib.AsyncExitStack):
             return next((name for name, state in states.items() if state == "leading"), None)
 
         return await eventually(find)
-
-    async def ask_etcd(self, name, call, **request):
-        url = f"https://{self.cluster.node(name).address('etcd')}/v3/maintenance/{call}"
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as session:
-            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
-                async with session.post(url, json=request, ssl=self.secrets.client_context()) as response:
-                    return await response.json()
-        return {}
-
-    async def lead_etcd(self, name):
-        """Make this node's member the leader of etcd."""
-
-        async def leads():
-            if "header" not in (status := await self.ask_etcd(name, "status")):
-                return False
-            for other in self.processes:
-                await self.ask_etcd(other, "transfer-leadership", targetID=status["header"]["member_id"])
-            return status.get("leader") == status["header"]["member_id"]
-
-        await eventually(leads)
-
-    def generation(self, name):
-        """The number of the etcd that the node last joined."""
-        return max((int(folder.name) for folder in (self.folder / name / "arbiter").glob("*")), default=0)
 
     def messages(self, name):
         lines = (self.folder / f"{name}.log").read_text().splitlines()

@@ -1,7 +1,7 @@
 """Writes the stored cluster of this release: `python tests/format/make_cluster_fixture.py`.
 
 Run it once for each release. It keeps the data folders of three stopped nodes, and what they answered.
-The secrets and etcd's folders are left out, since a cluster starts with new ones.
+The secrets are left out, since a cluster starts with new ones.
 """
 
 import json
@@ -39,10 +39,6 @@ def write_cluster(folder: Path) -> dict:
         local.down(folder)
 
 
-def unless_etcd(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
-    return None if Path(member.name).name == "arbiter" else member
-
-
 def main() -> None:
     os.environ["HEDGEROW_AUTHOR"] = "ada@lab"
     with tempfile.TemporaryDirectory() as scratch:
@@ -50,7 +46,7 @@ def main() -> None:
         (folder / "then.json").write_text(json.dumps(write_cluster(folder), indent=1) + "\n")
         with tarfile.open(FIXTURES / f"v{VERSION}-{version('hedgerow')}-cluster.tar.gz", "w:gz") as packed:
             for name in "then.json", *NODES:
-                packed.add(folder / name, name, filter=unless_etcd)
+                packed.add(folder / name, name)
 
 
 if __name__ == "__main__":

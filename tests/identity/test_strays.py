@@ -25,10 +25,8 @@ MINE = b"an operator's file"
 
 
 def scatter(*roots):
-    """Put strays in every folder but etcd's own, and return how many."""
-    folders = [
-        it for root in roots for it in (root, *root.rglob("*")) if it.is_dir() and "/arbiter/" not in str(it)
-    ]
+    """Put strays in every folder, and return how many."""
+    folders = [it for root in roots for it in (root, *root.rglob("*")) if it.is_dir()]
     for folder in folders:
         for name in NAMES:
             (folder / name).write_bytes(MINE)

@@ -2,7 +2,7 @@
 
 It allows more than the code does, so that it needs no messages. Whatever was once sent stays deliverable: a candidate
 never gives up, any member may copy any beginning of any leader's journal at any time, and an acknowledgement counts for
-ever. There is no arbiter, so anyone may stand in any term. A harmed disk holds any lower promise and any beginning of
+ever. There are no ranks, so anyone may stand in any term. A harmed disk holds any lower promise and any beginning of
 any journal, and nobody can tell. A batch is named by its term, and each term has one, which opens it.
 
     python tests/metadata/journal_model.py MEMBERS ELECTIONS RESTARTS [RULE TO BREAK]

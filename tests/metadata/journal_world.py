@@ -1,4 +1,4 @@
-"""A seeded simulator of the journal's members: their real code, on a false network, disks, clock and arbiter.
+"""A seeded simulator of the journal's members: their real code, on a false network, disks and clock.
 
 It checks, as it goes, that members commit one history, that every answer is linearizable, and, once the faults end,
 that all recover by themselves with everything that was acknowledged.
@@ -9,10 +9,10 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 from itertools import count
+from string import ascii_lowercase, ascii_uppercase
 
 import msgspec
 
-from hedgerow.metadata.arbiter import Nomination
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.member import FAILED, Member, Saved
 from hedgerow.metadata.messages import Ack, Snapshot, Standing, Vote
@@ -70,7 +70,7 @@ class Node:
     witness: Witness | None = None
     writes: list = field(default_factory=list)
     is_bad: bool = False
-    is_nominating: bool = False
+    handicap: int = 0
     paused_until: int = 0
     slow_disk_until: int = 0
     checked: Position = BLANK
@@ -87,7 +87,7 @@ class World:
     def __init__(self, seed, size, is_calm=False):
         self.random = random.Random(seed)
         self.now = 0
-        self.nodes = {name: Node(name) for name in "ABCDE"[:size]}
+        self.nodes = {name: Node(name) for name in (ascii_uppercase + ascii_lowercase)[:size]}
         self.zones = list(self.nodes)
         self.is_calm = is_calm
         self.seen = Counter()
@@ -95,7 +95,6 @@ class World:
         self._numbers = count(1)
         self._cut = {}
         """For a pair of members, until when its messages are held, and whether they are then delivered."""
-        self._nomination = Nomination(0, "")
         self._late = self.random.choice([0, 0.02, 0.2])
         self._gap = self.random.choice([30, 150, 400, 800])
         self._faults = [kind for kind in FAULTS if self.random.random() < 0.6] or FAULTS
@@ -146,7 +145,7 @@ class World:
     def start(self, node):
         if not node.member:
             node.member = Member(node.zone, self.zones, next(self._numbers), node.disk.load(), node.witness)
-            node.is_nominating, node.checked = False, node.member.applied
+            node.checked = node.member.applied
             self.at(self.random.randrange(TICK), self._step, node, node.member, self._tick, node)
 
     def crash(self, node):
@@ -184,9 +183,6 @@ class World:
             node.writes.append(write)
             if len(node.writes) == 1:
                 self._begin_sync(node)
-        if member.replica.wants_nomination is not None and not node.is_nominating:
-            node.is_nominating = True
-            self.at(self._delay(), self._arbitrate, node, member, member.replica.wants_nomination)
         if member.replica.is_voter:
             node.is_bad = False
             self._check_voter(node)
@@ -204,6 +200,8 @@ class World:
             assert not is_won or vote.term <= replica.standing.promise, "a voter forgot a promise"
 
     def _tick(self, node):
+        # With less than no handicap, a member jumps the queue.
+        node.member.replica.handicap = node.handicap if self.is_calm else self.random.choice([0, 0, 3, -99])
         node.member.tick()
         if self.random.random() < 0.1:
             chain = node.member.replica.chain
@@ -258,21 +256,6 @@ class World:
         node = self.nodes[receiver]
         if node.member:
             self._step(node, node.member, node.member.receive, sender[0], message)
-
-    def _arbitrate(self, node, member, after):
-        if not self.is_calm and self.random.random() < 0.3:
-            self._nomination = Nomination(
-                self.random.randrange(self._nomination.term + 1), self.random.choice("ABC")
-            )
-        if self._nomination.term <= after:
-            self._nomination = Nomination(after + 1, node.zone)
-        nomination = self._nomination if self.is_calm or self.random.random() < 0.9 else None
-
-        def answer():
-            node.is_nominating = False
-            member.replica.named(nomination)
-
-        self.at(self._delay(), self._step, node, member, answer)
 
     # Faults
 

@@ -2,10 +2,11 @@
 
 import pytest
 import seat_model
-from journal_world import EMPTY, Node, World
+from journal_world import EMPTY, SEED, Node, World
 from test_journal_simulation import STORM_MILLISECONDS, plant
 
 from hedgerow.metadata import election, replica
+from hedgerow.metadata.messages import Report, Seat
 
 MUTATIONS = {
     "a voter stays one": (
@@ -14,11 +15,6 @@ MUTATIONS = {
         "return self._seat is not None",
     ),
     "a candidate believes a voter": (election, " and r.seats[name] == seats[name]", ""),
-    "a candidate goes by its own seats": (
-        election,
-        "max(seats.get(name, NO_SEAT) for seats in known)",
-        "self.reports[self._me].seats.get(name, NO_SEAT)",
-    ),
     "a voter learns no seat with its vote": (
         replica,
         "self._follow(sender, request.term, request.seats)",
@@ -103,6 +99,21 @@ def test_the_storms_notice_when(mutation, monkeypatch):
     with pytest.raises((AssertionError, ValueError)):
         for seed in range(400):
             storm(seed)
+
+
+@pytest.mark.parametrize("has_rule", [True, False])
+def test_a_candidate_learns_from_any_report_that_a_voter_has_lost_its_seat(has_rule, monkeypatch):
+    """A and D missed the term that gave D's seat to another machine. Only one storm in 500 comes to this."""
+    if not has_rule:
+        own = "self.reports[self._me].seats.get(name, NO_SEAT)"
+        plant(monkeypatch, election, "max(seats.get(name, NO_SEAT) for seats in known)", own)
+    old = {zone: Seat(1, life) for life, zone in enumerate("ABCDE", 1)}
+    attempt = election.Election("A", "ABCDE", election.Order())
+    for zone, seats in ("A", old), ("D", old), ("B", old | {"D": Seat(2, 99)}):
+        attempt.hear(
+            zone, Report(old[zone].life, max(seats.values()).term, SEED, "ours", True, True, True, seats, 0)
+        )
+    assert attempt.could_win() != has_rule
 
 
 def test_no_state_of_the_model_is_wrong():

@@ -118,7 +118,6 @@ def _state(node: dict[str, Any]) -> str:
         "repairing": node["whole"] is False or (node["missing_copies"] or 0) > (node["beyond_repair"] or 0),
         "indexing": node["indexing"],
         "refs stopped": node["refs_serving"] is False,
-        "etcd stopped": node["etcd_serving"] is False,
         "partly cut off": node["cannot_reach"],
         "no bucket": node["reaches_bucket"] is False,
     } | {f"{role} stopped": True for role in node["stopped"]}

@@ -9,7 +9,6 @@ What was acknowledged is on the disks of a majority of zones. A node runs a proc
     indexing    the role `index`
     home        the role that coordinates enrichment and holds shared answers
     node        the supervisor of those processes, and a node's folder, identity and status
-    etcd        names the journal's leader
     calls       how one process calls another
     settings    the cluster file and the secrets
 """

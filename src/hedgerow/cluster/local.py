@@ -16,7 +16,6 @@ from typing import Any, TypeVar
 
 import aiohttp
 
-from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings import config, ports, setup
 from hedgerow.cluster.settings.config import Cluster, Node
@@ -42,8 +41,6 @@ def up(
     in the most zones that fit.
     """
     folder = Path(folder).resolve()
-    if not (folder / setup.CLUSTER_FILE).exists() and nodes not in (1, 2):
-        find_etcd()
     folder.mkdir(parents=True, exist_ok=True)
     with ports.locked(folder):
         if not (folder / setup.CLUSTER_FILE).exists():
@@ -212,9 +209,7 @@ class _Local:
                 late = [
                     node
                     for node, status in zip(nodes, statuses, strict=True)
-                    if status is None
-                    or status.wrong_release()
-                    or False in (status.is_voter, status.etcd_serving)
+                    if status is None or status.wrong_release() or status.is_voter is False
                 ] or [node for node in nodes if not await self._is_healthy(session, node)]
                 if not late:
                     return None

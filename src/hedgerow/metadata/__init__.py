@@ -10,7 +10,6 @@ Start at `replica`, which has the whole argument.
     replica     replication and recovery, with the argument for them: `election`, `leadership`, `chain`, `messages`
     files       what a member keeps on its disk
     witness     what lets a member that restarts go on voting
-    arbiter     who names a new leader
 
 Only `files` does I/O. `hedgerow.cluster.journal` has the process that runs a member, and its client.
 """

@@ -1,12 +1,14 @@
-"""One member's attempt to lead: it polls, is named by the arbiter, and asks for votes."""
+"""One member's attempt to lead: it polls, waits for its turn, and asks for votes."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from hedgerow.metadata.chain import BLANK
+from hedgerow.metadata.chain import BLANK, Position
 from hedgerow.metadata.messages import NO_SEAT, Report, Seat, Seats
 
 _REPORT_TICKS = 5
+_TURN_TICKS = 2
+"""What a candidate leaves to each better one, which may have stood a tick later."""
 
 
 class Order(NamedTuple):
@@ -22,6 +24,11 @@ def are_foreign(store: str, other: str) -> bool:
     return bool(store and other and store != other)
 
 
+def _rank(report: Report) -> tuple[int, Position, int]:
+    """Equals draw lots, which are the same to all who hear them, and new in each term."""
+    return -report.handicap, report.tail, hash((report.life, report.promise))
+
+
 class Election:
     def __init__(self, me: str, members: Sequence[str], order: Order, newcomer: str | None = None) -> None:
         self.order = order
@@ -32,7 +39,9 @@ class Election:
         self.term = 0
         """Set when the votes are asked."""
         self.voted: set[str] = set()
+        self.refused: set[str] = set()
         self.ticks = 0
+        self._ready_ticks = 0
         self._me = me
         self._members = members
         self._majority = len(members) // 2 + 1
@@ -41,6 +50,7 @@ class Election:
     def tick(self) -> None:
         self.ticks += 1
         if not self.term:
+            self._ready_ticks += self.could_win()
             oldest = self.ticks - _REPORT_TICKS
             self.reports = {name: r for name, r in self.reports.items() if self._heard_at[name] >= oldest}
 
@@ -63,14 +73,22 @@ class Election:
     def could_win(self) -> bool:
         if self._me not in self.reports or (self.newcomer and self.newcomer not in self.reports):
             return False
-        mine = self.reports[self._me]
-        return self._is_quorum(
-            {
-                name
-                for name, report in self.reports.items()
-                if report.is_free and (report.tail <= mine.tail or are_foreign(report.store, mine.store))
-            }
+        return self._quorum()(self._me, self._backers(self._me))
+
+    def is_its_turn(self, lost_leader: str | None) -> bool:
+        """The best of those that could win goes first: at once if all are free, or else after a tick."""
+        mine, is_quorum = self.reports[self._me], self._quorum()
+        better = sum(
+            report.is_free
+            and not are_foreign(report.store, mine.store)
+            and is_quorum(name, self._backers(name))
+            for name, report in self.reports.items()
+            if _rank(report) > _rank(mine)
         )
+        free = {name for name, report in self.reports.items() if report.is_free}
+        if not better and (free | {lost_leader}).issuperset(self._needed()):
+            return True
+        return self._ready_ticks > mine.handicap + _TURN_TICKS * better
 
     def is_outdone(self) -> bool:
         """Whether another member has a better journal of this store."""
@@ -78,7 +96,10 @@ class Election:
         return any(r.tail > mine.tail and not are_foreign(r.store, mine.store) for r in self.reports.values())
 
     def has_won(self) -> bool:
-        return self._is_quorum(self.voted)
+        return self._quorum()(self._me, self.voted)
+
+    def has_lost(self) -> bool:
+        return not self._quorum()(self._me, self.reports.keys() - self.refused | self.voted)
 
     def waiting_for(self) -> str:
         if missing := [name for name in self._needed() if name not in self.reports]:
@@ -88,12 +109,24 @@ class Election:
             return f"an intact journal of this store in {', '.join(lacking)}"
         return "a leader to be elected"
 
-    def _is_quorum(self, names: set[str]) -> bool:
-        """A majority of voters, or else everyone."""
-        voters = self._voters()
-        if self._me in voters and len(voters & names) >= self._majority:
-            return True
-        return names.issuperset(self._needed()) and self._has_sound_majority()
+    def _backers(self, candidate: str) -> set[str]:
+        its = self.reports[candidate]
+        return {
+            name
+            for name, report in self.reports.items()
+            if report.is_free and (report.tail <= its.tail or are_foreign(report.store, its.store))
+        }
+
+    def _quorum(self) -> Callable[[str, set[str]], bool]:
+        """Whether a candidate wins with these votes: a majority of voters, or else everyone."""
+        voters, needed, may_start_cold = self._voters(), self._needed(), self._has_sound_majority()
+
+        def is_quorum(candidate: str, names: set[str]) -> bool:
+            if candidate in voters and len(voters & names) >= self._majority:
+                return True
+            return names.issuperset(needed) and may_start_cold
+
+        return is_quorum
 
     def _voters(self) -> set[str]:
         seats = self._latest_seats()

@@ -41,6 +41,7 @@ class Report(_Message, frozen=True):
     is_free: bool
     """Whether it hears no leader, other than the member that asks."""
     seats: Seats
+    handicap: int
 
 
 class VoteRequest(_Message, frozen=True):
@@ -58,6 +59,13 @@ class VoteRequest(_Message, frozen=True):
 
 class Vote(_Message, frozen=True):
     """The promise is on disk."""
+
+    term: int
+    candidate_life: int
+
+
+class Refusal(_Message, frozen=True):
+    """The vote will not come, so the candidate need not wait for it."""
 
     term: int
     candidate_life: int
@@ -115,7 +123,7 @@ class Synced(_Message, frozen=True):
     is_welcome: bool
 
 
-Message: TypeAlias = Poll | Report | VoteRequest | Vote | Append | Ack | Missed | Snapshot | Synced
+Message: TypeAlias = Poll | Report | VoteRequest | Vote | Refusal | Append | Ack | Missed | Snapshot | Synced
 Letter: TypeAlias = tuple[str, Message]
 """A message, and the member that it is for."""
 

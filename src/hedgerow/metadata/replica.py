@@ -37,15 +37,14 @@ the other zones, and every later quorum has the report of one of them. So no lat
 follows a later leader only with seats that say it is no voter. It can return only as a newcomer, which unseats the
 successor in the same way. If it stands for its zone in a cold start, its disk is an old one, and counts as bad.
 
-Ticks and the arbiter only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively, and
-this code in a simulator.
+Ticks, ranks and refusals only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively,
+and this code in a simulator.
 """
 
 from collections.abc import Sequence
 
 from msgspec.structs import astuple, replace
 
-from hedgerow.metadata.arbiter import Nomination
 from hedgerow.metadata.chain import BLANK, Batch, Chain, Position
 from hedgerow.metadata.election import Election, Order, are_foreign
 from hedgerow.metadata.leadership import Leadership
@@ -57,6 +56,7 @@ from hedgerow.metadata.messages import (
     Message,
     Missed,
     Poll,
+    Refusal,
     Report,
     Seat,
     Seats,
@@ -72,9 +72,10 @@ from hedgerow.metadata.witness import Witness
 TICK_SECONDS = 0.1
 ELECTION_TIMEOUT_TICKS = 5
 """A member that has heard no leader for this long tries to lead."""
+UNFIT_TICKS = 10
+"""The handicap of a member that should lead only if no other can."""
 _FREE_TICKS = 4
 _RESIGN_TICKS = 10
-_OUTBID_TICKS = 3
 _ORDER_TICKS = 300
 _MOST_VOTING_TICKS = 48
 _SALVAGE_LEAP = 1 << 32
@@ -82,7 +83,7 @@ _SALVAGE_LEAP = 1 << 32
 
 
 class Replica:
-    """Call `receive`, `tick`, `named` and `propose` in any order, and then `flush`."""
+    """Call `receive`, `tick` and `propose` in any order, and then `flush`."""
 
     def __init__(
         self,
@@ -101,8 +102,8 @@ class Replica:
         """Nonzero while this member leads. It stays the same across its own elections, in which no batch is lost."""
         self.leadership: Leadership | None = None
         self.election: Election | None = None
-        self.wants_nomination: int | None = None
-        """If set, ask the arbiter for a nomination after this term, and pass its answer to `named`."""
+        self.handicap = 0
+        """How unfit it is to lead. It ranks below those with less, and waits so many more ticks for its turn."""
         self._members = members
         self._life = life
         self._witness = witness if witness and witness.vouches_for(standing, chain.tail) else Witness()
@@ -110,8 +111,8 @@ class Replica:
         """The last in which this life, or one that the witness vouches for, has synced an opening batch."""
         self._silence = ELECTION_TIMEOUT_TICKS
         self._voting_ticks = ELECTION_TIMEOUT_TICKS
-        self._outbid = 0
         self._order, self._order_ticks = Order(), 0
+        self._resigned_ticks = 0
         self._own_round = 0
         self._round = 0
         self._matched = BLANK
@@ -144,21 +145,21 @@ class Replica:
                 self._on_snapshot(sender, message)
             case Poll():
                 self._letters.append((sender, self._report(sender)))
-            case Report() if self.election:
-                self.election.hear(sender, message)
-                self._consider(self.election)
+            case Report():
+                self._on_report(sender, message)
             case VoteRequest():
                 self._on_vote_request(sender, message)
-            case Vote():
+            case Vote() | Refusal():
                 self._on_vote(sender, message)
 
     def tick(self) -> None:
         self._silence += 1
         self._order_ticks -= 1
+        self._resigned_ticks -= 1
         if self.leadership:
             self.leadership.tick()
             if self.leadership.silence() >= _RESIGN_TICKS:
-                self._stand_down()
+                self.resign()
         if self.election:
             self._tick_election(self.election)
         elif not self.reign and self._silence >= ELECTION_TIMEOUT_TICKS:
@@ -170,17 +171,10 @@ class Replica:
         if not (self.election or self.reign):
             self._stand()
 
-    def named(self, nomination: Nomination | None) -> None:
-        """Take the arbiter's answer. None means that it gave none."""
-        self.wants_nomination = None
-        election = self.election
-        if not nomination or not election or election.term or self.reign:
-            return
-        if nomination.zone != self.me:
-            self._outbid, self.election = nomination.term, None
-            self._silence = ELECTION_TIMEOUT_TICKS - _OUTBID_TICKS
-        elif election.could_win():
-            self._open_voting(election, nomination.term)
+    def resign(self) -> None:
+        """Make way for any other member that can lead."""
+        self._resigned_ticks = UNFIT_TICKS
+        self._stand_anew()
 
     def allow(self, order: Order) -> None:
         """Apply an operator's order to the next cold start, if that comes soon."""
@@ -314,9 +308,17 @@ class Replica:
     # Electing
 
     def _report(self, asker: str) -> Report:
-        is_free = self.leader in (None, asker) or (not self.reign and self._silence >= _FREE_TICKS)
+        is_free = self.leader in (None, asker) or (self.leader != self.me and self._silence >= _FREE_TICKS)
         promise, is_sound, store, seats = astuple(self.standing)
-        return Report(self._life, promise, self.chain.tail, store, self.is_voter, is_sound, is_free, seats)
+        tail, handicap = self.chain.tail, max(self.handicap, self._resigned_ticks)
+        return Report(self._life, promise, tail, store, self.is_voter, is_sound, is_free, seats, handicap)
+
+    def _on_report(self, sender: str, report: Report) -> None:
+        if sender == self.leader and report.is_free and report.promise >= self.standing.promise:
+            self.lose_leader()
+        if self.election:
+            self.election.hear(sender, report)
+            self._consider(self.election)
 
     def _stand(self, newcomer: str | None = None) -> None:
         order = self._order if self._order_ticks > 0 else Order()
@@ -324,6 +326,11 @@ class Replica:
         # Those who stood a moment earlier were told that this member still heard its leader.
         self._letters += [(name, self._report(name)) for name in self._members if name != self.me]
         self._poll(self.election)
+
+    def _stand_anew(self) -> None:
+        """Its reports tell those who follow it, or have voted for it, that they are free."""
+        self._stand_down()
+        self._stand()
 
     def _poll(self, election: Election) -> None:
         self._letters += [(name, Poll()) for name in self._members if name != self.me]
@@ -333,7 +340,7 @@ class Replica:
         election.tick()
         if election.term and election.ticks >= self._voting_ticks:
             self._voting_ticks = min(2 * self._voting_ticks, _MOST_VOTING_TICKS)  # The disks may be slow.
-            self._stand_down()
+            self._stand_anew()
         elif election.term:
             self._request_votes(election)
         elif election.newcomer and election.ticks >= ELECTION_TIMEOUT_TICKS:
@@ -348,15 +355,12 @@ class Replica:
             return self._stand_down()
         if election.term or not election.could_win():
             return
-        if self.reign or len(self._members) == 1:
-            self._open_voting(election, 0)
-        elif self.wants_nomination is None:
-            self.wants_nomination = max(election.highest_promise(), self._outbid)
+        if self.reign or election.is_its_turn(self.leader):
+            self._open_voting(election)
 
-    def _open_voting(self, election: Election, least_term: int) -> None:
-        election.hear(self.me, self._report(self.me))
+    def _open_voting(self, election: Election) -> None:
         leap = _SALVAGE_LEAP if election.order.salvage else 1
-        election.term, election.ticks = max(election.highest_promise() + leap, least_term), 0
+        election.term, election.ticks = election.highest_promise() + leap, 0
         self.leadership, self.leader = None, self.me
         self._promise(election.term, election.seats())
         self._once_synced(self.me, Vote(election.term, self._life))
@@ -372,21 +376,24 @@ class Replica:
                 self._letters.append((name, request))
 
     def _on_vote_request(self, sender: str, request: VoteRequest) -> None:
-        if (sender, request.term) == (self.leader, self.standing.promise):
-            self._silence = 0
-        if (request.life, request.promise) != (self._life, self.standing.promise):
-            return
+        is_as_reported = (request.life, request.promise) == (self._life, self.standing.promise)
         counts_for_nothing = not self.is_voter and are_foreign(request.store, self.standing.store)
-        if self.chain.tail <= request.tail or counts_for_nothing:
+        if is_as_reported and (self.chain.tail <= request.tail or counts_for_nothing):
             self._follow(sender, request.term, request.seats)
             self._once_synced(sender, Vote(request.term, request.candidate_life))
+        elif (sender, request.term) == (self.leader, self.standing.promise):
+            self._silence = 0
+        else:
+            self._letters.append((sender, Refusal(request.term, request.candidate_life)))
 
-    def _on_vote(self, sender: str, vote: Vote) -> None:
+    def _on_vote(self, sender: str, vote: Vote | Refusal) -> None:
         election = self.election
         if not election or (vote.term, vote.candidate_life) != (election.term, self._life):
             return
-        election.voted.add(sender)
-        if election.has_won():
+        (election.voted if isinstance(vote, Vote) else election.refused).add(sender)
+        if election.has_lost():
+            self._stand_anew()
+        elif election.has_won():
             self.leadership = Leadership(
                 self.me, self._members, election.term, self.standing.seats, self.chain
             )

@@ -2,7 +2,6 @@
 
 import socket
 
-import psutil
 import pytest
 
 import hedgerow
@@ -21,15 +20,6 @@ def test_a_cluster_forms_and_serves_with_a_proxy_in_its_environment(tmp_path, mo
             cluster = local.up(tmp_path, 3, cores=1)
             main = hedgerow.connect(cluster["url"], cluster["token"]).create_branch("main")
             assert main.import_rows({"id": ["a"]}).added == 1
-            # etcd spares loopback addresses, so only its environment shows what it would do between machines.
-            programs = [
-                each
-                for pid in local._Local(tmp_path).pids().values()
-                for each in psutil.Process(pid).children()
-            ]
-            etcds = [each for each in programs if each.name() == "etcd"]
-            assert len(etcds) == 3
-            assert not [name for each in etcds for name in each.environ() if "proxy" in name.lower()]
         finally:
             local.down(tmp_path)
         with pytest.raises(BlockingIOError):

@@ -11,8 +11,10 @@ import pytest
 from refs_rig import answered, eventually, group_members, outrun_the_batches, with_rig
 
 from hedgerow.cluster.node import operator
+from hedgerow.cluster.node.protocol import Supervisors
 from hedgerow.cluster.settings import ports
 from hedgerow.errors import InvalidInput, Unavailable
+from hedgerow.util.tls import client_tls
 
 NO_QUORUM = "no quorum"
 NOT_INTACT = "an intact journal"
@@ -185,13 +187,12 @@ async def test_a_lone_node_refuses_damage_until_it_is_salvaged(rig):
     await rig.check()
 
 
-@pytest.mark.parametrize("role", ["etcd", "journal"])
 @with_rig("abc")
-async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_supervisor(rig, role):
+async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_supervisor(rig):
     await rig.serve()
     await rig.write(5)
-    os.kill(before := rig.pid("b", role), signal.SIGKILL)
-    await eventually(lambda: asyncio.sleep(0, rig.pid("b", role) not in (None, before)))
+    os.kill(before := rig.pid("b", "journal"), signal.SIGKILL)
+    await eventually(lambda: asyncio.sleep(0, rig.pid("b", "journal") not in (None, before)))
     await rig.serve()
     await rig.write(5)
     await rig.check()
@@ -199,6 +200,13 @@ async def test_a_process_is_replaced_when_it_crashes_and_dies_with_its_superviso
     supervisor.kill()
     supervisor.wait()
     await eventually(lambda: asyncio.sleep(0, not group_members(supervisor.pid)))
+
+
+@with_rig("a")
+async def test_the_supervisor_answers_only_a_node_certificate(rig):
+    await rig.serve()
+    async with Supervisors(client_tls(rig.secrets.ca_path)) as anonymous:
+        assert await anonymous.status(rig.cluster.node("a")) is None
 
 
 @with_rig("abc")

@@ -2,16 +2,12 @@
 
 import asyncio
 import signal
-from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
 import pytest
 from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.journal import runner
 from hedgerow.cluster.journal.starvation import LEAST_SHARE, Starvation, should_resign
-from hedgerow.errors import Unavailable
 
 
 @pytest.mark.parametrize(
@@ -36,16 +32,6 @@ def test_it_resigns_only_if_the_others_can_do_better_without_it(own, others, res
         for share in others
     ]
     assert should_resign(own, statuses, 2) == resigns
-
-
-@pytest.mark.parametrize("failure", [None, Unavailable("etcd has no quorum")])
-def test_it_stays_while_no_successor_could_be_named(failure, monkeypatch):
-    quick = SimpleNamespace(state="following", starved_share=0)
-    monkeypatch.setattr(runner.STATUS, "each", AsyncMock(return_value={"b": quick, "c": quick}))
-    leader = Mock(_nodes="abc", _arbiter=Mock(nominate=AsyncMock(side_effect=failure)))
-    with suppress(Unavailable):
-        asyncio.run(runner.Runner._resign_for_a_better(leader, 0.7))
-    assert leader._resign.called == (failure is None)
 
 
 @with_rig("abc")

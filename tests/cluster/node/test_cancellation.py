@@ -2,22 +2,12 @@
 
 import asyncio
 from pathlib import Path
-from types import SimpleNamespace
-
-import pytest
 
 import hedgerow
 from hedgerow.cluster.front.clock import _offset_of
-from hedgerow.cluster.node.etcd_member import EtcdMember
 
 
-def watch_etcd(wait):
-    member = SimpleNamespace(_process=SimpleNamespace(exited=wait, is_running=False))
-    return EtcdMember._exits_within(member, 60)
-
-
-@pytest.mark.parametrize("work", [watch_etcd, _offset_of])
-def test_a_cancellation_that_comes_with_the_answer_is_kept(work):
+def test_a_cancellation_that_comes_with_the_answer_is_kept():
     async def wait():
         asyncio.get_running_loop().call_soon(task.cancel)
         return 0
@@ -28,7 +18,7 @@ def test_a_cancellation_that_comes_with_the_answer_is_kept(work):
         await asyncio.wait([task])
 
     async def run_on():
-        await work(wait)
+        await _offset_of(wait)
         await asyncio.sleep(0)
 
     task = None

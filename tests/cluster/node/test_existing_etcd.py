@@ -1,4 +1,4 @@
-"""Nodes whose leader is named by an etcd that someone else runs."""
+"""Cluster files that name an etcd which someone else runs, as those up to 0.6.0 may."""
 
 import asyncio
 import json
@@ -9,11 +9,11 @@ from contextlib import suppress
 import msgspec
 import pytest
 from old_rig import check_migrated, unpack
-from refs_rig import Rig, answered, eventually, with_rig
+from refs_rig import eventually, with_rig
 
-from hedgerow.cluster.etcd.client import Client
-from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node.migration import dump
+from hedgerow.cluster.node.migration.etcd_client import Client
+from hedgerow.cluster.node.migration.etcd_version import find_etcd
 from hedgerow.cluster.settings import config, ports
 from hedgerow.errors import Unavailable
 from hedgerow.util.tls import client_tls
@@ -25,16 +25,11 @@ def use(rig, **table):
     rig.cluster = config.load(rig.file)
 
 
-async def other_rig(rig, name, names):
-    (rig.folder / name).mkdir()
-    return await rig.enter_async_context(Rig(rig.folder / name, names))
-
-
 async def plain_etcd(rig, data, port):
     """One member without TLS, on the folder `data`. Returns its process and its URL."""
     url = f"http://127.0.0.1:{port}"
     flags = f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--data-dir={data}"
-    command = [find_etcd().path, *flags, f"--listen-peer-urls=http://127.0.0.1:{port + 1}"]
+    command = [find_etcd(), *flags, f"--listen-peer-urls=http://127.0.0.1:{port + 1}"]
     etcd = rig.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
     rig.callback(etcd.kill)
     client = await rig.enter_async_context(Client(client_tls(None), 5))
@@ -47,49 +42,18 @@ async def plain_etcd(rig, data, port):
     return etcd, url
 
 
-async def change_leader(rig):
+@with_rig("abc")
+async def test_without_refs_of_the_old_release_it_is_never_called(rig):
+    callers = []
+    server = await asyncio.start_server(lambda _, caller: callers.append(caller), "127.0.0.1", 0)
+    rig.callback(server.close)
+    use(rig, endpoints=[f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"])
+    await rig.serve()
     rig.kill(await rig.leader())
     await rig.write(5)
     await rig.serve()
-
-
-@with_rig("abc")
-async def test_two_clusters_share_one_etcd_through_the_loss_of_a_member(rig):
-    await rig.serve()
-    users = [await other_rig(rig, name, "xyz") for name in ("first", "second")]
-    for user in users:
-        use(
-            user,
-            endpoints=[f"https://{node.address('etcd')}" for node in rig.cluster.members()],
-            ca=str(rig.secrets.ca_path),
-            certificate=str(rig.secrets.certificate_path),
-            key=str(rig.secrets.key_path),
-        )
-        await user.serve()
-    await answered(users[0].refs.commit, {}, {"mine": b""})
-    rig.kill("a")
-    for user in users:
-        await change_leader(user)
-        await user.check()
-        assert not list(user.folder.glob("*/arbiter"))
-    assert await answered(users[1].refs.get, "mine") == [None]
-
-
-@with_rig("abc")
-async def test_an_etcd_that_stops_goes_back_in_time_or_is_emptied_loses_nothing(rig):
-    data, backup, [port] = rig.folder / "theirs", rig.folder / "backup", ports.reserve(rig.folder, 1)
-    etcd, url = await plain_etcd(rig, data, port)
-    use(rig, endpoints=[url + "/"])
-    await rig.serve()
-    for kept in data, backup, rig.folder / "empty":
-        etcd.kill()
-        etcd.wait()
-        await rig.write(5)
-        if kept == data:
-            shutil.copytree(data, backup)
-        etcd, _ = await plain_etcd(rig, kept, port)
-        await change_leader(rig)
     await rig.check()
+    assert not callers
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

@@ -1,5 +1,6 @@
 """A cluster file that would drop copies, or the only journal, is refused."""
 
+import json
 import os
 import shutil
 import signal
@@ -65,6 +66,24 @@ def test_one_zone_keeps_its_objects_and_its_journal(site):
 
     site.start("b")
     assert site.connect().snapshot("main").digest() == digest
+
+
+def test_the_note_and_the_folder_of_a_release_that_ran_etcd_are_taken_over(site):
+    site = site("ab")
+    fill(site, "ab")
+    site.stop("ab")
+    note = json.loads((path := site.folder / "a/machines.json").read_text())
+    for node in note["holders"] + note["members"]:
+        node["ports"] |= {"etcd_peer": 7406, "etcd": 7407}
+    path.write_text(json.dumps(note))
+    (site.folder / "a/repair/whole").unlink(missing_ok=True)
+    (arbiter := site.folder / "a/arbiter/1").mkdir(parents=True)
+
+    site.edit("b", host="127.0.0.2")
+    assert "b would leave with copies" in site.refusal("a")
+    site.edit("b", host="127.0.0.1")
+    local.up(site.folder)
+    eventually(lambda: not arbiter.parent.exists())
 
 
 def test_machines_of_several_zones_leave_only_once_they_are_empty(site):

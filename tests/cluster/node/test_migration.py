@@ -57,6 +57,16 @@ async def test_a_whole_store_comes_up_with_the_only_disk_that_has_its_last_write
     await asyncio.to_thread(use)
 
 
+@with_rig("abc")
+async def test_without_etcd_a_node_refuses_before_it_marks_its_folder(rig):
+    unpack(rig, "store")
+    before = sorted((rig.folder / "a").iterdir())
+    rig.start("a", "import shutil; shutil.which = lambda *_, **__: None")
+    assert rig.processes.pop("a").wait()
+    assert "The upgrade from 0.3.0 needs etcd" in rig.messages("a")[-1]
+    assert sorted((rig.folder / "a").iterdir()) == before
+
+
 @with_rig("a")
 async def test_a_lone_node(rig):
     await check_migrated(rig, unpack(rig, "lone"))

@@ -55,7 +55,7 @@ def test_status_counts_the_bytes_and_the_failures_left(cluster):
     )
     for node in status["nodes"]:
         assert node["up"] and node["stored_bytes"] < 4e6 and node["missing_copies"] == 0
-        assert {"front", "blobs", "home", "keeper", "journal", "etcd"} <= set(node["cpu_by_role"])
+        assert {"front", "blobs", "home", "keeper", "journal"} <= set(node["cpu_by_role"])
         assert ("index" in node["cpu_by_role"]) == (node is not status["nodes"][2])
         assert node["cpu_seconds"] == pytest.approx(sum(node["cpu_by_role"].values()))
     eventually(  # On a loaded machine, the leader may make way for another at any time.
@@ -101,7 +101,7 @@ def test_metrics_add_up_the_requests_of_all_of_a_nodes_fronts(cluster):
     for found in (scrape() for _ in range(10)):
         assert found[refusals] == 20
         assert found["hedgerow_cpu_seconds_total",] > 0
-    assert found["hedgerow_refs_serving",] == found["hedgerow_etcd_serving",] == 1
+    assert found["hedgerow_refs_serving",] == 1
     assert found["hedgerow_refs_revision",] > 0
 
 

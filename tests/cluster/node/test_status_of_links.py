@@ -1,4 +1,4 @@
-"""`status` allows no failure that only a broken link, etcd or bucket would make fatal."""
+"""`status` allows no failure that only a broken link or bucket would make fatal."""
 
 import asyncio
 import os
@@ -8,7 +8,6 @@ import sys
 import tomllib
 from contextlib import AsyncExitStack, contextmanager, suppress
 from pathlib import Path
-from urllib.request import urlopen
 
 import msgspec
 import psutil
@@ -21,7 +20,6 @@ from hedgerow.cli.status import _state
 from hedgerow.cluster import local
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.node import supervisor
 from hedgerow.cluster.node.changes import Changes
 from hedgerow.cluster.node.protocol import Supervisors
@@ -44,7 +42,7 @@ def create(folder, names):
 
 
 def well(node):
-    known = {"refs_serving": True, "etcd_serving": True, "same_file": True, "whole": True}
+    known = {"refs_serving": True, "same_file": True, "whole": True}
     return NodeReport(node.name, node.zone, True, index_position=0 if node.index else None, **known)
 
 
@@ -116,37 +114,6 @@ def running(folder, name, table):
         yield cluster, store
     finally:
         local.down(folder)
-
-
-def test_an_existing_etcd_that_is_full_or_down_allows_no_failure(tmp_path):
-    [port] = ports.reserve(tmp_path, 1)
-    url = f"http://127.0.0.1:{port}"
-    flags = f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--data-dir={tmp_path}/theirs"
-    command = [find_etcd().path, *flags, f"--listen-peer-urls=http://127.0.0.1:{port + 1}"]
-
-    def alarm(action):
-        urlopen(f"{url}/v3/maintenance/alarm", b'{"action": "%b", "alarm": "NOSPACE"}' % action).close()
-
-    def await_stopped(store):
-        found = eventually(
-            store.status, lambda it: {_state(node) for node in it["nodes"]} == {"etcd stopped"}
-        )
-        assert found["spare_failures"] == 0 and url in found["nodes"][0]["waiting_for"]
-
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
-        try:
-            with running(tmp_path, "etcd", {"endpoints": [f"http://127.0.0.1:{port + 2}", url]}) as (
-                _,
-                store,
-            ):
-                alarm(b"ACTIVATE")
-                await_stopped(store)
-                alarm(b"DEACTIVATE")
-                eventually(store.status, lambda it: it["spare_failures"] == 1)
-                etcd.kill()
-                await_stopped(store)
-        finally:
-            etcd.kill()
 
 
 @pytest.mark.skipif(not GARAGE.exists(), reason="run scripts/fetch-garage.sh")
@@ -297,13 +264,3 @@ def test_of_two_nodes_that_start_together_with_other_buckets_one_is_refused(tmp_
     monkeypatch.setattr(Changes, "admit", admit)
     asyncio.run(run())
     assert len(admitted) < 2
-
-
-def test_files_that_name_other_etcds_differ(tmp_path):
-    def digest(*endpoints):
-        etcd = config.ExistingEtcd(list(endpoints)) if endpoints else None
-        return msgspec.structs.replace(cluster, etcd=etcd).whole_digest()
-
-    cluster = create(tmp_path, "abc")
-    assert digest("http://x", "http://y") == digest("http://y", "http://x")
-    assert len({digest(), digest("http://x"), digest("http://y")}) == 3

@@ -22,7 +22,7 @@ def test_hosts_alone_are_enough():
     cluster = parse("", "", "")
     node = cluster.node("h1")
     assert (node.zone, node.data, node.cores) == ("zone2", "/var/lib/hedgerow", config.available_cores())
-    assert list(node.ports.values()) == list(range(7400, 7408))
+    assert list(node.ports.values()) == list(range(7400, 7406))
     assert (cluster.secrets, cluster.tls, cluster.memory_gb_per_core) == ("/etc/hedgerow/secrets", True, 3)
 
 
@@ -51,10 +51,10 @@ def test_a_node_overrides_the_file():
 
 
 @pytest.mark.parametrize("node", ["", "refs = false", "refs = true"])
-def test_an_existing_etcd_replaces_the_nodes_own(node):
+def test_a_file_that_names_an_existing_etcd_keeps_its_members(node):
     cluster = parse(node, node, node, top='[etcd]\nendpoints = ["https://e:2379"]\nca = "e.pem"')
     assert cluster.members() == cluster.nodes
-    assert (cluster.etcd_members(), cluster.etcd.ca, cluster.etcd.key) == ([], "/etc/hedgerow/e.pem", None)
+    assert (cluster.etcd.ca, cluster.etcd.key) == ("/etc/hedgerow/e.pem", None)
 
 
 @pytest.mark.parametrize(
@@ -89,7 +89,7 @@ def test_a_bucket_is_reached_by_tls_or_on_loopback(endpoint):
         (["refs = false"], "", "and has 0"),
         (['name = "x"'] * 2, "", "2 nodes have the name x"),
         ([""], '[[nodes]]\nhost = "h0"\nname = "x"\nport = 8000', "the folder /var/lib/hedgerow on h0"),
-        ([""], '[[nodes]]\nhost = "h0"\nname = "x"\ndata = "d"\nport = 7407', "port 7407 on h0"),
+        ([""], '[[nodes]]\nhost = "h0"\nname = "x"\ndata = "d"\nport = 7405', "port 7405 on h0"),
         ([""], '[[nodes]]\nhost = "h:7400"', "host"),
     ],
 )

@@ -38,7 +38,6 @@ _GAUGES = {
     "refs_revision": "The last revision that it knows to be committed.",
     "refs_keys": "The keys that it holds in memory.",
     "refs_held_seconds": "The longest that one piece of work has kept the member from its calls.",
-    "etcd_serving": "1 while the etcd that the node uses answers, so that a new leader can be named.",
     "reaches_bucket": "1 while the bucket answers the node's reads and writes.",
     "index_position": "The last segment of the log that the node's index has read.",
 }

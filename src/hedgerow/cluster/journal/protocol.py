@@ -63,8 +63,6 @@ LEADS = LeaderMethod[None, bool]("leads")
 
 LETTER = "letter"
 """From one member to another. It has no answer."""
-RESIGNATION = "resignation"
-"""Likewise, from a leader. It holds the leader's zone."""
 LEADER = Method[None, Node | None]("journal", "leader")
 GREETING = Method[Greeting, Node | None]("journal", "greeting")
 """It answers the machine that stands for the sender's zone, if that is another."""

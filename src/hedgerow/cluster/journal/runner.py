@@ -1,4 +1,4 @@
-"""Runs a member of the journal: gives it its ticks, its messages and the arbiter's answers, and sends what it says."""
+"""Runs a member of the journal: gives it its ticks and its messages, and sends what it says."""
 
 import asyncio
 import logging
@@ -17,7 +17,6 @@ from hedgerow.cluster.journal.machines import Machines
 from hedgerow.cluster.journal.protocol import (
     GREETING,
     LETTER,
-    RESIGNATION,
     STATUS,
     Greeting,
     State,
@@ -30,21 +29,16 @@ from hedgerow.cluster.journal.witness_file import WitnessFile
 from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
-from hedgerow.metadata.arbiter import Arbiter
 from hedgerow.metadata.election import Order
 from hedgerow.metadata.member import Member
 from hedgerow.metadata.messages import Append, Letter, Message, Snapshot
-from hedgerow.metadata.replica import TICK_SECONDS
+from hedgerow.metadata.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.storage.refs import Life
 from hedgerow.util.tasks import spawn
 
 KEPT_BYTES = 32 << 20
 """Of committed batches, in memory. A member that is further behind gets a snapshot."""
 _SECOND_TICKS = 10
-_ARBITER_RETRY_SECONDS = 0.02
-_STARVED_SECONDS = 0.2
-"""Times the share that a candidate loses, this lets one that loses less be named first."""
-_RESIGNED_SECONDS = 1.0
 _CALM_SECONDS = 5.0
 """A leader does not resign for starvation sooner than this after an election."""
 
@@ -55,9 +49,7 @@ logger = logging.getLogger(__name__)
 
 
 class Runner:
-    def __init__(
-        self, cluster: Cluster, me: Node, peers: Peers, arbiter: Arbiter, joining: Callable[[], None]
-    ) -> None:
+    def __init__(self, cluster: Cluster, me: Node, peers: Peers, joining: Callable[[], None]) -> None:
         self._zone = me.zone
         self._me = me
         self._bucket = cluster.bucket()
@@ -66,7 +58,6 @@ class Runner:
         self._rivals: dict[str, Node | None] = {}
         """For each other zone, the machine that its member takes in this one's place."""
         self._peers = peers
-        self._arbiter = arbiter
         self._files, saved, self._is_unreadable = rereading.load(folder_of(me))
         self._witness = WitnessFile()
         self._life = Life(
@@ -82,13 +73,11 @@ class Runner:
         """Whether the node can run the queues that go with a leader. If not, it leads only to end a cold start."""
         self._disk = Disk(self._files, self.member, self._on_synced, joining)
         self._loop = asyncio.get_running_loop()
-        self._is_awake = self._is_nominating = False
-        self._arbiter_failure: str | None = None
+        self._is_awake = False
         self._said: tuple[object, ...] = ()
         self._seconds_waited = 0
         self._holds = Holds()
         self._elected = self._loop.time()
-        self._resigned = float("-inf")
         peers.on_suspicion.append(self._suspect)
 
     async def run(self) -> None:
@@ -107,9 +96,6 @@ class Runner:
         is_intact = not isinstance(message, Append) or all(batch.is_intact() for batch in message.batches)
         if self._nodes.stands_for(sender, address) and is_intact:
             self._receive(sender, message)
-
-    def on_resignation(self, body: bytes) -> None:
-        self._lose(body.decode())
 
     def on_greeting(self, greeting: Greeting) -> Node | None:
         zone = greeting.sender.zone
@@ -165,18 +151,10 @@ class Runner:
                 "Stop whichever of the two is not to be the member"
             )
         election = self.member.replica.election
-        if self._state() != "waiting" or not election:
-            return None
-        if election.could_win() and self._arbiter_failure:
-            return f"a leader to be named: {self._arbiter_failure}"
-        return election.waiting_for()
+        return election.waiting_for() if election and self._state() == "waiting" else None
 
     def _suspect(self, node: Node, role: Role) -> None:
-        if role == "journal":
-            self._lose(node.zone)
-
-    def _lose(self, zone: str) -> None:
-        if zone == self.member.replica.leader != self._zone:
+        if role == "journal" and node.zone == self.member.replica.leader != self._zone:
             self.member.replica.lose_leader()
             self.wake()
 
@@ -201,9 +179,6 @@ class Runner:
             self._send(zone, message)
         if write:
             self._disk.write(write)
-        if self.member.replica.wants_nomination is not None and not self._is_nominating:
-            self._is_nominating = True
-            spawn(self._ask_arbiter(self.member.replica.wants_nomination))
         if self.member.is_serving:
             self.serving.set()
         else:
@@ -218,22 +193,11 @@ class Runner:
             assert message.position == self.member.applied
             self.transfers.send(node, message, self.member.table)
 
-    async def _ask_arbiter(self, after: int) -> None:
-        nomination = None
-        try:
-            is_unfit = not self.is_fit() or self._loop.time() - self._resigned < _RESIGNED_SECONDS
-            if self.member.replica.is_voter and is_unfit:
-                await asyncio.sleep(_RESIGNED_SECONDS)  # Any other member comes first.
-            elif (share := self._holds.starvation.share) > LEAST_SHARE:
-                await asyncio.sleep(share * _STARVED_SECONDS)
-            nomination, self._arbiter_failure = await self._arbiter.nominate(after, self._zone), None
-        except Unavailable as error:
-            self._arbiter_failure = str(error)
-            await asyncio.sleep(_ARBITER_RETRY_SECONDS)
-        finally:
-            self._is_nominating = False
-            self.member.replica.named(nomination)
-            self.wake()
+    def _handicap(self) -> int:
+        if not self.is_fit():
+            return UNFIT_TICKS
+        share = self._holds.starvation.share
+        return int(share * UNFIT_TICKS / 2) if share > LEAST_SHARE else 0
 
     async def _tick_forever(self) -> NoReturn:
         replica = self.member.replica
@@ -243,6 +207,7 @@ class Runner:
                 leader = self.leader()
                 if leader and leader.zone != self._zone and self._peers.is_suspect(leader, "journal"):
                     replica.lose_leader()
+                replica.handicap = self._handicap()
                 self.member.tick()
                 self._turn()
                 self._disk.tick()
@@ -255,7 +220,7 @@ class Runner:
         for node in self._others():
             spawn(self._greet(node))
         if self.member.is_serving and len(self._nodes) > 1 and not self.is_fit():
-            self._resign()
+            self.member.replica.resign()
         reason = self._waiting_for()
         self._seconds_waited = self._seconds_waited + 1 if reason else 0
         if self._seconds_waited % 60 == 3:
@@ -272,23 +237,11 @@ class Runner:
             await asyncio.sleep(2 * TICK_SECONDS)
             share = self._holds.starvation.share
             if share > LEAST_SHARE and self._loop.time() - self._elected > _CALM_SECONDS:
-                with suppress(Unavailable):
-                    await self._resign_for_a_better(share)
-
-    async def _resign_for_a_better(self, share: float) -> None:
-        others = await STATUS.each(self._peers, self._others(), None)
-        if should_resign(share, others.values(), majority(self._nodes)):
-            # This outranks nothing, but shows that a successor can be named.
-            await self._arbiter.nominate(0, self._zone)
-            if self.member.is_serving:
-                logger.warning("this machine loses %.0f%% of its time, so it resigns", 100 * share)
-                self._resign()
-
-    def _resign(self) -> None:
-        self._resigned = self._loop.time()
-        self.allow(Order())
-        for node in self._others():
-            self._peers.tell(node, "journal", RESIGNATION, self._zone.encode())
+                others = await STATUS.each(self._peers, self._others(), None)
+                if should_resign(share, others.values(), majority(self._nodes)) and self.member.is_serving:
+                    logger.warning("this machine loses %.0f%% of its time, so it resigns", 100 * share)
+                    self.member.replica.resign()
+                    self.wake()
 
     async def _greet(self, node: Node) -> None:
         """Letters get no answers, so they would neither keep a connection ready nor show that it is dead."""

@@ -50,7 +50,7 @@ class Service:
         }
 
     def hints(self) -> Mapping[str, Hint]:
-        return {protocol.LETTER: self._runner.on_letter, protocol.RESIGNATION: self._runner.on_resignation}
+        return {protocol.LETTER: self._runner.on_letter}
 
     def prompts(self) -> Mapping[str, Prompt]:
         return {GET.name: self._get, SCAN.name: self._scan, COMMIT.name: self._commit}

@@ -1,7 +1,6 @@
 """`hedgerow node`: the supervisor, which keeps a node's processes running.
 
 - `founding` gives the journal its first files: empty ones for a new cluster, or 0.3.0's refs by way of `migration`.
-- `etcd_member` keeps an etcd running among the nodes, by founding a new one whenever that is in doubt.
 - `protocol` is how supervisors talk, and `operator` is `hedgerow cluster recover`.
 - `folder` and `identity` keep a node to its own data and its own store, and `changes` from a harmful cluster file.
 - `status` gathers the state of all nodes.

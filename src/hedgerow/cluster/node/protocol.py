@@ -23,21 +23,6 @@ class Waiting(Exception):
     """Going on would not be safe. The message says what is being waited for."""
 
 
-class Generation(msgspec.Struct, frozen=True, order=True):
-    """One etcd cluster. A greater one replaces it."""
-
-    number: int
-    members: tuple[tuple[str, str], ...]
-    """The zone and peer URL of each, as its founder's cluster file has them."""
-
-
-class EtcdState(msgspec.Struct):
-    """The body of `POST /etcd`, and the answer to it: each side learns the other's."""
-
-    generation: Generation
-    is_serving: bool
-
-
 class OldCopy(msgspec.Struct):
     """What a member's folder of 0.3.0's etcd holds."""
 
@@ -81,8 +66,6 @@ class Status(msgspec.Struct):
     founding: FoundingState | None = None
     is_voter: bool | None = None
     """Whether its member of the journal counts in quorums, under a leader. None if it has no member."""
-    etcd_serving: bool | None = None
-    """None if it runs no etcd."""
     file: str | None = None
     """The digest of its cluster file's machines."""
     whole_file: str | None = None
@@ -134,13 +117,6 @@ class Supervisors(AbstractAsyncContextManager["Supervisors"]):
 
     async def usage(self, node: Node) -> Usage:
         return await self._call(node, "usage", None, Usage, _USAGE_S)
-
-    async def exchange(self, node: Node, mine: EtcdState) -> EtcdState | None:
-        """None if the node does not answer promptly."""
-        try:
-            return await self._call(node, "etcd", mine, EtcdState, _PROMPT_S)
-        except Unavailable:
-            return None
 
     async def waive(self, node: Node, waiver: Waiver) -> None:
         await self._call(node, "waiver", waiver, type(None), _USAGE_S)

@@ -1,12 +1,12 @@
-"""What a node can reach: other nodes' ports, an existing etcd, and the bucket. Its `home` tries them when asked.
+"""What a node can reach: other nodes' ports and the bucket. Its `home` tries them when asked.
 
-Until the leader fails, nothing needs etcd or a link between two followers. So only trying tells whether they work.
+Until the leader fails, nothing needs a link between two followers. So only trying tells whether it works.
 """
 
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Hashable, Mapping
-from functools import cached_property, partial
+from functools import partial
 from time import monotonic
 from typing import TYPE_CHECKING, TypeAlias, cast
 
@@ -15,7 +15,6 @@ import msgspec
 from hedgerow.cluster.calls.methods import Method
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import ECHO, Handler
-from hedgerow.cluster.etcd.arbiter import Arbiter, connect_arbiter
 from hedgerow.cluster.settings.config import Cluster, Node, Role
 from hedgerow.errors import Unavailable
 from hedgerow.storage.hedging import first_answer
@@ -40,9 +39,8 @@ _WRITABLE = "writable-"
 class Reached(msgspec.Struct):
     closed: list[str] = []
     """The addresses of the ports that do not answer."""
-    etcd: str | None = None
-    """Why it failed. This and the next are empty if all is well, and None if the node has no use for it."""
     bucket: str | None = None
+    """Why it failed. It is empty if all is well, and None if the cluster has no bucket."""
 
 
 REACH = Method[Ports, Reached]("home", "reach")
@@ -60,16 +58,12 @@ class Prober:
         return REACH.served_by(self._reach)
 
     async def _reach(self, ports: Ports) -> Reached:
-        return Reached(*await asyncio.gather(self._closed(ports), self._etcd(), self._bucket()))
+        return Reached(*await asyncio.gather(self._closed(ports), self._bucket()))
 
     async def _closed(self, ports: Ports) -> list[str]:
         tried = [(self._cluster.node(name), role) for name, role in ports]
         failures = await asyncio.gather(*(self._failure(it, partial(self._knock, *it)) for it in tried))
         return [node.address(role) for (node, role), failure in zip(tried, failures, strict=True) if failure]
-
-    async def _etcd(self) -> str | None:
-        is_needed = self._cluster.etcd and self._me.refs and len(self._cluster.members()) > 1
-        return await self._failure("etcd", self._arbiter.rehearse) if is_needed else None
 
     async def _bucket(self) -> str | None:
         return await self._failure("bucket", self._read_and_write) if self._cluster.s3 else None
@@ -77,10 +71,6 @@ class Prober:
     async def _read_and_write(self) -> None:
         await probe(self._objects)
         await cast("S3Objects", self._objects).try_write(_WRITABLE + self._me.name)
-
-    @cached_property
-    def _arbiter(self) -> Arbiter:
-        return connect_arbiter(self._cluster, self._me)
 
     async def _knock(self, node: Node, role: Role) -> None:
         if role in _CALLED:

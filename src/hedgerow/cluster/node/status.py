@@ -40,14 +40,13 @@ class NodeReport(msgspec.Struct):
     stopped: list[str] = []
     """The roles that it should have, and whose processes are missing, paused or silent."""
     same_file: bool | None = None
-    """Whether its cluster file has the same machines, roles, etcd and bucket as that of the node which asks."""
+    """Whether its cluster file has the same machines, roles and bucket as that of the node which asks."""
     refs_serving: bool | None = None
     refs_leading: bool | None = None
     refs_revision: int | None = None
     refs_keys: int | None = None
     refs_segments: int | None = None
     refs_held_seconds: float | None = None
-    etcd_serving: bool | None = None
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
@@ -133,7 +132,7 @@ class Survey:
         if status:
             report.waiting_for, report.restarts = status.waiting_for, status.restarts
             report.same_file = status.whole_file == self._cluster.whole_digest()
-            report.refs_serving, report.etcd_serving = status.is_voter, status.etcd_serving
+            report.refs_serving = status.is_voter
         if usage:
             report.cpu_seconds, report.cpu_by_role = sum(usage.cpu_by_role.values()), usage.cpu_by_role
             report.rss_bytes, report.written_bytes = usage.rss_bytes, usage.written_bytes
@@ -180,13 +179,10 @@ class Survey:
             report.stopped = sorted([*report.stopped, "home"])
             return
         report.cannot_reach = reached.closed
-        if reached.etcd is not None:
-            report.etcd_serving = not reached.etcd
         if reached.bucket is not None:
             report.reaches_bucket = not reached.bucket
-        for what, failure in ("the bucket", reached.bucket), ("etcd", reached.etcd):
-            if failure and not report.waiting_for:
-                report.waiting_for = f"{what}: {failure}"
+        if reached.bucket and not report.waiting_for:
+            report.waiting_for = f"the bucket: {reached.bucket}"
 
     async def _member(self, node: Node) -> journal.Status | None:
         return await _answer(lambda: journal.ask_status(self._peers, node)) if node.refs else None
@@ -206,15 +202,12 @@ def _needed_ports(node: Node, report: NodeReport, pairs: list[tuple[Node, NodeRe
     ports: Ports = []
     for other, its in pairs:
         if other.name != node.name and report.same_file and its.same_file and not its.is_failed():
-            runs_etcd = bool(its.etcd_serving)
             is_needed: dict[Role, bool] = {
                 "home": True,
                 "blobs": other.storage,
                 "index": its.index_position is not None,
                 "journal": other.refs,
                 "supervisor": node.refs and other.refs,
-                "etcd": node.refs and runs_etcd,
-                "etcd_peer": node.refs and runs_etcd,
             }
             ports += ((other.name, role) for role in is_needed if is_needed[role])
     return ports
@@ -234,11 +227,10 @@ def spare_failures(cluster: Cluster, reports: list[NodeReport]) -> int:
     without_index = {node.zone for node, it in pairs if node.index and (it.is_failed() or it.indexing)}
     without_refs = {node.zone for node, it in pairs if node.refs and (it.is_failed() or not it.refs_serving)}
     minority = len(cluster.zones()) // 2
-    without_etcd = {node.zone for node, it in pairs if it.etcd_serving is False}
     cut_off = {node.zone for node, it in pairs if it.cannot_reach}
     failed = max(map(len, (without_copies, without_index, without_refs)))
-    # The cluster serves on without etcd, and round a broken link. Only the next failure would need them.
-    at_risk = max(len(it | cut_off) for it in (without_copies, without_index, without_refs | without_etcd))
+    # The cluster serves on round a broken link. Only the next failure would need it.
+    at_risk = max(len(it | cut_off) for it in (without_copies, without_index, without_refs))
     spare = minority - max(failed, min(at_risk, minority))
     return min(spare, 0) if _is_harmed(reports) or any(it.same_file is False for it in reports) else spare
 

@@ -16,20 +16,18 @@ from aiohttp import web
 from hedgerow.api.hosts import PROTOCOL
 from hedgerow.cluster import journal
 from hedgerow.cluster.calls.peers import Peers
-from hedgerow.cluster.etcd.version import find_etcd
 from hedgerow.cluster.journal.witness_file import witness_environment
 from hedgerow.cluster.node import migration
 from hedgerow.cluster.node.arrival import Arrival
 from hedgerow.cluster.node.changes import Changes
 from hedgerow.cluster.node.children import keep_running
 from hedgerow.cluster.node.disk_watch import DiskWatch
-from hedgerow.cluster.node.etcd_member import EtcdMember
 from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.founding import Founding
 from hedgerow.cluster.node.json_logs import log_as_json
 from hedgerow.cluster.node.loads import front_environments
 from hedgerow.cluster.node.looks import look_environment
-from hedgerow.cluster.node.protocol import EtcdState, Status, Supervisors, Waiver
+from hedgerow.cluster.node.protocol import Status, Supervisors, Waiver
 from hedgerow.cluster.node.usage import measure
 from hedgerow.cluster.settings.config import Cluster, Node, load
 from hedgerow.cluster.settings.passing import cluster_environment
@@ -51,8 +49,7 @@ def run_node(cluster_file: Path, name: str, roles: Callable[[Node], Sequence[str
     """Run until SIGTERM or SIGINT, as the leader of a process group that holds all the node's processes."""
     cluster = load(cluster_file)
     me = cluster.node(name)
-    if me in cluster.etcd_members():
-        find_etcd()
+    migration.require_etcd(cluster, me)
     if os.getpgrp() != os.getpid():
         os.setpgid(0, 0)
     log_as_json(name, "supervisor")
@@ -83,8 +80,6 @@ class _Supervisor:
         self._whole_file = cluster.whole_digest()
         self._restarts: Counter[str] = Counter()
         self._founding = Founding(cluster, me, self._folder, supervisors) if me.refs else None
-        runs_etcd = me in cluster.etcd_members()
-        self._etcd = EtcdMember(cluster, me, supervisors, self._is_displaced) if runs_etcd else None
 
     async def run(self, roles: Sequence[str]) -> None:
         self._roles, stopping = roles, asyncio.Event()
@@ -116,17 +111,7 @@ class _Supervisor:
     async def _run_member(self) -> None:
         if self._founding:
             await self._founding.run()
-            async with asyncio.TaskGroup() as group:
-                group.create_task(self._keep_running("journal", witness_environment()))
-                if self._etcd:
-                    group.create_task(self._etcd.run(self._leads))
-
-    async def _leads(self) -> bool:
-        return (await journal.ask_status(self._peers, self._me)).state == "leading"
-
-    async def _is_displaced(self) -> bool:
-        member = await self._member()
-        return bool(member and member.is_displaced)
+            await self._keep_running("journal", witness_environment())
 
     async def _member(self) -> journal.Status | None:
         with contextlib.suppress(Unavailable, TimeoutError):
@@ -161,8 +146,6 @@ class _Supervisor:
                     reply = await self._status()
                 case "GET", "/usage":
                     reply = await asyncio.to_thread(measure, Path(self._me.data), self._roles)
-                case "POST", "/etcd" if self._etcd:
-                    reply = self._etcd.exchange(msgspec.json.decode(await request.read(), type=EtcdState))
                 case "POST", "/waiver" if self._founding:
                     self._founding.waive(msgspec.json.decode(await request.read(), type=Waiver))
                 case _:
@@ -187,12 +170,10 @@ class _Supervisor:
             if status.founding.is_done and (said := await self._member()):
                 status.is_voter = said.is_voter and said.leader is not None
                 status.waiting_for = status.waiting_for or said.waiting_for
-        if self._etcd:
-            status.etcd_serving = self._etcd.is_serving
         return status
 
     def _waiting_for(self) -> str | None:
-        parts = self._disk, self._founding, self._etcd
+        parts = self._disk, self._founding
         return next((part.waiting_for for part in parts if part and part.waiting_for), None)
 
     async def _log_waits(self) -> None:

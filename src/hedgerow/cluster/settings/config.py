@@ -14,11 +14,8 @@ import msgspec
 from hedgerow.api.hosts import DEFAULT_PORT, is_loopback
 from hedgerow.errors import InvalidInput
 
-Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal", "etcd_peer", "etcd"]
-"""What listens on each of a node's ports. They are consecutive, in this order.
-
-A stray node of 0.3.0 looks for etcd at the sixth. It must not find an empty one there, and take it for a new store.
-"""
+Role: TypeAlias = Literal["front", "blobs", "index", "home", "supervisor", "journal"]
+"""What listens on each of a node's ports. They are consecutive, in this order."""
 
 ROLES: tuple[Role, ...] = get_args(Role)
 MAX_INDEX_NODES = 32
@@ -39,13 +36,14 @@ class Node(msgspec.Struct, frozen=True):
     zone: str
     data: str
     """The folder with all of the node's state."""
-    ports: dict[Role, int]
+    ports: dict[str, int]
+    """By role. The notes that nodes wrote up to 0.6.0 name two more."""
     cores: int
     """How many cores the node may use. It sets the number of processes and the memory budget."""
     storage: bool = True
     """Whether it holds objects."""
     refs: bool = True
-    """Whether it is its zone's member: it keeps the journal, and runs etcd if the cluster has its own."""
+    """Whether it is its zone's member, which keeps the journal."""
     retire: bool = False
     """Whether it hands its objects to the other machines of its zone, so that it can be removed."""
     index: bool = False
@@ -71,7 +69,7 @@ class Node(msgspec.Struct, frozen=True):
 
 
 class ExistingEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """An etcd cluster that someone else runs, used in place of the nodes' own."""
+    """Where a cluster of 0.3.0 kept its refs, if not on its nodes. Only their migration calls it."""
 
     endpoints: Annotated[list[Annotated[str, msgspec.Meta(pattern="^https?://")]], msgspec.Meta(min_length=1)]
     ca: str | None = None
@@ -104,7 +102,7 @@ class Cluster(msgspec.Struct, frozen=True):
     secrets: str
     """The folder of keys, certificates and tokens."""
     tls: bool
-    """False only when every node is on loopback. etcd uses mutual TLS either way."""
+    """False only when every node is on loopback. Supervisors use mutual TLS either way."""
     memory_gb_per_core: float = 3
     etcd: ExistingEtcd | None = None
     s3: S3 | None = None
@@ -129,11 +127,6 @@ class Cluster(msgspec.Struct, frozen=True):
         """The nodes that keep the journal: one in each zone."""
         return [node for node in self.nodes if node.refs]
 
-    def etcd_members(self) -> list[Node]:
-        """The nodes that run etcd. A lone member needs nobody to name it leader."""
-        members = self.members()
-        return [] if self.etcd or len(members) == 1 else members
-
     def digest(self) -> str:
         """Equal on two nodes if their files name the same machines, in the same roles."""
         roles = sorted(
@@ -142,9 +135,8 @@ class Cluster(msgspec.Struct, frozen=True):
         return hashlib.sha256(msgspec.json.encode(roles)).hexdigest()[:16]
 
     def whole_digest(self) -> str:
-        """Equal if they also name the same existing etcd and bucket."""
-        etcd, server = self.etcd and sorted(self.etcd.endpoints), self.s3 and self.s3.endpoint
-        named = self.digest(), etcd, server, self.bucket()
+        """Equal if they also name the same bucket."""
+        named = self.digest(), self.s3 and self.s3.endpoint, self.bucket()
         return hashlib.sha256(msgspec.json.encode(named)).hexdigest()[:16]
 
     def bucket(self) -> str | None:
@@ -324,7 +316,7 @@ def _members(file: _File, zones: list[str]) -> set[int]:
         entries = {position: entry for position, entry in enumerate(file.nodes) if zones[position] == zone}
         marked = [position for position, entry in entries.items() if entry.refs]
         willing = [position for position, entry in entries.items() if entry.refs is None and entry.storage]
-        if file.etcd:  # There, `refs = false` on every node is a way of saying that none runs etcd.
+        if file.etcd:  # There, `refs = false` on every node was a way of saying that none runs etcd.
             willing += [position for position, entry in entries.items() if entry.storage]
         chosen = marked or willing[:1]
         if len(chosen) != 1:

@@ -9,10 +9,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from hedgerow.cluster.settings.config import ROLES
 from hedgerow.errors import InvalidInput
 
 _LOWEST = 10_000
+_BLOCK = 8
+"""A node takes six ports, and the eighth while it reads the refs of 0.3.0."""
 
 
 def reserve(owner: Path, count: int) -> list[int]:
@@ -21,7 +22,7 @@ def reserve(owner: Path, count: int) -> list[int]:
     claims.mkdir(mode=0o700, exist_ok=True)
     # The kernel gives these to outgoing connections at any moment.
     low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-    size = len(ROLES)
+    size = _BLOCK
     blocks = [first for first in range(_LOWEST, 65536 - size, size) if first + size <= low or first > high]
     random.SystemRandom().shuffle(blocks)
     chosen: list[int] = []

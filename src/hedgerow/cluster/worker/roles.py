@@ -14,7 +14,6 @@ import uvloop
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.calls.serving import serve
-from hedgerow.cluster.etcd.arbiter import connect_arbiter
 from hedgerow.cluster.front.clock import clock_handlers
 from hedgerow.cluster.front.metrics import NodeMetrics
 from hedgerow.cluster.front.server import Front
@@ -123,7 +122,7 @@ async def run_home(
 async def run_journal(
     cluster: Cluster, me: Node, peers: Peers, refs: JournalRefs, watcher: IdentityWatch
 ) -> None:
-    runner = Runner(cluster, me, peers, connect_arbiter(cluster, me), Folder(cluster, me).mark_joined)
+    runner = Runner(cluster, me, peers, Folder(cluster, me).mark_joined)
     runner.is_fit = lambda: not watcher.is_foreign
     service = Service(runner)
     prompts = {**service.prompts(), **SegmentService(runner).prompts()}

@@ -1,8 +1,9 @@
-"""Reads the refs out of the etcd in which 0.3.0 kept them. It is the only code that knows etcd's files.
+"""Reads the refs out of the etcd in which 0.3.0 kept them. It is the only code that knows or needs etcd.
 
 - `old_copy`: each member opens a copy of its old folder in an etcd of its own, with the whole log applied.
 - `choice`: each member then reads the copy that has every acknowledged write, and checks it against the others.
 - `existing`: the same for a cluster with `[etcd]`.
+- `etcd_version`, `etcd_process` and `etcd_client` find, run and call it.
 
 The old folders are not changed, and go only once the journal serves. So after a crash it all starts again.
 """
@@ -12,8 +13,10 @@ import shutil
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
+from hedgerow.cluster.node.folder import Folder
 from hedgerow.cluster.node.migration import choice, existing
 from hedgerow.cluster.node.migration.dump import Dump
+from hedgerow.cluster.node.migration.etcd_version import find_etcd
 from hedgerow.cluster.node.migration.old_copy import COPY_FOLDER, OLD_FOLDER, OpenCopy
 from hedgerow.cluster.node.protocol import FoundingState, OldCopy, Waiting
 from hedgerow.cluster.settings.config import Cluster, Node, majority
@@ -54,6 +57,13 @@ class Migration(AbstractAsyncContextManager["Migration"]):
             await asyncio.wait([self._serving])
 
 
+def require_etcd(cluster: Cluster, me: Node) -> None:
+    """Raise `InvalidInput` if the node has refs of 0.3.0 and no etcd to read them, before its folder is touched."""
+    if not cluster.etcd and Path(me.data, OLD_FOLDER).exists() and not Folder(cluster, me).has_joined():
+        find_etcd()
+
+
 def discard_old_etcd(me: Node) -> None:
-    for name in (COPY_FOLDER, OLD_FOLDER):
+    """And `arbiter`, the folder of the etcd that named leaders up to 0.6.0."""
+    for name in (COPY_FOLDER, OLD_FOLDER, "arbiter"):
         shutil.rmtree(Path(me.data, name), ignore_errors=True)

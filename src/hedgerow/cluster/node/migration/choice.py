@@ -14,9 +14,10 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
-from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.node.migration import dump
 from hedgerow.cluster.node.migration.dump import Dump
+from hedgerow.cluster.node.migration.etcd_client import Client
+from hedgerow.cluster.node.migration.etcd_process import url_of
 from hedgerow.cluster.node.protocol import OldCopy, Waiting
 from hedgerow.cluster.settings.config import Node
 from hedgerow.errors import Unavailable
@@ -51,7 +52,7 @@ async def read_best(copies: dict[Node, OldCopy], quorum: int, salvage: bool, tls
                 f"{quorum} nodes with an intact and current copy of 0.3.0's refs ({'; '.join(flaws)}); "
                 "put the original disks back"
             )
-        return await dump.read(client, _url(best), served[best])
+        return await dump.read(client, url_of(best), served[best])
 
 
 def _has_every_write(best: OldCopy, copies: list[OldCopy], quorum: int) -> bool:
@@ -108,10 +109,11 @@ class _Comparer:
         if (node, revision) not in self._digests:
             try:
                 verdicts = [
-                    await self._client.range(_url(node), key=key, revision=revision) for key in dump.VERDICTS
+                    await self._client.range(url_of(node), key=key, revision=revision)
+                    for key in dump.VERDICTS
                 ]
                 keys = xxhash.xxh3_128()
-                async for pair in dump.pairs(self._client, _url(node), revision):
+                async for pair in dump.pairs(self._client, url_of(node), revision):
                     keys.update(msgspec.msgpack.encode(pair))
                 nonces = [pair.value[:-1] for found in verdicts for pair in found.kvs]
                 self._digests[node, revision] = _Digest(nonces, keys.digest())
@@ -120,7 +122,3 @@ class _Comparer:
                     raise
                 self._digests[node, revision] = None
         return self._digests[node, revision]
-
-
-def _url(node: Node) -> str:
-    return f"https://{node.address('etcd')}"

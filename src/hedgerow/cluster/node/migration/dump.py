@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import xxhash
 
-from hedgerow.cluster.etcd.client import Client, Pair
+from hedgerow.cluster.node.migration.etcd_client import Client, Pair
 from hedgerow.errors import Unavailable
 from hedgerow.storage.refs import Entry
 

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from hedgerow.cluster.etcd.client import Client
 from hedgerow.cluster.node.migration import dump
 from hedgerow.cluster.node.migration.dump import Dump
+from hedgerow.cluster.node.migration.etcd_client import Client
 from hedgerow.cluster.node.protocol import Waiting
 from hedgerow.cluster.settings.config import ExistingEtcd
 from hedgerow.errors import Unavailable

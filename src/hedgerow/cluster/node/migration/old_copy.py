@@ -6,12 +6,12 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from hedgerow.cluster.etcd.client import Client
-from hedgerow.cluster.etcd.version import find_etcd
-from hedgerow.cluster.node.etcd_process import EtcdProcess
 from hedgerow.cluster.node.migration import damage, dump, wal
+from hedgerow.cluster.node.migration.etcd_client import Client
+from hedgerow.cluster.node.migration.etcd_process import EtcdProcess
+from hedgerow.cluster.node.migration.etcd_version import find_etcd
 from hedgerow.cluster.node.protocol import OldCopy
-from hedgerow.cluster.settings.config import Node, available_cores
+from hedgerow.cluster.settings.config import Node
 from hedgerow.cluster.settings.secrets import Secrets
 from hedgerow.errors import InvalidInput, Unavailable
 
@@ -67,11 +67,9 @@ class OpenCopy:
         if not log.position[1]:
             raise Unavailable("it was rejoining")
         program = await asyncio.to_thread(find_etcd)
-        if program.version >= (3, 6):
-            raise InvalidInput(f"only etcd 3.4 and 3.5 read it, and {program.path} is later")
         if not await asyncio.to_thread(self._make_copy, log):
             report.flaw = "its database is damaged"
-        await self._process.start(program, self._copy, *_FLAGS, threads=available_cores())
+        await self._process.start(program, self._copy, *_FLAGS)
         async with Client(self._secrets.client_context(), dump.TIMEOUT_S) as client:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_OPEN_S):

@@ -1,30 +1,23 @@
-"""Finds the etcd program, and refuses a release with known faults."""
+"""Finds the etcd program, and refuses a release that has known faults, or cannot read the folders of 0.3.0."""
 
 import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
-from typing import NamedTuple
 
 from hedgerow.errors import InvalidInput
 
 _FIRST_SOUND_PATCH = {(3, 4): 22, (3, 5): 6}
 """The oldest that etcd's makers recommend. Earlier ones can lose writes in a crash, or let members differ."""
 _ADVICE = (
-    "Hedgerow needs etcd 3.4 (from 3.4.22), or 3.5.6 or a later 3.x. Run scripts/get-etcd in a hedgerow checkout, "
-    "or put one of etcd's own releases on the PATH"
+    "The upgrade from 0.3.0 needs etcd 3.4 (from 3.4.22) or 3.5 (from 3.5.6). Run scripts/get-etcd in a hedgerow "
+    "checkout, or put one of etcd's own releases on the PATH"
 )
 _TIMEOUT_S = 30
 
 
-class Program(NamedTuple):
-    path: str
-    version: tuple[int, int, int]
-
-
-def find_etcd() -> Program:
-    """The etcd that a node runs."""
+def find_etcd() -> str:
     program = shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
     if program is None:
         raise InvalidInput(f"etcd is not on the PATH. {_ADVICE}")
@@ -38,8 +31,8 @@ def find_etcd() -> Program:
     if not found:
         raise InvalidInput(f"{program} does not tell its version. {_ADVICE}")
     major, minor, patch = map(int, found.groups())
-    is_supported = major == 3 and minor >= 4
-    if not is_supported or patch < _FIRST_SOUND_PATCH.get((major, minor), 0):
+    is_supported = (major, minor) in _FIRST_SOUND_PATCH
+    if not is_supported or patch < _FIRST_SOUND_PATCH[major, minor]:
         flaw = "can lose acknowledged writes" if is_supported else "is not supported"
         raise InvalidInput(f"{program} is etcd {major}.{minor}.{patch}, which {flaw}. {_ADVICE}")
-    return Program(program, (major, minor, patch))
+    return program

@@ -21,31 +21,12 @@ class Pair(msgspec.Struct, gc=False):
 
 class Header(msgspec.Struct):
     revision: int = 0
-    member_id: int = 0
 
 
 class Range(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
     kvs: list[Pair] = []
     more: bool = False
-
-
-class _Response(msgspec.Struct):
-    response_range: Range = msgspec.field(default_factory=Range)
-
-
-class Transaction(msgspec.Struct):
-    succeeded: bool = False
-    responses: list[_Response] = []
-
-
-class Status(msgspec.Struct):
-    header: Header
-    leader: int = 0
-
-    @property
-    def leads(self) -> bool:
-        return self.leader == self.header.member_id
 
 
 class Client(AbstractAsyncContextManager["Client"]):
@@ -58,22 +39,12 @@ class Client(AbstractAsyncContextManager["Client"]):
     async def range(self, url: str, **request: Any) -> Range:
         return await self._call(url, "kv/range", request, Range)
 
-    async def transact(self, url: str, **request: Any) -> Transaction:
+    async def transact(self, url: str, **request: Any) -> None:
         """After `Unavailable`, the transaction may or may not be applied, now or later."""
-        return await self._call(url, "kv/txn", request, Transaction)
-
-    async def status(self, url: str) -> Status:
-        return await self._call(url, "maintenance/status", {}, Status)
-
-    async def hand_over(self, url: str, member_id: int) -> None:
-        """Only etcd's leader takes this."""
-        await self._call(url, "maintenance/transfer-leadership", {"targetID": str(member_id)}, msgspec.Raw)
-
-    async def close(self) -> None:
-        await self._session.close()
+        await self._call(url, "kv/txn", request, msgspec.Raw)
 
     async def __aexit__(self, *_: object) -> None:
-        await self.close()
+        await self._session.close()
 
     async def _call(self, url: str, path: str, request: object, reply: type[T]) -> T:
         try:

@@ -8,13 +8,13 @@ from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 from pathlib import Path
 
-from hedgerow.cluster.etcd.arbiter import url_of
-from hedgerow.cluster.etcd.version import Program
 from hedgerow.cluster.node import children
-from hedgerow.cluster.settings.config import Node
+from hedgerow.cluster.settings.config import Node, available_cores
 from hedgerow.cluster.settings.secrets import Secrets
 
 _FLAGS = ("--client-cert-auth", "--peer-client-cert-auth", "--logger=zap", "--log-level=error")
+_PORT_OFFSET = 7
+"""A stray node of 0.3.0 looks for etcd at its sixth port, and must not find a copy there."""
 
 logger = logging.getLogger(__name__)
 
@@ -36,19 +36,16 @@ class EtcdProcess:
     def url(self) -> str:
         return url_of(self._me)
 
-    async def start(self, program: Program, folder: Path, *flags: str, threads: int) -> None:
-        """Serve clients on the node's `etcd` port. Clients and peers need the node certificate."""
+    async def start(self, program: str, folder: Path, *flags: str) -> None:
+        """Serve clients on the node's eighth port. Clients and peers need the node certificate."""
         await self.stop()
-        # A machine may send from any of its addresses.
-        any_address = "peer-skip-client-san-verification"
         command = [
-            program.path,
+            program,
             *_FLAGS,
             *flags,
-            f"--{any_address}" if program.version >= (3, 6) else f"--experimental-{any_address}",
             f"--name={self._me.zone}",
             f"--data-dir={folder}",
-            f"--listen-client-urls={listen_url(self._me, self._me.ports['etcd'])}",
+            f"--listen-client-urls={_url(self._me.listen_host(), self._me)}",
             f"--advertise-client-urls={self.url}",
         ]
         for side in ("", "peer-"):
@@ -62,7 +59,7 @@ class EtcdProcess:
             for name, value in os.environ.items()
             if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
         }
-        environment["GOMAXPROCS"] = str(threads)
+        environment["GOMAXPROCS"] = str(available_cores())
         self.last_words = ""
         self._process = await children.spawn(command, environment, stderr=PIPE)
         assert self._process.stderr
@@ -91,8 +88,12 @@ class EtcdProcess:
                     self.last_words = self.last_words if is_crashing and self.last_words else gist
 
 
-def listen_url(me: Node, port: int) -> str:
-    host = me.listen_host()
+def url_of(node: Node) -> str:
+    return _url(node.host, node)
+
+
+def _url(host: str, node: Node) -> str:
+    port = node.ports["front"] + _PORT_OFFSET
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 

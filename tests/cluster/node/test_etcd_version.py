@@ -1,4 +1,4 @@
-"""Which releases of etcd a node runs, and which scripts/get-etcd installs."""
+"""Which releases of etcd the upgrade from 0.3.0 runs, and which scripts/get-etcd installs."""
 
 import shutil
 import subprocess
@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from hedgerow import InvalidInput
-from hedgerow.cluster.etcd.version import find_etcd
+from hedgerow.cluster.node.migration.etcd_version import find_etcd
 
-ACCEPTED = ["3.4.22", "3.4.37", "3.5.6", "3.5.16", "3.5.100", "3.6.7", "3.7.0"]
-REFUSED = ["3.3.25", "3.4.3", "3.4.16", "3.4.21", "3.5.0-rc.1", "3.5.5", "4.5.30"]
+ACCEPTED = ["3.4.22", "3.4.37", "3.5.6", "3.5.16", "3.5.100"]
+REFUSED = ["3.3.25", "3.4.3", "3.4.16", "3.4.21", "3.5.0-rc.1", "3.5.5", "3.6.7", "4.5.30"]
 
 
 def program(path, body):
@@ -33,7 +33,7 @@ def beside_python(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("version", ACCEPTED)
 def test_a_sound_release_is_found(beside_python, version):
-    assert str(etcd(beside_python, version)) == find_etcd().path
+    assert str(etcd(beside_python, version)) == find_etcd()
 
 
 @pytest.mark.parametrize("version", REFUSED)
