@@ -89,6 +89,25 @@ def pauses_in_first_batch(rows, seen=[]):  # noqa: B006
     return seen[-1]
 
 
+def ranked(rows):
+    """Rank 1 dies once. No batch ends until both ranks have had one since."""
+    rank, folder = os.environ["HEDGEROW_RANK"], Path(os.environ["CALLS"]).parent
+    if rank == "1" and not (folder / "died").exists():
+        (folder / "died").touch()
+        os.kill(os.getpid(), signal.SIGKILL)
+    (folder / f"rank{rank}").touch()
+    until(lambda: len(list(folder.glob("rank*"))) > 1)
+    return double(rows)
+
+
+def beside_another_task(rows, seen=[]):  # noqa: B006
+    if not seen:
+        seen.append(rows)
+        main = hedgerow.connect(os.environ["HEDGEROW_STORE"]).branch(os.environ["TRUNK"])
+        main.attach("p", {"id": ids(30, 70), "y": [2 * x for x in range(70, 100)]})
+    return double(rows)
+
+
 def dies_on_seven(rows):
     if 7 in rows["x"].to_pylist():
         os.kill(os.getpid(), signal.SIGKILL)

@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 
 import pytest
-from enrich_rig import assert_doubled, calls, environment, ids, load, note, until, worker
+from enrich_rig import assert_doubled, calls, double, environment, ids, load, note, until, worker
 
 
 @pytest.fixture
@@ -105,3 +105,33 @@ def test_the_command_names_a_function_that_it_cannot_load(store, n, command):
     load(store, n.main, 1)
     done = command(*enrich(n.main, "nothing"))
     assert (done.returncode, "enrich_rig:nothing cannot be loaded" in done.stderr) == (1, True)
+
+
+def test_a_killed_refresh_costs_one_batch_on_a_protected_branch(store, address, n, noted):
+    load(store, n.main, 200)
+    store.enrich(n.main, "p", ["y"], double)
+    store.branch(n.main).import_rows({"id": ids(100), "x": [-1] * 100}, replace=True)
+    store.protect(n.main)
+    with worker(address, noted, n.main, "dies_in_third_batch", 10) as process:
+        assert process.wait() == -signal.SIGKILL
+    store.enrich(n.main, "p", ["y"], note, batch_size=10)
+    assert calls(noted) == Counter(ids(100) + ids(10, 20))
+    assert_doubled(store, n.main)
+    assert [each.state for each in store.history(n.main, ids(1, 25)[0]) if each.key] == [
+        "current",
+        "superseded",
+    ]
+
+
+def test_each_worker_has_a_rank_and_its_successor_takes_it_over(store, n, command, tmp_path):
+    load(store, n.main, 100)
+    done = command(*enrich(n.main, "ranked", "--workers", "2", "--batch-size", "10"))
+    assert done.stdout.startswith("Enriched 100 samples."), done.stderr
+    assert sorted(path.name for path in tmp_path.glob("rank*")) == ["rank0", "rank1"]
+
+
+def test_a_task_reports_its_own_samples(store, n, command, monkeypatch):
+    load(store, n.main, 100)
+    monkeypatch.setenv("TRUNK", n.main)
+    done = command(*enrich(n.main, "beside_another_task", "--batch-size", "10"))
+    assert done.stdout == "Enriched 70 samples. Nothing is missing.\n", done.stderr

@@ -100,6 +100,7 @@ def reads(node):
         (protocol.GetScope(node.branch, "p", ("k",)), None),
         (protocol.FindGaps(job, protocol.Survey(1, head, 0, 3), columns, columns), None),
         (protocol.ReadGaps(job, samples, columns), None),
+        (protocol.FindStale(head, "p", ("k",), 0, True), None),
         (protocol.GetStops(job), None),
         (protocol.NoteStop(job, "ValueError"), None),
     ]

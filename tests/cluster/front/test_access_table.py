@@ -231,6 +231,7 @@ READS = [
     protocol.FindGaps(JOB, protocol.Survey(1, "x", 0, 1), [], []),
     protocol.ReadGaps(JOB, protocol.Samples(0, 0, 1, b""), []),
     protocol.CountFilled(JOB, "x"),
+    protocol.FindStale("x", "p", ("k",)),
     protocol.GetStops(JOB),
 ]
 
