@@ -15,8 +15,9 @@ def row(store, ref, id):
     }
 
 
-def correct(branch, id, op_id=None, **columns):
-    return branch.import_rows({"id": [id]} | {k: [v] for k, v in columns.items()}, op_id, replace=True)
+def correct(branch, id, op_id=None, restore=False, **columns):
+    given = {"id": [id]} | {k: [v] for k, v in columns.items()}
+    return branch.import_rows(given, op_id, replace=True, restore=restore)
 
 
 def test_other_columns_and_keys_stay_and_a_null_clears(store, n, main):
@@ -45,8 +46,8 @@ def test_a_rerun_adds_nothing_and_a_replay_changes_nothing(store, n, main):
 def test_a_removed_row_is_the_starting_point(store, n, main):
     main.attach("p", {"id": ["a"], "k": [1]})
     main.remove(["a", "b"]), main.remove(["c"])
-    main.import_rows({"id": ["a", "c"], "text": ["x", "y"]}, replace=True)
-    correct(main, "b")
+    main.import_rows({"id": ["a", "c"], "text": ["x", "y"]}, restore=True)
+    correct(main, "b", restore=True)
     assert [row(store, n.main, id) for id in "abc"] == [
         {"payload": b"A", "lang": "en", "text": "x", "p/k": 1},
         {"payload": b"B", "lang": "fr"},
@@ -58,7 +59,7 @@ def test_of_several_it_is_the_one_that_was_removed_last(store, n, main, fork):
     store.revert(correct(main, "a", payload=b"bad").id, n.main)
     store.revert(correct(main, "b", payload=b"new").id, n.main)
     main.remove(["a", "b"])
-    main.import_rows({"id": ["b"], "payload": [b"third"]})
+    correct(main, "b", restore=True, payload=b"third", lang=None)
     main.remove(["b"])
     store.create_branch(n.empty)
     job = fork(n.job)
@@ -67,7 +68,7 @@ def test_of_several_it_is_the_one_that_was_removed_last(store, n, main, fork):
         store.merge(n.job, branch)
     store.delete_branch(n.job)
     for branch in n.main, n.empty:
-        store.branch(branch).import_rows({"id": list("abc")}, replace=True)
+        store.branch(branch).import_rows({"id": list("abc")}, restore=True)
         assert [row(store, branch, id) for id in "abc"] == [
             {"payload": b"A", "lang": "en"},
             {"payload": b"third"},
@@ -80,8 +81,8 @@ def test_a_removed_value_of_a_former_type_must_be_given_anew(store, n, main):
     main.remove(["x", "y"])
     correct(main, "a", snr=1.5)
     with pytest.raises(Conflict, match="snr"):
-        correct(main, "x", text="t")
-    correct(main, "x", snr=9.0), correct(main, "y", text="t")
+        correct(main, "x", restore=True, text="t")
+    correct(main, "x", restore=True, snr=9.0), correct(main, "y", restore=True, text="t")
     assert (row(store, n.main, "x"), row(store, n.main, "y")) == ({"snr": 9.0}, {"text": "t"})
 
 
@@ -89,7 +90,7 @@ def test_a_removed_value_of_a_former_type_must_be_given_anew(store, n, main):
 def test_racing_corrections_of_one_row_all_stay(store, n, main, id):
     main.remove(["b"])
     with ThreadPoolExecutor(6) as pool:
-        list(pool.map(lambda i: correct(main, id, **{f"c{i}": i}), range(12)))
+        list(pool.map(lambda i: correct(main, id, restore=id == "b", **{f"c{i}": i}), range(12)))
     start = {"a": {"payload": b"A", "lang": "en"}, "b": {"payload": b"B", "lang": "fr"}, "new": {}}[id]
     assert row(store, n.main, id) == start | {f"c{i}": i for i in range(12)}
 
@@ -105,9 +106,9 @@ def test_a_small_correction_of_much_audio_is_written_in_parts(store, n, main):
 def test_a_copy_takes_away_a_column_that_the_pin_lacks(store, n, main, tmp_path):
     laptop = hedgerow.connect(tmp_path / "laptop")
     store.pin(n.main, n.start), store.copy(n.start, laptop)
-    main.import_rows({"id": ["x"], "snr": [1.5]})
+    first = main.import_rows({"id": ["x"], "snr": [1.5]})
     store.pin(n.main, n.first), store.copy(n.first, laptop)
-    main.remove(["x"]), main.import_rows({"id": ["x"], "lang": ["cy"]})
+    store.revert(first.id, n.main), main.import_rows({"id": ["x"], "lang": ["cy"]})
     second = store.pin(n.main, n.second)
     assert store.copy(n.second, laptop).digest() == second.digest()
     assert laptop.snapshot(n.first).id in {commit.id for commit in laptop.log(n.second)}
@@ -128,9 +129,9 @@ def test_a_corrected_row_gains_no_column_of_its_neighbour(store, n, count):
 
 def test_a_row_that_a_merge_took_away_is_the_start_of_its_replacement(store, n):
     ours, theirs = store.create_branch(n.main), store.create_branch(n.job)
-    ours.import_rows({"id": ["x"], "text": ["theirs"]})
+    first = ours.import_rows({"id": ["x"], "text": ["theirs"]})
     store.create_branch(n.other).import_rows({"id": ["x"], "text": ["theirs"]})
-    ours.remove(["x"])
+    store.revert(first.id, n.main)
     for branch in ours, theirs:
         branch.import_rows({"id": ["x"], "text": ["ours"]})
     store.merge(n.other, n.job, prefer="source")

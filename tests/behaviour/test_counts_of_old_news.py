@@ -2,9 +2,11 @@
 
 import asyncio
 
+import pyarrow as pa
 import pytest
 
 from hedgerow.engine.writing import suppressed
+from hedgerow.service import messages
 
 
 def write(branch, cell, value, replace=False):
@@ -23,6 +25,14 @@ def leave_out(branch, cell):
     return branch.detach("p") if cell == "detached" else branch.remove(["y" if cell == "row" else "x"])
 
 
+def take_back(branch, cell):
+    """A removal that yields to any other row or value."""
+    if cell != "row":
+        return branch.detach("p")
+    request = messages.Remove(branch.name, withdraws=False, op_id=f"{branch.name}/removal")
+    return branch.store.session.call(request, pa.table({"id": ["y"]}))
+
+
 def counts(commit):
     return commit.added, commit.removed, commit.suppressed
 
@@ -32,7 +42,7 @@ def test_it_is_not_counted_again_when_its_source_gathers_something_else(store, n
     for name, value in (n.left, 1), (n.right, 1), (n.rival, 0), (n.removal, 2):
         write(store.create_branch(name, source=n.base), cell, value)
     store.pin(n.right, n.twin)
-    leave_out(store.branch(n.removal), "row" if cell == "row" else "detached")
+    take_back(store.branch(n.removal), cell)
     store.merge(n.rival, into=n.left, prefer="source")
     store.merge(n.left, into=n.right)
     leave_out(store.branch(n.right), cell)
@@ -49,7 +59,7 @@ def test_a_twin_is_counted_once_though_its_source_has_gathered_something_else(st
     leave_out(store.branch(n.main), cell)
     for value, expected in (2, 1), (3, 0):
         write(other := store.create_branch(f"{n.other}-{value}", source=n.base), cell, value, replace=True)
-        leave_out(other, "row" if cell == "row" else "detached")
+        take_back(other, cell)
         store.merge(other.name, into=n.twin)
         assert counts(store.merge(n.twin, into=n.main)) == (0, 0, expected)
 
@@ -69,7 +79,7 @@ def test_a_twin_is_not_counted_by_a_merge_that_another_of_it_overtakes(store, n,
         write(store.create_branch(name, source=n.base), cell, 1)
     leave_out(store.branch(n.main), cell)
     write(other := store.create_branch(n.other, source=n.base), cell, 2)
-    leave_out(other, "row" if cell == "row" else "detached")
+    take_back(other, cell)
     store.merge(n.other, into=n.main)
     store.merge(n.twin, into=n.other)
     news, merges = suppressed.news, []

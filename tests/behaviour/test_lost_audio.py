@@ -90,7 +90,7 @@ def test_a_row_whose_audio_cannot_be_healed_is_refused_until_it_is_removed(own, 
     assert own.snapshot("main").id == head
     main.import_rows(table(["new"], payload=[clip]))
     main.remove(["c0"])
-    main.import_rows(rows[:1], replace=True)
+    main.import_rows(rows[:1], restore=True)
     assert own.snapshot("main").get(["new", "c0"])["payload"].to_pylist() == [clip, clip]
 
 
@@ -171,7 +171,7 @@ def test_a_merge_brings_intact_audio_for_a_lost_copy(own, tmp_path, monkeypatch,
     job = own.create_branch("job", source="main" if way == "after a removal" else None)
     if way == "after a removal":
         job.remove(["c0"])
-    job.import_rows(lost_clip, replace=way == "after a removal")
+    job.import_rows(lost_clip, restore=way == "after a removal")
     job.attach("p", table(["c0"], new=[2]))
     source, into = ("main", "job") if way == "down" else ("job", "main")
 
@@ -224,7 +224,7 @@ def test_a_mend_does_not_change_what_a_later_merge_suppresses(own, tmp_path, los
 def test_two_merges_replace_a_lost_clip(own, lost_clip):
     own.create_branch("removal", "main").remove(["c0"])
     own.merge("removal", "main")
-    own.create_branch("job", "main").import_rows(lost_clip, replace=True)
+    own.create_branch("job", "main").import_rows(lost_clip, restore=True)
     own.merge("job", "main")
 
     assert own.snapshot("main").get(["c0"]).equals(lost_clip)

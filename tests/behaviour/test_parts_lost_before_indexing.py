@@ -56,7 +56,7 @@ def test_importing_the_clips_again_heals_them(tmp_path, shape, target):
     if target == "thinned":
         branch.remove(["c0"])
 
-    branch.import_rows(rows.take(list(reversed(range(len(rows))))), replace=True)
+    branch.import_rows(rows.take(list(reversed(range(len(rows))))), restore=True)
 
     assert scan(store, branch.name).sort_by("id").equals(rows.sort_by("id"))
     assert store.snapshot("run").digest() == digest

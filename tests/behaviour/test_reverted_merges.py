@@ -243,6 +243,6 @@ def test_a_revert_that_finds_its_rows_back_already_still_refuses_the_work(store,
     team, other = fork(n.team), fork(n.other)
     main.remove(["a"])
     merge = store.merge(n.main, n.team)
-    team.import_rows({"id": ["a"]}, replace=True)
+    team.import_rows({"id": ["a"]}, restore=True)
     store.merge(n.main, other.name)
     assert_refused(store, n.other, n.team, store.revert(merge.id, n.team))

@@ -32,13 +32,13 @@ def test_a_removed_row_stays_out_until_it_is_restored_with_its_keys(store, n, tr
     assert counts(trunk.remove(["a"])) == (0, 1, 0, 0)
     with pytest.raises(NotFound):
         trunk.remove(["b", "never"])
-    with pytest.raises(Conflict, match=r"removed.*replace=True"):
+    with pytest.raises(Conflict, match=r"withdrawn.*restore=True"):
         trunk.import_rows(row)
     assert counts(store.merge(n.twin, n.main)) == (0, 0, 0, 1)
     assert counts(store.merge(n.older, n.main)) == (1, 0, 0, 1)
     assert values(store, n.main, "p/j") == {"b": 2}
     store.gc()
-    assert counts(trunk.import_rows(row, replace=True)) == (3, 0, 0, 0)
+    assert counts(trunk.import_rows(row, restore=True)) == (3, 0, 0, 0)
     assert values(store, n.main, "p/j") == {"a": 1, "b": 2}
     assert store.snapshot(n.before).digest() == digest
 
@@ -191,7 +191,7 @@ def test_rivals_out_of_sight_are_refused_until_a_side_is_preferred(store, n, rem
             branch.remove(["a"])
     assert places(refused(store, n.y, n.x)) == places(refused(store, n.x, n.y)) == {("a", "p", "k")}
     store.merge(n.y, n.x, prefer=prefer)
-    store.branch(n.x).import_rows({"id": ["a"]}, replace=True)
+    store.branch(n.x).import_rows({"id": ["a"]}, restore=True)
     assert values(store, n.x) == {"a": kept}
 
 
@@ -203,7 +203,7 @@ def test_a_detach_takes_the_values_of_removed_rows_and_of_earlier_payloads(store
     detach = trunk.detach("p", ids=ids)
     assert counts(detach) == (0, 0, 2 if ids else 3, 0)
     for payload in b"A", b"second":
-        assert counts(trunk.import_rows({"id": ["a"], "payload": [payload]}, replace=True)) == (1, 0, 0, 0)
+        assert counts(trunk.import_rows({"id": ["a"], "payload": [payload]}, restore=True)) == (1, 0, 0, 0)
     assert store.revert(detach.id, n.main).added == detach.removed
     assert values(store, n.main) == {"a": "y", "b": "x"}
 
@@ -256,8 +256,9 @@ def test_a_removal_keeps_out_no_value_of_another_type(store, n, trunk, removed, 
     assert counts(store.merge(n.job, n.main)) == (1, 0, 0, 0)
     trunk.remove(["b"])
     for value in removed, other:
-        assert trunk.import_rows({"id": ["c"], "column": [value]}).added == 1
-        trunk.remove(["c"])
+        commit = trunk.import_rows({"id": ["c"], "column": [value]})
+        assert commit.added == 1
+        store.revert(commit.id, n.main)
 
 
 @pytest.mark.parametrize(
@@ -346,7 +347,7 @@ def test_a_value_conflicts_if_each_side_has_superseded_the_others_revision(store
 
 def test_a_restore_is_not_late_for_the_removal_that_it_restored(store, n, main, fork):
     removal = main.remove(["a"])
-    fork(n.job).import_rows({"id": ["a"]}, replace=True)
+    fork(n.job).import_rows({"id": ["a"]}, restore=True)
     store.revert(removal.id, n.main)
     main.remove(["a"])
     assert store.merge(n.job, n.main).suppressed == 1

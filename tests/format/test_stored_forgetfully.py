@@ -72,7 +72,9 @@ def rows(store, ref):
 def test_a_removed_row_keeps_out_only_its_own_type_in_any_order(tmp_path, sides):
     store = unpacked("v2-untyped", tmp_path)
     store.create_branch("stale", "removed")
-    assert store.merge(*sides).suppressed == 0
+    with pytest.raises(hedgerow.Conflict, match="withdrawn on one side"):  # It is not suppressed.
+        store.merge(*sides)
+    assert store.merge(*sides, prefer="source" if sides[0] == "float" else "into").suppressed == 0
     for source in "integer", "stale", "kept-out":
         store.merge(source, sides[1])
         assert rows(store, sides[1]) == "[0.0]"
@@ -83,7 +85,7 @@ def test_a_removed_row_keeps_out_only_its_own_type_in_any_order(tmp_path, sides)
 
 def test_a_row_that_was_wrongly_kept_out_comes_with_a_later_merge(tmp_path):
     store = unpacked("v2-untyped", tmp_path)
-    store.merge("float", "removed")
+    store.merge("float", "removed", prefer="source")
     store.merge("removed", "kept-out")
     assert rows(store, "kept-out") == "[0.0]"
 
@@ -93,11 +95,9 @@ def test_a_replaced_row_does_not_supersede_one_of_another_type(tmp_path):
         unpacked("v2-untyped", tmp_path).merge("float", "replaced")
 
 
-def test_an_import_is_refused_only_for_the_type_that_was_removed(tmp_path):
+def test_a_row_that_is_restored_in_another_type_stays_until_it_is_removed(tmp_path):
     store = unpacked("v2-untyped", tmp_path)
-    with pytest.raises(hedgerow.Conflict):
-        store.branch("removed").import_rows({"id": ["a"], "n": [0]})
-    store.branch("removed").import_rows({"id": ["a"], "n": [0.0]})
+    store.branch("removed").import_rows({"id": ["a"], "n": [0.0]}, restore=True)
     store.merge("kept-out", "removed")
     assert rows(store, "removed") == "[0.0]"
     store.branch("removed").remove(["a"])

@@ -46,7 +46,7 @@ def test_it_returns_if_the_revert_is_undone(old, on):
     old.create_branch("repair", "clips")
     old.revert(next(old.log("clips")).id, on)
     old.merge("repair", "clips")
-    old.branch("clips-restored").import_rows({"id": ["a"]}, replace=True)
+    old.branch("clips-restored").import_rows({"id": ["a"]}, restore=True)
     for ref in "clips", "clips-restored":
         assert cells(old, ref, "a") == {"p/k": "junk", "q/k": "fine"}
 
@@ -73,7 +73,9 @@ def test_a_value_of_another_type_can_be_attached_and_replaced_after_it(old):
 
 
 def test_a_removal_of_a_row_keeps_out_only_its_own_types(old):
-    assert old.merge("rows-floats", "rows").added == 1
+    with pytest.raises(hedgerow.Conflict, match="withdrawn on one side"):  # It is not suppressed.
+        old.merge("rows-floats", "rows")
+    assert old.merge("rows-floats", "rows", prefer="source").added == 1
 
 
 @pytest.mark.parametrize("source", ["plain-row", "plain-value", "worded-row", "preferred"])

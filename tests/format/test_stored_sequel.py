@@ -61,10 +61,10 @@ def test_what_was_removed_stays_out_until_it_is_restored(stored):
         lambda: edit.attach("pitch", value),
         lambda: old.merge(twin.name, "edit"),
     ):
-        with pytest.raises(hedgerow.Conflict, match="removed"):
+        with pytest.raises(hedgerow.Conflict, match=r"removed|withdrawn"):
             refused()
     for source in twin.name, "rerun":
         assert old.merge(source, "edit", prefer="into").added == 0
     assert old.snapshot("edit").digest() == stored[1]["sequel"]["digests"]["overlapped"]
     assert edit.attach("pitch", value, replace=True).added == 1
-    assert edit.import_rows(row, replace=True).added == len(third["d"].keys() - row.keys()) + 1
+    assert edit.import_rows(row, restore=True).added == len(third["d"].keys() - row.keys()) + 1

@@ -19,7 +19,7 @@ import hedgerow
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", "4"))
 
 
-@pytest.mark.parametrize(("start", "states"), [("row", [1, 4, 31]), ("empty", [1, 2, 13])])
+@pytest.mark.parametrize(("start", "states"), [("row", [1, 5, 44]), ("empty", [1, 3, 23])])
 def test_every_short_history_obeys_the_laws(start, states):
     levels = list(search(start, len(states) - 1))
     for _, faults in levels:
@@ -114,7 +114,7 @@ class Removing:
 
     def put(self, name, value):
         branch, data = self.store.branch(name), {"id": ["a"], "k": [value]}
-        return branch.import_rows(data, replace=True) if self.is_row else branch.attach("p", data, True)
+        return branch.import_rows(data, restore=True) if self.is_row else branch.attach("p", data, True)
 
     def remove(self):
         job = self.store.branch("job")

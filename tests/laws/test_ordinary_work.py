@@ -20,8 +20,9 @@ class Lab(Witness):
         self.a, self.b, self.c = (letter + uuid.uuid4().hex[:8] for letter in "abc")
         self.trunk = self.put(self.add(self.root, self.a, self.b), "old")
 
-    def add(self, head, *ids, replace=False, **columns):
-        return self.import_rows(head, pa.table({"id": ids, "payload": [b"A"] * len(ids)} | columns), replace)
+    def add(self, head, *ids, replace=False, restore=False, **columns):
+        data = pa.table({"id": ids, "payload": [b"A"] * len(ids)} | columns)
+        return self.import_rows(head, data, replace, restore)
 
     def put(self, head, value, replace=False, id=None, type=None):
         return self.attach(head, "p", pa.table({"id": [id or self.a], "k": pa.array([value], type)}), replace)
@@ -116,7 +117,7 @@ def test_trunks_merge_up_and_down_through_every_kind_of_change(lab):
     changes = [
         lambda head: lab.put(head, "new", True),
         lambda head: lab.remove(head, [lab.a]),
-        lambda head: lab.add(head, lab.a, replace=True),
+        lambda head: lab.add(head, lab.a, restore=True),
         lambda head: lab.detach(head, "p"),
         lambda head: lab.put(head, "new", True),
         lambda head: lab.put(head, "old", True),

@@ -4,6 +4,7 @@ HEDGEROW_SEEDS=1000 tries more seeds.
 """
 
 import asyncio
+from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
@@ -17,6 +18,7 @@ from world import simulate
 
 from hedgerow.engine.landing import batch
 from hedgerow.engine.writing.draft import Draft
+from hedgerow.errors import InvalidInput
 from hedgerow.service import messages
 
 SHORT_TAILS = [(batch, "SHARED_TAIL", 4), (batch, "PRIVATE_TAIL", 4)]
@@ -95,7 +97,8 @@ class UndoingStory(Story):
                     messages.Detach, branch, "p", None, random.random() < 0.3, data=ids, **how
                 )
             case 4 | 5 if self.commits:
-                return await history.do(messages.Revert, random.choice(self.commits[-8:]), branch, **how)
+                with suppress(InvalidInput):  # The branch has not had that commit.
+                    return await history.do(messages.Revert, random.choice(self.commits[-8:]), branch, **how)
         data = ids.append_column("k", [list(cells.values())])
         return await history.do(
             messages.Attach, branch, "p", random.choice(["attach", "replace"]), data=data, **how

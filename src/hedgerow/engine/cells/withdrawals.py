@@ -18,6 +18,7 @@ from hedgerow.engine.cells.rulings import Step
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.switches import Switches
 from hedgerow.engine.graph.version import Version
+from hedgerow.engine.operations.commit_ids import is_collected
 from hedgerow.engine.operations.operation import writers
 from hedgerow.format.claims import I64, POSITION_BITS, Claims, Mask, distinct
 from hedgerow.format.segment import AGAIN_PRODUCER
@@ -78,16 +79,20 @@ async def _yielding(engine: Engine, times: Collection[int]) -> set[int]:
     headers = dict(zip(entries, await engine.segments.headers(entries.values()), strict=True))
     old = [number for number, header in headers.items() if header.version <= _LAST_UNMARKED_FORMAT]
     made_by = zip(old, await writers(engine, np.array(old, np.int64) << POSITION_BITS), strict=True)
-    return entries.keys() - {time for time, commit in made_by if not _is_revert(commit)}
+    return entries.keys() - {time for time, commit in made_by if not await _is_revert(engine, commit)}
 
 
-def _is_revert(commit: object) -> bool:
-    """Before format 4, only its default message shows that."""
+async def _is_revert(engine: Engine, commit: object) -> bool:
+    """Before format 4, only its default message shows that, or the note that it undid a merge."""
     if not isinstance(commit, Commit):
         return False
-    return bool(
-        dating.REVERT_MESSAGE.fullmatch(commit.message) if commit.reverted is None else commit.reverted
-    )
+    if commit.reverted is not None:
+        return bool(commit.reverted)
+    if dating.REVERT_MESSAGE.fullmatch(commit.message):
+        return True
+    if await is_collected(engine, commit.id):
+        return False
+    return commit.op_id in (await engine.commits.version(commit.id)).reverts.values()
 
 
 def _mark(marks: tuple[bool, ...], cell: Cell, _: Namer) -> Cell:

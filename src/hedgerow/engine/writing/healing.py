@@ -82,7 +82,7 @@ async def vouch_for_rows(engine: Engine, target: Version, offer: Offer, *, is_ne
         raise InvalidInput(
             f"{where} is lost or damaged, and this import has too little to rebuild that object. "
             "Import at once all the clips that were stored with it, unless 0.5.0 stored them. Or remove the row and "
-            "import it with replace=True"
+            "import it with restore=True"
         )
 
 
