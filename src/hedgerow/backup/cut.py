@@ -38,7 +38,7 @@ _LEFT_BEHIND = (
     *(CHECKED, LACKING, LACKING_OBJECTS, FOUND_BROKEN),  # They speak of the files beside them.
     *(SPARED, GIVEN_UP, keys.WITHHELD, keys.REPLACED, keys.REFUSED),  # So do these.
     *(keys.ARCHIVED, keys.PARKED),  # They hold revisions. Without them, a round's work is done again.
-    keys.UNCHANGED,  # It means something only by its revision.
+    *(keys.UNCHANGED, records.LAST_REMOVAL, records.LAST_RIVAL_WRITE),  # Only their revisions mean anything.
     *(records.BUNDLE, records.BUNDLER, records.RETIRED),  # Caches, and garbage.
     records.PACK,  # They are copied as objects.
 )

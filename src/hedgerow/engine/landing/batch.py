@@ -68,6 +68,8 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     """What its planner's clock read, if `time` may have been raised to follow its source's."""
     detached: Detached | None = None
     reverted: str = ""
+    touches: tuple[str, ...] = ()
+    """Keys that get a new revision as it lands."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
@@ -145,7 +147,7 @@ async def stage(
         record = OpRecord(proposal.request, batch.commits[id(proposal)], list(proposal.segments))
         is_free, recorded = records.recording(proposal.op_id, record, proposal.guesses)
         guards |= is_free
-        changes |= recorded
+        changes |= recorded | dict.fromkeys(proposal.touches, b"")
     guards |= min(proposal.fence for proposal in batch.proposals).guard()
     guards |= reign_guard(min((proposal.reign for proposal in batch.proposals if proposal.reign), default=0))
     changes[records.REF + batch.proposals[0].name] = encode(batch.moved)

@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column
@@ -30,6 +31,7 @@ from hedgerow.engine.landing.batch import TICK, Proposal
 from hedgerow.engine.operations.operation import Attempt, Stale, Unread
 from hedgerow.engine.writing import column_types
 from hedgerow.engine.writing.conflicts import Conflicts, type_conflict
+from hedgerow.engine.writing.landing_order import MOST_DATES, LandingOrder, idle_claims
 from hedgerow.engine.writing.preparing import prepare
 from hedgerow.errors import HedgerowError
 from hedgerow.format import masks
@@ -39,6 +41,7 @@ from hedgerow.format.claims import I64, POSITION_BITS, Claims, distinct
 from hedgerow.format.derivations import Derivation
 from hedgerow.format.detaches import Detached
 from hedgerow.format.pack import Pointer
+from hedgerow.format.records import DATE_PRODUCER
 from hedgerow.format.segment import Segment, decode_type, encode_type
 from hedgerow.format.states import CHECK_SHIFT, CONTESTED, LIVE, MASKED, ROWS, SEEN, check_of
 from hedgerow.util.tasks import map_limited, offload
@@ -100,6 +103,7 @@ class Draft:
         self.ground = target
         """The target with what a large merge has taken in bulk. The edits apply to this."""
         self.fence = fence or attempt.fence
+        self.order = LandingOrder(self.engine)
         self.conflicts = Conflicts()
         self.counts = Counts()
         self.replaced = 0
@@ -153,7 +157,7 @@ class Draft:
     def part(self) -> "Draft":
         """A draft of some cells, which a later attempt can `include` again for as long as its own premises hold."""
         part = Draft(self.attempt, self.branch, self.target, self.fence)
-        part.conflicts, part.source_id = self.conflicts, self.source_id
+        part.conflicts, part.source_id, part.order = self.conflicts, self.source_id, self.order
         return part
 
     def include(self, part: "Draft") -> None:
@@ -243,8 +247,10 @@ class Draft:
         )
         self.engine.index.announce(segment, packed)
         await self.engine.objects.put(segment.object, data)
+        revision = await self.order.revision()
         if (number := await self.engine.committer.append(segment, self.fence)) is None:
             raise Stale
+        self.order.noted[number] = revision
         self.engine.log.remember(number, segment)
         if not (segment.claims_ids or is_removal):
             self._stored[number] = {
@@ -356,17 +362,32 @@ class Draft:
             plan = await prepare(self.engine, self.fence, plan, head, after, origin if is_bulk else None)
             is_kept = False
         replay = Counts(self.counts.added, 0, self.counts.removed) if is_kept else None
-        return await propose(
-            self.attempt,
-            self.branch,
-            self.fence,
-            plan,
-            source,
-            self.written,
-            replay,
-            self.detached,
-            self.reverted,
-        )
+        touches = await self.order.changes(self.written, self._absent)
+        for _ in range(MOST_DATES):
+            about = (
+                self.written,
+                replay,
+                self.detached,
+                self.reverted,
+                self.order.guards(self.written),
+                touches,
+            )
+            try:
+                commit = await propose(self.attempt, self.branch, self.fence, plan, source, *about)
+            except Stale:
+                if not await self.order.is_overtaken(self.written):
+                    raise
+                plan = await self._date_later(plan)
+            else:
+                self.order.landed(touches)
+                return commit
+        raise Stale
+
+    async def _date_later(self, plan: Plan) -> Plan:
+        columns, claims = {"date": pa.nulls(1)}, idle_claims(self.engine, self.attempt.intent.op_id)
+        staged = await self.stage(DATE_PRODUCER, columns, columns, claims, self.order.kind == "removal")
+        self.written[staged.number] = staged.segment
+        return replace(plan, change=replace(plan.change, seen=[*plan.change.seen, staged.number]))
 
     async def _holdings(self) -> Change:
         by_segment: dict[int, list[_Edit]] = {}
@@ -497,6 +518,8 @@ async def propose(
     replay: Counts | None = None,
     detached: Detached | None = None,
     reverted: str = "",
+    guards: Mapping[str, int] = {},
+    touches: tuple[str, ...] = (),
 ) -> Commit:
     """Hand a plan to the branch's queue."""
     intent = attempt.intent
@@ -532,7 +555,8 @@ async def propose(
         lease=attempt.lease,
         reign=attempt.reign,
         # A plan that was not made on this branch rests on its premises alone.
-        guesses=await attempt.confirmation(None if attempt.may_plan_on(branch) else branch),
+        guesses={**guards, **await attempt.confirmation(None if attempt.may_plan_on(branch) else branch)},
+        touches=touches,
     )
     if source:
         attempt.engine.recall.share(branch)

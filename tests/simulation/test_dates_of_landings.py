@@ -1,0 +1,128 @@
+"""A write and a removal on two branches count in the order in which they land, whichever had its segment first."""
+
+import asyncio
+
+import pyarrow as pa
+import pytest
+from history import History
+from world import simulate
+
+from hedgerow.api.outcomes import Commit
+from hedgerow.engine.reading.provenance import log_end
+from hedgerow.engine.writing import draft
+from hedgerow.format import records
+from hedgerow.service import messages
+
+X = pa.table({"id": ["x"]})
+
+
+class Race:
+    """The trunk has what the job will write. Each operation has its own process."""
+
+    @classmethod
+    async def begin(cls, world, what, guesses):
+        self = cls()
+        self.what, self.processes = what, [await world.start() for _ in range(2)]
+        self.history = history = History(world, self.processes)
+        for process in self.processes:
+            process.engine.recall.seconds = 2.0 * guesses
+        await history.branch("base")
+        await history.add("base", {"other": 0} if what == "row" else {"x": 1})
+        for name in "trunk", "job":
+            await history.branch(name, "base")
+        await self.write(self.processes[0], "trunk")
+        if what == "value of a corrected row":  # Its values have other addresses than the job's.
+            await history.do(messages.ImportRows, "trunk", True, data=pa.table({"id": ["x"], "x": [2]}))
+        return self
+
+    async def write(self, on, branch="job"):
+        return await (self.history.add if self.what == "row" else self.history.attach)(
+            branch, {"x": 1}, on=on
+        )
+
+    async def remove(self, on):
+        if self.what == "row":
+            return await self.history.do(messages.Remove, "trunk", data=X, on=on)
+        return await self.history.do(messages.Detach, "trunk", "p", None, False, data=X, on=on)
+
+    async def run(self, slow, quick):
+        """The slow one stops just before it lands, until the quick one has been answered."""
+        stopped, answered = asyncio.Event(), asyncio.Event()
+
+        async def stop(method, *args):
+            if method == "commit" and any(key.startswith(records.OP) for key in args[1]):
+                stopped.set()
+                await answered.wait()
+
+        self.processes[0].before_call = stop
+        task = asyncio.create_task(slow(self.processes[0]))
+        await stopped.wait()
+        assert isinstance(await quick(self.processes[1]), Commit)
+        answered.set()
+        assert isinstance(await task, Commit)
+        self.processes[0].before_call = None
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("guesses", [False, True])
+@pytest.mark.parametrize("what", ["row", "value", "value of a corrected row"])
+@pytest.mark.parametrize(("source", "into"), [("job", "trunk"), ("trunk", "job")])
+def test_a_write_that_lands_after_a_removal_is_a_conflict(source, into, what, guesses, is_prepared):
+    async def story(world):
+        race = await Race.begin(world, what, guesses)
+        await race.run(race.write, race.remove)
+        assert "written on the other since" in repr(await race.history.merge(source, into))
+
+    simulate(0, story, [(draft, "MOST_QUEUED_SEGMENTS", 0)] * is_prepared)
+
+
+@pytest.mark.parametrize("guesses", [False, True])
+@pytest.mark.parametrize("what", ["row", "value"])
+def test_a_removal_that_lands_after_a_write_suppresses_it(what, guesses):
+    async def story(world):
+        race = await Race.begin(world, what, guesses)
+        await race.run(race.remove, race.write)
+        assert (await race.history.merge("job", "trunk")).suppressed == 1
+
+    simulate(0, story)
+
+
+def test_an_overtaken_write_stores_its_rows_once_and_survives_collections():
+    async def story(world):
+        race = await Race.begin(world, "row", False)
+        history = race.history
+
+        async def write(on):
+            return await history.add("job", {"y": 1}, on=on)
+
+        await race.run(write, race.remove)
+        engine = race.processes[0].engine
+        log = await engine.log.get(range(1, await log_end(engine) + 1))
+        assert [each.producer for each in log.values()] == [None, None, None, "/rows", "/date"]
+        assert (await history.merge("job", "base")).added == 1
+        await history.delete("trunk")
+        history.asked = {op: it for op, it in history.asked.items() if not isinstance(it[0], messages.Remove)}
+        await history.verify()
+
+    simulate(0, story)
+
+
+def test_a_write_lands_among_removals_that_never_pause():
+    async def story(world):
+        history = History(world, [await world.start() for _ in range(4)])
+        writer, *removers = history.processes
+
+        async def churn(name, on):
+            await history.branch(name, on=on)
+            for turn in range(10**6):
+                await history.add(name, {f"{name}{turn}": 0}, on=on)
+                await history.do(messages.Remove, name, data=pa.table({"id": [f"{name}{turn}"]}), on=on)
+
+        tasks = [asyncio.create_task(churn(f"churn{n}", on)) for n, on in enumerate(removers)]
+        await history.branch("job", on=writer)
+        for turn in range(20):
+            assert isinstance(await history.add("job", {f"x{turn}": 0}, on=writer, tries=1), Commit)
+        for task in tasks:
+            task.cancel()
+
+    simulate(0, story)
