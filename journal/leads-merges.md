@@ -62,4 +62,4 @@ A model that tested these left three leads.
 
 - Merges of newer subsets slow down as detaches pile up: 0.21 s after 120 rounds of both, against 0.02 s. Each such detach leaves a note, which later merges look up. This was not measured again.
 - A detach still covers a newer subset whose merge was reverted, since no revert takes back the note of the newest source. That can only refuse more, and the manual says "that it has merged", so it was left. It was not run again.
-- A detach does not cover a newer subset that came through a plain trunk. This repeats, and is [a wrong merge](bugs/detach_misses_a_newer_subset_that_came_through_a_trunk.md).
+- A detach does not cover a newer subset that came through a plain trunk. This repeats, and is [a wrong merge](bugs/undo_on_a_subset_misses_what_it_left_out.md).

@@ -37,8 +37,8 @@ A model that tested these fixes found that the second round had also loosened th
 
 | what it let pass | now |
 | --- | --- |
-| A merge past a standing undo, once any like undo was reverted, on any subset, before or after. That hid [a wrong merge](bugs/revert_of_another_splits_undo_ends_this_splits_refusal.md). | Only a detach that repeated a standing one of its own subset ends with that one. Three stories in `test_laws_on_subsets.py` hold it to this. |
-| A refusal of a cell that the revert had reached, and that a later subset left out. | It complains. This is [an open bug](bugs/nested_subset_is_refused_for_what_a_revert_reached.md), which a long search can meet. |
+| A merge past a standing undo, once any like undo was reverted, on any subset, before or after. That hid [a wrong merge](bugs/undo_on_a_subset_misses_what_it_left_out.md). | Only a detach that repeated a standing one of its own subset ends with that one. Three stories in `test_laws_on_subsets.py` hold it to this. |
+| A refusal of a cell that the revert had reached, and that a later subset left out. | It complains. This is [an open bug](bugs/undo_on_a_subset_misses_what_it_left_out.md), which a long search can meet. |
 | A refusal after the revert of a commit that came with another trunk's subset. | Still allowed. The revert did miss that value, law 6 keeps it out, and the manual now says so. |
 
 It still demands a detach's refusal only for the branch's own subset and the newest that it merged, on the same line. The open bugs beyond that have expected failures in `tests/behaviour/test_undoing_across_subsets.py`.

@@ -15,7 +15,7 @@ No state can say that a target has seen a part of a segment, so [it notes the co
 
 ## The past of what it left out
 
-A branch of a subset asks the subset's source about a cell for which it has nothing. [A write starts from that past](bugs/branch_of_a_subset_lacks_the_past_of_rows_left_out.md), and a merge that goes against it is refused.
+Since format 5 [a subset keeps removals](subsets-keep-removals.md), so this is for rejected rows and older subsets. A branch of a subset asks the subset's source about a cell for which it has nothing. [A write starts from that past](bugs/branch_of_a_subset_lacks_the_past_of_rows_left_out.md), and a merge that goes against it is refused.
 
 Only the row's own cell is taken from there. We copied its keys too, but [a revert](bugs/revert_on_a_subsets_branch_detaches_the_trunks_values.md) and [a detach](bugs/restore_on_a_subsets_branch_brings_back_detached_values.md) each know only the branch's cells, and both went wrong.
 So a restore that would lack keys is refused, and keys cross branches by merges alone.

@@ -11,4 +11,4 @@
 With two subsets at first, seed 82 of the search also ends otherwise after a whole pin's merge with `prefer="source"`. That was not traced.
 
 **Tests.** The expected failures `test_preferring_a_pin_that_restored_a_row_brings_back_no_other` in `tests/client/admin/test_copy_of_reverts.py`, and `test_a_whole_pin_merges_as_in_one_store_after_subsets_went_both_ways` in `test_copy_keeps_pasts.py`.
-With the subsets in the other order, that seed shows [a known bug](revert_on_a_copied_subset_lacks_values.md).
+With the subsets in the other order, that seed shows [a known bug](undo_on_a_subset_misses_what_it_left_out.md).
