@@ -194,7 +194,7 @@ def test_undoing(run, n, tmp_path):
     assert "row removed  (current)" in run("history", "c", "--ref", n.main).stdout
     assert "1 suppressed" in run("merge", n.twin, "--into", n.main, "--prefer", "into", "--dry-run").stdout
     assert "was removed" in run("import", tmp_path / "fixed.csv", "--into", n.main, status=1).stderr
-    assert "4 added" in run("import", tmp_path / "fixed.csv", "--into", n.main, "--replace").stdout
+    assert "4 added" in run("import", tmp_path / "fixed.csv", "--into", n.main, "--restore").stdout
     assert "3 added, 1 unchanged" in run("revert", removal["id"], "--on", n.main).stdout
     assert "removed" not in run("detach", "p", "--ids-file", tmp_path / "none.txt", "--from", n.main).stdout
     assert "1 removed" in run("detach", "p", "f0", "--id", "a", "--from", n.main).stdout

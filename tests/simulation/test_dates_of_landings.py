@@ -98,7 +98,7 @@ def test_an_overtaken_write_stores_its_rows_once_and_survives_collections():
         await race.run(write, race.remove)
         engine = race.processes[0].engine
         log = await engine.log.get(range(1, await log_end(engine) + 1))
-        assert [each.producer for each in log.values()] == [None, None, None, "/rows", "/date"]
+        assert [log[number].producer for number in sorted(log)] == [None, None, None, "/rows", "/date"]
         assert (await history.merge("job", "base")).added == 1
         await history.delete("trunk")
         history.asked = {op: it for op, it in history.asked.items() if not isinstance(it[0], messages.Remove)}

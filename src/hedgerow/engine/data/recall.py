@@ -28,6 +28,8 @@ class Recall:
     def __init__(self) -> None:
         self.seconds = 0.0
         """For how long it guesses. A folder does not, since its reads cost next to nothing."""
+        self.landings: dict[str, int] = {}
+        """The revisions that it last read of the keys that order landings."""
         self._epoch: tuple[Fence, int, float] | None = None
         self._refs: Cache[tuple[Entry, float | None]] = Cache(_REMEMBERED)
         """Each with the time at which this process wrote it, if it did and the branch has no other writer."""
@@ -43,6 +45,11 @@ class Recall:
                 self._refs.discard(name)
             elif not (known := self._refs.get(name)) or known[0].revision < entry.revision:
                 self._refs.put(name, (entry, None), 1)
+
+    def saw_landings(self, keys: Sequence[str], entries: Sequence[Entry | None]) -> None:
+        self.landings |= {
+            key: entry.revision if entry else 0 for key, entry in zip(keys, entries, strict=True)
+        }
 
     def wrote(self, name: str, value: bytes | None, revision: int, is_shared: bool = False) -> None:
         if value and self.seconds:

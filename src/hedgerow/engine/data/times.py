@@ -23,8 +23,6 @@ class Times:
         self._read_settled = read_settled
         self._leads = Memo(self._find_leads, np.uint32)
         """How far each segment's time is ahead of its number."""
-        self.revisions: dict[str, int] = {}
-        """Those that were last read of the keys that order landings."""
 
     async def of(self, numbers: I64) -> I64:
         """For segments that some commit holds or has held. The number 0 has the time 0."""

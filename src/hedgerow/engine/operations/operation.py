@@ -41,6 +41,7 @@ from hedgerow.util.tasks import abandon
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
 _MAX_ATTEMPTS = 50
+_LANDINGS = records.LAST_REMOVAL, records.LAST_RIVAL_WRITE
 
 
 class Stale(Exception):
@@ -193,12 +194,13 @@ async def _attempts(
             except Unread:
                 pass
         while earlier < _MAX_ATTEMPTS:
-            others = [op_lease.key, intent.barred_key]
+            others = [op_lease.key, intent.barred_key, *_LANDINGS]
             others += [] if earlier else [REIGN, *(records.HEAD_PACK + n for n in names)]
-            fence, found, (leased, barred, *quick), (stored,) = await directory.read(
+            fence, found, (leased, barred, removal, write, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
             engine.recall.saw(found)
+            engine.recall.saw_landings(_LANDINGS, [removal, write])
             if stored is not None:
                 record = decode(stored, type=OpRecord)
                 if record.request not in (intent.request, *intent.former_requests):

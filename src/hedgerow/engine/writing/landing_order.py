@@ -30,22 +30,21 @@ class LandingOrder:
         self.noted: dict[int, int] = {}
         """For each segment that it appended, what `revision` gave before."""
         self._engine = engine
-        self._recalled = engine.times.revisions
+        self._recalled = engine.recall.landings
 
     @property
     def _watched(self) -> str:
         return LAST_REMOVAL if self.kind == "write" else LAST_RIVAL_WRITE
 
     async def revision(self) -> int:
-        """One that the other kind's key has, or has had. A folder's reads cost next to nothing."""
-        if self.kind and not (self._engine.recall.seconds and self._watched in self._recalled):
+        """One that the other kind's key has, or has had. Each attempt reads it, unless it guesses."""
+        if self.kind and self._watched not in self._recalled:
             return await self._read()
         return self._recalled.get(self._watched, _UNKNOWN)
 
     async def _read(self) -> int:
-        (entry,) = await self._engine.refs.get(self._watched)
-        revision = self._recalled[self._watched] = entry.revision if entry else 0
-        return revision
+        self._engine.recall.saw_landings([self._watched], await self._engine.refs.get(self._watched))
+        return self._recalled[self._watched]
 
     def guards(self, written: Collection[int]) -> dict[str, int]:
         return {self._watched: self.noted.get(max(written), _UNKNOWN)} if self.kind and written else {}
