@@ -6,7 +6,6 @@ from corpora import wav
 import hedgerow
 from hedgerow.corpus import import_corpus
 
-COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revert is copied as a plain removal")
 WHERES = pytest.mark.parametrize("where", [None, "id != 'nobody'"], ids=["whole", "subset"])
 
 
@@ -50,7 +49,7 @@ def ids(store, ref):
 
 
 @WHERES
-@pytest.mark.parametrize("at", [0, pytest.param(1, marks=COPIED)], ids=["lab", "laptop"])
+@pytest.mark.parametrize("at", [0, 1], ids=["lab", "laptop"])
 def test_clips_whose_import_was_reverted_can_be_imported_rightly(stores, where, at):
     stores.lab.revert(stores.merged.id, "main", message="wrong ids")
     stores.send("v2", where)

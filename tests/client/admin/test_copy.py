@@ -90,14 +90,14 @@ def test_work_on_a_copy_merges_back(store, n, pin, laptop):
     assert merged.count("p/k") == 5
 
 
-def test_a_later_pin_sends_the_difference_unless_that_would_change_the_order(store, n, pin, laptop):
+def test_a_later_pin_builds_on_the_earlier_and_keeps_its_own_order(store, n, pin, laptop):
     main = store.branch(n.main)
     store.copy(n.run, laptop)
     store.create_branch(n.slow, n.main).import_rows({"id": ["early"]})
     main.import_rows({"id": ["late"]})
     second = store.pin(n.main, n.second)
     assert_same(store.copy(n.second, laptop), second)
-    assert laptop.snapshot(n.run).id in {commit.id for commit in laptop.log(n.second)}
+    assert laptop.snapshot(n.run).id in {commit.id for commit in laptop.log(n.second, merged=True)}
     store.merge(n.slow, n.main)
     third = store.pin(n.main, n.third)
     assert_same(store.copy(n.third, laptop), third)
@@ -133,7 +133,7 @@ def test_a_later_pin_sends_its_removals_and_corrections(store, n, pin, laptop):
     main.attach("p", {"id": ["c"], "k": [3]})
     second = store.pin(n.main, n.second)
     assert_same(copy_with_stops(store, n.second, laptop), second)
-    assert laptop.snapshot(n.run).id in {commit.id for commit in laptop.log(n.second)}
+    assert laptop.snapshot(n.run).id in {commit.id for commit in laptop.log(n.second, merged=True)}
 
 
 def test_a_removal_is_carried_though_the_twin_keeps_a_column_that_the_pin_has_freed(store, n, pin, laptop):

@@ -1,14 +1,12 @@
 """The work of a later copy follows what has changed. These tests count it."""
 
-from types import SimpleNamespace
-
-import pyarrow.compute as pc
 import pytest
 
 import hedgerow
-from hedgerow.client.admin.copying import cells, replay, route, writing
-from hedgerow.client.reading import changes
-from tests.client.admin.copies import assert_same
+from hedgerow.client.admin.copying import writing
+from hedgerow.client.reading import changes, streams
+from hedgerow.client.session import Session
+from tests.client.admin.copies import assert_same, copy_with_stops
 
 
 @pytest.fixture
@@ -49,11 +47,9 @@ def test_withdrawn_samples_whose_key_was_then_detached_leave_no_trace(stores, tm
     assert len({each.id for ref in laptop.refs() for each in laptop.log(ref.head, merged=True)}) < 20
     files = (each for each in (tmp_path / "laptop").rglob("*") if each.is_file())
     assert not any(b"withdrawn-" in each.read_bytes() for each in files)
-    laptop.create_branch("main", "next").import_rows({"id": ["c"]}, replace=True)
-    assert not laptop.snapshot("main").count("p/k")
 
 
-def test_a_withdrawn_sample_is_looked_up_in_the_targets_branches(stores, diffed):
+def test_the_other_branches_of_the_target_are_not_read(stores, diffed):
     field, lab = stores
     lab.create_branch("main").import_rows({"id": [f"lab-{n}" for n in range(500)]})
     for n in range(3):
@@ -72,54 +68,11 @@ def test_a_second_subset_does_not_list_the_rows_that_both_leave_out(stores, diff
     main = lab.create_branch("main")
     main.import_rows({"id": [f"s{n}" for n in range(500)]})
     for name in "first", "next":
-        for value in 1, 2:
+        for value in "draft", name:
             main.attach("p", {"id": ["s1", "s2"], "k": [value] * 2}, replace=True)
         pin = lab.pin("main", name, where="id == 's1'")
         assert_same(lab.copy(name, laptop), pin)
     assert 0 < sum(diffed) < 100
-
-
-@pytest.mark.parametrize("where", [None, "id != 'none'"])
-@pytest.mark.parametrize("again", [1, 2])
-def test_a_recomputed_key_does_not_cost_all_its_ids_for_each_commit(stores, monkeypatch, where, again):
-    lab, laptop = stores
-    main, ids, batches = lab.create_branch("main"), [f"s{n}" for n in range(600)], 20
-    main.import_rows({"id": ids})
-    send(lab, "first", laptop)
-    for round, value in enumerate([1, again]):
-        for at in range(batches):
-            some = ids[at::batches]
-            main.attach("p", {"id": some, "k": [value] * len(some)}, replace=True)
-        if not round:
-            main.detach("p")
-    pin = lab.pin("main", "next", where=where)
-    sizes, field, is_in = [], pc.field, pc.is_in
-
-    class Field:
-        def __init__(self, name):
-            self.own = field(name)
-
-        def __getattr__(self, name):
-            return getattr(self.own, name)
-
-        def __eq__(self, other):
-            return self.own == other
-
-        def __ne__(self, other):
-            return self.own != other
-
-        def isin(self, among):
-            sizes.append(len(among))
-            return self.own.isin(among)
-
-    def counted(asked, among):
-        sizes.append(len(among))
-        return is_in(asked, among)
-
-    for module in cells, replay, route, writing:
-        monkeypatch.setattr(module, "pc", SimpleNamespace(**vars(pc) | {"field": Field, "is_in": counted}))
-    assert_same(lab.copy("next", laptop), pin)
-    assert 0 < sum(size >= len(ids) for size in sizes) < 2 * batches
 
 
 def test_no_history_is_read_for_each_payload_that_was_replaced_twice(stores, monkeypatch):
@@ -135,11 +88,6 @@ def test_no_history_is_read_for_each_payload_that_was_replaced_twice(stores, mon
     assert len(asked) < 5
 
 
-class Slow(Exception):
-    """No failed assertion can pass for this."""
-
-
-@pytest.mark.xfail(strict=True, raises=Slow, reason="each row that the trunk removed counts as hidden")
 def test_the_revert_of_a_merge_reads_no_history_of_rows_that_it_never_touched(stores, monkeypatch):
     lab, laptop = stores
     main, gone = lab.create_branch("main"), [f"gone-{n}" for n in range(20)]
@@ -157,5 +105,80 @@ def test_the_revert_of_a_merge_reads_no_history_of_rows_that_it_never_touched(st
 
     monkeypatch.setattr(hedgerow.Store, "history", counted)
     send(lab, "next", laptop)
-    if asked.issuperset(gone):
-        raise Slow
+    assert not asked
+
+
+@pytest.fixture
+def written(monkeypatch):
+    """The kind of each write that has data, and its rows."""
+    writes, operate = [], Session.operate
+
+    def counted(session, request, data=None):
+        if data:
+            writes.append((type(request).__name__, len(data)))
+        return operate(session, request, data)
+
+    monkeypatch.setattr(Session, "operate", counted)
+    return writes
+
+
+def test_many_commits_take_one_diff_and_send_their_net_change(stores, diffed, written):
+    lab, laptop = stores
+    main, ids = lab.create_branch("main"), [f"s{n}" for n in range(600)]
+    main.import_rows({"id": ids})
+    main.attach("p", {"id": ids, "k": [1] * 600, "j": [1] * 600})
+    for name in "first", "second", "third":
+        send(lab, name, laptop)
+    main.detach("p")
+    for at in range(20):
+        main.attach(
+            "p", {"id": ids[at::20], "k": [1 + (not at)] * 30, "j": [1 + (not at)] * 30}, replace=True
+        )
+    del diffed[:], written[:]
+    send(lab, "next", laptop)
+    assert (diffed, written) == ([60], [("Attach", 30)])
+
+
+def test_a_slow_jobs_rows_move_only_those_behind_them(stores, written):
+    lab, laptop = stores
+    main = lab.create_branch("main")
+    main.import_rows({"id": [f"s{n}" for n in range(500)]})
+    lab.create_branch("slow", "main").import_rows({"id": ["early"]})
+    main.import_rows({"id": ["late", "later"]})
+    send(lab, "first", laptop)
+    lab.merge("slow", "main")
+    del written[:]
+    send(lab, "next", laptop)
+    assert written == [("ImportRows", 1), ("ImportRows", 2)]
+    assert (moved := next(laptop.log("next"))).unchanged == 2 and not (moved.added or moved.removed)
+
+
+def test_a_stopped_later_copy_sends_only_the_rest(stores, written, monkeypatch):
+    lab, laptop = stores
+    (main := lab.create_branch("main")).import_rows({"id": ["a"]})
+    send(lab, "first", laptop)
+    main.import_rows({"id": list("bcdef")})
+    pin = lab.pin("main", "next")
+    monkeypatch.setattr(writing, "_STEP_BYTES", 1)
+    monkeypatch.setattr(streams, "BATCH_ROWS", 1)
+    del written[:]
+    assert_same(copy_with_stops(lab, "next", laptop), pin)
+    assert written == [("ImportRows", 1)] * 5
+
+
+def test_a_copy_that_an_earlier_subset_stays_a_base_of_sends_nothing_twice(stores, written):
+    lab, laptop = stores
+    main, ids = lab.create_branch("main"), [f"s{n}" for n in range(50)]
+    main.import_rows({"id": ids, "lang": ["en"] * 50})
+
+    def send_english(name):
+        pin = lab.pin("main", name, where="lang == 'en'")
+        del written[:]
+        assert_same(lab.copy(name, laptop), pin)
+
+    send_english("first")
+    main.import_rows({"id": ids, "lang": ["de"] + ["en"] * 49, "text": ids}, replace=True)
+    main.attach("p", {"id": ids, "k": ids})
+    send_english("second")
+    send_english("third")
+    assert not [kind for kind, _ in written if kind in ("ImportRows", "Attach")]

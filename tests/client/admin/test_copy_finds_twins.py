@@ -48,20 +48,8 @@ def test_a_later_pin_corrects_a_subset_of_a_subset(lab, connect):
     assert merge_from(lab, "main", laptop, "work") == CORRECTED
 
 
-NOT_CORRECTED = pytest.mark.xfail(
-    strict=True, raises=hedgerow.Conflict, reason="later pins build on the newer one alone"
-)
-
-
-@pytest.mark.parametrize(
-    ("new", "old"),
-    [
-        ("id != 'd'", None),
-        pytest.param(None, None, marks=NOT_CORRECTED),
-        pytest.param(None, "id != 'd'", marks=NOT_CORRECTED),
-        pytest.param("id != 'd'", "id != 'd'", marks=NOT_CORRECTED),
-    ],
-)
+@pytest.mark.parametrize("new", [None, "id != 'd'"])
+@pytest.mark.parametrize("old", [None, "id != 'd'"])
 def test_a_later_pin_corrects_an_older_one_that_was_sent_second(lab, connect, old, new):
     lab.pin("main", "old", where=old)
     correct(lab.branch("main"))
@@ -111,7 +99,6 @@ def test_a_store_that_passes_a_pin_on_sends_no_withdrawn_sample(lab, connect):
         laptop.history("next", "withdrawn")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like work that goes back")
 def test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample(lab, connect):
     partner = connect("partner")
     partner.create_branch("own").import_rows({"id": ["theirs"], "payload": [b"shared"]})
@@ -124,8 +111,7 @@ def test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample(lab, co
         partner.history("later", "withdrawn")
 
 
-@pytest.mark.parametrize("order", [1, -1])
-def test_a_removal_that_comes_by_two_routes_is_made_once(lab, connect, order):
+def test_a_restore_ends_a_removal_that_came_before_it_by_another_route(lab, connect):
     ann, bob = connect("ann"), connect("bob")
     lab.pin("main", "run")
     for store in ann, bob:
@@ -134,10 +120,10 @@ def test_a_removal_that_comes_by_two_routes_is_made_once(lab, connect, order):
     ann.pin("work", "cleaned")
     ann.copy("cleaned", bob)
     work = bob.create_branch("work", "cleaned")
-    work.import_rows({"id": ["a"], "payload": [b"1"]}, replace=True)
+    work.import_rows({"id": ["a"], "payload": [b"1"]}, restore=True)
     work.attach("p", {"id": ["b"], "k": [1]}, replace=True)
     bob.pin("work", "restored")
-    for store, name in [(bob, "restored"), (ann, "cleaned")][::order]:
+    for store, name in (ann, "cleaned"), (bob, "restored"):
         store.copy(name, lab)
         lab.merge(name, "main")
     assert shown(lab, "main") == {"a": 1, "b": 1, "c": 2, "d": 1}
@@ -154,7 +140,7 @@ def test_a_subset_is_corrected_though_a_column_took_another_type(lab, connect, r
     lab.pin("main", "two", where="id == 'd'")
     lab.copy("two", laptop)
     correct(main)
-    main.import_rows({"id": ["c"], **row}, replace=True)
+    main.import_rows({"id": ["c"], **row}, restore=True)
     lab.pin("main", "next")
     lab.copy("next", laptop)
     for store in lab, laptop:
@@ -164,7 +150,7 @@ def test_a_subset_is_corrected_though_a_column_took_another_type(lab, connect, r
 
 
 @pytest.mark.parametrize("before", ["a pin from a third store", "an unrelated pin", "a pin sent back"])
-def test_only_work_that_returns_takes_its_withdrawn_samples_along(lab, connect, before):
+def test_no_earlier_exchange_makes_a_pin_take_its_withdrawn_samples_along(lab, connect, before):
     partner = connect("partner")
     if before == "a pin from a third store":
         vendor, lab = lab, relay(lab, connect, 2)
@@ -212,4 +198,38 @@ def test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone(la
         lab.copy(name, laptop)
     laptop.create_branch("work", "new").attach("p", {"id": ["c"], "k": [3]}, replace=True)
     lab.branch("main").import_rows({"id": ["e"]})
-    assert merge_from(lab, "main", laptop, "work") == CORRECTED | {"c": 3, "e": None}
+    if not values:  # The next pin has settled the two values of `c`, which had no past in common there.
+        with pytest.raises(hedgerow.Conflict, match="1 conflict; p/k of 'c'"):
+            merge_from(lab, "main", laptop, "work")
+        laptop.merge("next", "work", "into")
+    else:
+        merge_from(lab, "main", laptop, "work")
+    assert shown(laptop, "work") == CORRECTED | {"c": 3, "e": None}
+
+
+def test_a_withdrawal_that_came_by_another_way_reaches_a_sample_that_a_filter_rejected(lab, connect):
+    ann, bob = connect("ann"), connect("bob")
+    lab.pin("main", "run")
+    for store in ann, bob:
+        lab.copy("run", store)
+    ann.copy(ann.pin("run", "part", where="id != 'a'") and "part", lab)
+    bob.create_branch("work", "run").remove(["a"])
+    bob.pin("work", "cleaned")
+    bob.copy("cleaned", lab)
+    lab.merge("cleaned", lab.create_branch("both", "part").name)
+    ann.create_branch("main", "run")
+    assert "a" not in merge_from(lab, "both", ann, "main")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_earlier_pins_may_each_have_a_payload_that_the_other_lacks(lab, connect, order):
+    main, laptop = lab.branch("main"), connect("laptop")
+    main.import_rows({"id": ["x", "y"], "payload": [None, b"y"]})
+    lab.pin("main", "old")
+    main.import_rows({"id": ["x", "y"], "payload": [b"x", None]}, replace=True)
+    lab.pin("main", "new")
+    for name in ["new", "old"][::order]:
+        lab.copy(name, laptop)
+    laptop.create_branch("work", "old")
+    merge_from(lab, "main", laptop, "work")
+    assert laptop.snapshot("work").get(["x", "y"])["payload"].to_pylist() == [b"x", None]

@@ -1,5 +1,6 @@
-"""The command ends with status 1 where a copy leaves a removal or a correction behind, and only there."""
+"""The command ends with status 1 where a copy cannot carry the withdrawal of a sample that another copied pin shows."""
 
+import json
 import warnings
 
 import pytest
@@ -46,58 +47,6 @@ def ids(store, ref):
     return sorted(store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist())
 
 
-def test_a_withdrawn_samples_removal_is_named_again_by_a_rerun_and_by_a_relay(stores):
-    assert not stores.send("first") and not stores.copy("first", "laptop", "third")
-    stores.main.import_rows(row("x"))
-    stores.main.remove(["x"])
-    stores.main.import_rows(row("y"))
-    for left in stores.send("next"), stores.copy("next"), stores.copy("next", "laptop", "third"):
-        assert "added and removed" in left
-    stores.main.remove(["a", "y"])
-    assert not stores.send("last")
-
-
-@pytest.mark.parametrize("first", ["main", "job"])
-@pytest.mark.parametrize("is_corrected", [False, True])
-def test_an_older_pin_or_a_fork_names_what_lies_between_it_and_one_that_went_first(
-    stores, first, is_corrected
-):
-    stores.lab.create_branch("job", "main")
-    stores.main.import_rows(row("x"))
-    stores.lab.branch("job").import_rows(row("y"))
-    if is_corrected:
-        stores.main.remove(["a"])
-    assert not stores.send("one", first)
-    left = stores.send("other", "job" if first == "main" else "main")
-    assert ("between it and 'one', such as for 'a'" in left, bool(left)) == (is_corrected, is_corrected)
-
-
-def test_a_hidden_value_that_a_revert_changed_is_named(stores):
-    job = stores.lab.create_branch("job", "main")
-    stores.send("first")
-    job.attach("p", {"id": ["a"], "k": [2]}, replace=True)
-    stores.main.import_rows(row("a", b"2"), replace=True)
-    merge = stores.lab.merge("job", "main")
-    assert not stores.send("before")
-    stores.lab.revert(merge.id, "main")
-    assert "hidden values, such as p/k of 'a'" in stores.send("after")
-
-
-def test_a_restore_that_no_twin_can_take_is_named(stores):
-    lab, laptop = stores.lab, stores.laptop
-    for id in "ab":
-        stores.send(f"only-{id}", where=f"id == '{id}'")
-    stores.send("none", "only-b", "id == 'a'", "laptop", "lab")
-    lab.merge("none", "main")
-    stores.main.detach("p", ids=["b"])
-    stores.send("detached", where="id == 'b'")
-    stores.main.attach("p", {"id": ["b"], "k": [1]}, replace=True)
-    laptop.merge("only-b", laptop.create_branch("both", "only-a").name)
-    stores.send_back("joined", "both")
-    lab.merge("joined", "main")
-    assert "subsets went both ways, such as for 'b'" in stores.send("next")
-
-
 def test_an_idle_branch_of_an_older_pin_stops_no_restore(stores):
     stores.send("first")
     for id in "ba":
@@ -137,58 +86,72 @@ def test_other_audio_may_come_back_under_an_id_that_was_withdrawn(stores):
     assert stores.lab.snapshot("main").get(["x"])["payload"].to_pylist() == [b"good"]
 
 
-def test_a_detach_comes_back_with_a_new_sample_whose_label_was_corrected(stores):
-    stores.send("first")
-    work, job = stores.laptop.create_branch("work", "first"), stores.lab.create_branch("job", "first")
-    work.import_rows(row("x"))
-    work.attach("p", {"id": ["x"], "k": [1]})
-    work.detach("p", ids=["x"])
-    work.import_rows(row("x", lang="de"), replace=True)
-    assert not stores.send_back("done", "work")
-    stores.lab.merge("done", "main")
-    job.import_rows(row("x", lang="de"))
-    job.attach("p", {"id": ["x"], "k": [1]})
-    with pytest.raises(hedgerow.Conflict):
-        stores.lab.merge("job", "main")
+def release_and_withdraw(stores, gone=("x",), to=("laptop",)):
+    """The trunk withdraws what only a side release has brought to the other stores."""
+    for each in to:
+        stores.lab.pin("main", f"first-{each}")
+        stores.copy(f"first-{each}", to=each)
+    stores.main.import_rows({"id": list(gone)})
+    stores.lab.create_branch("side", "main").import_rows(row("y"))
+    stores.lab.pin("side", "release")
+    for each in to:
+        stores.copy("release", to=each)
+    stores.main.remove(gone)
+    return stores.lab.pin("main", "next")
 
 
-def test_a_withdrawal_comes_back_by_way_of_a_store_that_never_had_the_sample(stores):
-    stores.send("first")
-    stores.copy("first", "laptop", "third")
-    for branch in stores.main, (work := stores.third.create_branch("work", "first")):
-        branch.import_rows(row("x"))
-    work.remove(["x"])
-    assert not stores.send("done", "work", source="third") and not stores.copy("done", "laptop", "lab")
-    stores.lab.merge("done", "main")
-    assert ids(stores.lab, "main") == list("abcd")
+def test_a_withdrawal_that_a_side_release_misses_is_named_until_a_pin_carries_it(stores):
+    release_and_withdraw(stores)
+    for left in stores.copy("next"), stores.copy("next"):
+        assert "the withdrawal of 'x'" in left and "'release'" in left
+    [message] = (ref.message for ref in stores.laptop.refs() if ref.name == "next")
+    assert "Left behind by the copy: the withdrawal of 'x'" in message
+    assert not stores.copy("next", "laptop", "third")
+    assert "'x'" not in "".join(ref.message for ref in stores.third.refs())
+    stores.lab.merge("release", "main")
+    assert not stores.send("last")
+    stores.laptop.merge("last", stores.laptop.create_branch("work", "release").name)
+    assert "x" not in ids(stores.laptop, "work")
 
 
-def test_a_program_is_warned_of_what_the_command_says(stores, recwarn):
-    stores.send("first")
-    stores.main.import_rows(row("x"))
-    stores.main.remove(["x"])
-    pin = stores.lab.pin("main", "next")
-    for _ in "copy", "rerun":
-        with pytest.warns(UserWarning, match="the copy 'next' .* left behind the removals") as caught:
-            assert stores.lab.copy("next", stores.laptop).digest() == pin.digest()
-        assert [each.filename for each in caught] == [__file__]
-    assert stores.copy("next") in f"{caught[0].message}\n"
+def test_a_sample_that_came_by_a_relay_is_named(stores):
+    stores.send("first", to="third")
+    stores.third.create_branch("work", "first").import_rows(row("y"))
+    stores.send("relayed", "work", source="third")
     stores.main.remove(["a"])
-    stores.lab.pin("main", "last")
-    stores.lab.copy("last", stores.laptop)
-    assert not [each for each in recwarn if "left behind" in str(each.message)]
+    assert "the withdrawal of 'a'" in stores.send("next")
 
 
-def test_a_loop_is_warned_of_each_store_by_name(stores):
-    assert not stores.send("first") and not stores.copy("first", to="third")
+def test_nothing_is_said_of_a_sample_that_no_copied_pin_shows_or_that_only_a_revert_took(stores):
+    stores.send("first")
+    stores.laptop.create_branch("own").import_rows(row("x"))
+    stores.laptop.pin("own", "private")
     stores.main.import_rows(row("x"))
     stores.main.remove(["x"])
-    stores.lab.pin("main", "next")
+    mistake = stores.main.import_rows(row("y"))
+    stores.lab.create_branch("side", "main").import_rows(row("z"))
+    stores.send("release", "side")
+    stores.lab.revert(mistake.id, "main")
+    assert not stores.send("next")
+
+
+def test_the_message_names_a_few_and_json_lists_all(stores):
+    release_and_withdraw(stores, gone := [f"x{number:02}" for number in range(25)])
+    assert "'x19' and 5 more" in stores.copy("next")
+    places = ["--store", str(stores.folder / "lab"), "--to", str(stores.folder / "laptop")]
+    result = CliRunner().invoke(command, ["copy", "next", *places, "--json"])
+    assert (result.exit_code, json.loads(result.stdout.splitlines()[0])["left_behind"]) == (1, gone)
+
+
+def test_a_program_is_warned_of_each_store_by_name(stores):
+    pin = release_and_withdraw(stores, to=("laptop", "third"))
     with warnings.catch_warnings(record=True) as caught:
         warnings.simplefilter("default", UserWarning)  # It drops a repeat of the same text.
         for target in stores.laptop, stores.third:
-            stores.lab.copy("next", target)
-    said = [str(each.message) for each in caught if each.category is UserWarning]
-    assert [each.partition(" is pinned")[0] for each in said] == [
-        f"the copy 'next' in {str(stores.folder / name)!r}" for name in ("laptop", "third")
+            assert stores.lab.copy("next", target).digest() == pin.digest()
+    said = [each for each in caught if issubclass(each.category, UserWarning)]
+    assert [
+        (each.filename, each.message.ids, str(each.message).partition(" is pinned")[0]) for each in said
+    ] == [
+        (__file__, ["x"], f"the copy 'next' in {str(stores.folder / name)!r}") for name in ("laptop", "third")
     ]

@@ -1,6 +1,4 @@
-"""Subsets, reverts and removals that are copied back take nothing from the lab that one store would keep."""
-
-from contextlib import suppress
+"""Subsets and reverts that are copied back take nothing from the lab that their pin has not removed."""
 
 import pytest
 
@@ -69,54 +67,35 @@ def test_history_tells_what_was_left_out_from_what_was_superseded(lab):
 
 WRITES = {
     "value": lambda branch, n=3: branch.attach("p", {"id": ["b"], "k": [n]}, replace=True),
-    "row": lambda branch, n=3: branch.import_rows({"id": ["b"], "payload": [b"B"], "n": [n]}, replace=True),
+    "row": lambda branch, n=3: branch.import_rows({"id": ["b"], "payload": [b"B"], "n": [n]}, restore=True),
     "new row": lambda branch, n=3: branch.import_rows({"id": ["c"], "payload": [b"C"], "n": [n]}),
 }
 
 
-@pytest.mark.parametrize("message", [None, "a mistake"])
+@pytest.mark.parametrize("is_before_the_copy", [True, False])
 @pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
-def test_a_revert_that_would_take_later_work_is_refused_until_it_is_settled(lab, laptop, write, message):
-    laptop.revert(write(laptop.create_branch("work", "run")).id, "work", message=message)
-    write(lab.branch("main"))
-    with pytest.raises(hedgerow.Conflict, match="'main' wrote later"):
-        send(laptop, lab)
-    assert (lab.branches(), lab.pins()) == (["main"], ["run"])
-    before = lab.pin("main", "newer").scan().read_all()
-    lab.copy("newer", laptop)
-    laptop.merge("newer", "work", prefer="source")
-    send(laptop, lab, "settled")
-    lab.merge("settled", "main")
-    assert lab.snapshot("main").scan().read_all().sort_by("id") == before.sort_by("id")
-
-
-@pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
-def test_a_revert_conflicts_with_the_same_work_after_the_copy(lab, laptop, write):
+def test_a_write_that_was_reverted_between_two_copies_spares_the_same_work(
+    lab, laptop, write, is_before_the_copy
+):
     laptop.revert(write(laptop.create_branch("work", "run")).id, "work")
-    send(laptop, lab)
-    write(lab.branch("main"))
-    with pytest.raises(hedgerow.Conflict):
-        lab.merge("done", "main")
+    for act in [lambda: write(lab.branch("main")), lambda: send(laptop, lab)][
+        :: 1 if is_before_the_copy else -1
+    ]:
+        act()
+    before = lab.snapshot("main").scan().read_all().sort_by("id")
+    lab.merge("done", "main")
+    assert lab.snapshot("main").scan().read_all().sort_by("id") == before
 
 
-def test_a_revert_with_its_own_message_spares_the_same_work_after_the_copy(lab, laptop):
-    laptop.revert(WRITES["value"](laptop.create_branch("work", "run")).id, "work", message="a mistake")
-    send(laptop, lab)
-    WRITES["value"](lab.branch("main"))
-    with suppress(hedgerow.Conflict):
-        lab.merge("done", "main")
-    assert keys(lab)["b"] == 3
-
-
-def test_a_removal_is_refused_if_the_lab_wrote_that_very_value_later(lab, laptop):
+def test_a_removal_conflicts_with_the_same_work_after_the_copy(lab, laptop):
     laptop.create_branch("work", "run").detach("p", ids=["b"])
+    send(laptop, lab)
     for value in 3, 2:
         WRITES["value"](lab.branch("main"), value)
-    with pytest.raises(hedgerow.Conflict, match="wrote later"):
-        send(laptop, lab)
+    with pytest.raises(hedgerow.Conflict, match="written on the other since"):
+        lab.merge("done", "main")
     WRITES["value"](lab.branch("main"), 4)
-    send(laptop, lab, "again")
-    lab.merge("again", "main")
+    lab.merge("done", "main")
     assert keys(lab) == {"a": 1, "b": 4}
 
 

@@ -1,15 +1,15 @@
-"""The revert of work from before the last copy changes the same values in both stores, hidden ones too."""
+"""The revert of work from before the last copy changes what both stores show. Hidden values do not travel."""
 
 import random
 
 import pytest
 
 import hedgerow
-from tests.client.admin.copies import copy_with_stops
+from tests.client.admin.copies import assert_same, copy_with_stops
 
 
 def cut(branch, payload):
-    return branch.import_rows({"id": ["a"], "payload": [payload]}, replace=True)
+    return branch.import_rows({"id": ["a"], "payload": [payload]}, restore=True)
 
 
 def put(branch, value):
@@ -40,12 +40,8 @@ SINCE = {
 CASES = [(work, since) for work in WORK for since in SINCE if since == "nothing" or "with its" not in work]
 
 
-def values_by_payload(store):
-    branch, found = store.create_branch("look", "main"), {}
-    for payload in b"1", b"2", b"3":
-        cut(branch, payload)
-        found[payload] = store.snapshot("look").get(["a"]).to_pylist()[0].get("p/k")
-    return found
+def shown(store):
+    return store.snapshot("main").scan().read_all().to_pylist()
 
 
 def revert_and_compare(folder, work, since, is_return, copy):
@@ -68,7 +64,7 @@ def revert_and_compare(folder, work, since, is_return, copy):
     SINCE[since](sender.branch("main"))
     sender.revert(commit.id, "main")
     send("after", copy)
-    assert values_by_payload(receiver) == values_by_payload(sender)
+    assert shown(receiver) == shown(sender)
     for name in receiver.branches():
         if name.startswith("copy/after/"):
             receiver.delete_branch(name)  # It is merged.
@@ -76,7 +72,7 @@ def revert_and_compare(folder, work, since, is_return, copy):
 
 @pytest.mark.parametrize("is_return", [False, True])
 @pytest.mark.parametrize(("work", "since"), CASES)
-def test_a_revert_of_work_before_the_last_copy_leaves_the_same_hidden_values(
+def test_a_revert_of_work_before_the_last_copy_leaves_the_same_rows_and_values(
     tmp_path, work, since, is_return
 ):
     revert_and_compare(tmp_path, work, since, is_return, hedgerow.Store.copy)
@@ -85,17 +81,6 @@ def test_a_revert_of_work_before_the_last_copy_leaves_the_same_hidden_values(
 @pytest.mark.parametrize("since", ["nothing", "cut again"])
 def test_the_copy_of_such_a_revert_may_stop_anywhere(tmp_path, since):
     revert_and_compare(tmp_path, "a replacement", since, True, copy_with_stops)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no diff lists a hidden value that changed")
-def test_a_revert_of_a_merge_changes_back_a_value_that_came_hidden(tmp_path, monkeypatch):
-    def work(main):
-        put(main.store.create_branch("job", "main"), 2)
-        cut(main, b"2")
-        return main.store.merge("job", "main")
-
-    monkeypatch.setitem(WORK, "a hidden replacement", work)
-    revert_and_compare(tmp_path, "a hidden replacement", "nothing", False, hedgerow.Store.copy)
 
 
 def test_a_revert_that_changes_a_type_back_is_copied_though_a_row_was_removed(tmp_path):
@@ -120,7 +105,6 @@ def test_a_revert_that_changes_a_type_back_is_copied_though_a_row_was_removed(tm
     assert laptop.snapshot("main").scan(["id", "p/k"]).read_all().to_pylist() == [{"id": "b", "p/k": 1}]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the copy of a subset has no source")
 def test_a_revert_on_a_subset_brings_no_row_without_its_values(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
     main = lab.create_branch("main")
@@ -132,7 +116,7 @@ def test_a_revert_on_a_subset_brings_no_row_without_its_values(tmp_path):
     for store in lab, laptop:
         store.create_branch("work", "only-b")
         removal = store.create_branch("other", "only-a").remove(["a"])
-        with pytest.raises(hedgerow.Conflict, match="without its keys"):
+        with pytest.raises(hedgerow.InvalidInput, match="whole commit"):
             store.revert(removal.id, "work")
 
 
@@ -150,7 +134,6 @@ def test_a_revert_sends_no_payload_that_was_replaced_before_the_first_pin(tmp_pa
     assert {each.relative_to(tmp_path).parts[0] for each in files} == {"lab"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole pin is sent for its order")
 def test_preferring_a_pin_that_restored_a_row_brings_back_no_other(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
     (main := lab.create_branch("main")).import_rows({"id": list("abcd"), "payload": [b"1"] * 4})
@@ -168,7 +151,6 @@ def test_preferring_a_pin_that_restored_a_row_brings_back_no_other(tmp_path):
     assert sorted(lab.snapshot("main").scan(["id"]).read_all()["id"].to_pylist()) == ["a", "c", "d"]
 
 
-@pytest.mark.xfail(strict=True, raises=hedgerow.Conflict, reason="the earlier copy detached the hidden value")
 def test_the_revert_of_a_new_payload_is_copied_though_an_earlier_copy_detached_its_value(tmp_path):
     lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
     cut(main := lab.create_branch("main"), b"1")
@@ -184,3 +166,37 @@ def test_the_revert_of_a_new_payload_is_copied_though_an_earlier_copy_detached_i
     lab.revert(recut.id, "main")
     lab.pin("main", "third")
     lab.copy("third", laptop)
+
+
+@pytest.mark.parametrize("hiding", ["removed", "cut again"])
+def test_a_value_that_a_revert_changed_while_hidden_arrives_once_a_pin_shows_it(tmp_path, hiding):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    cut(main := lab.create_branch("main"), b"1")
+    put(main, 1)
+    mistake = put(main, 2)
+    lab.copy(lab.pin("main", "first") and "first", laptop)
+    laptop.create_branch("main", "first")
+    SINCE[hiding](main)
+    lab.revert(mistake.id, "main")
+    lab.copy(lab.pin("main", "hidden") and "hidden", laptop)
+    cut(laptop.create_branch("look", "hidden"), b"1")
+    assert laptop.snapshot("look").get(["a"])["p/k"].to_pylist() == [2]
+    cut(main, b"1")
+    lab.copy(lab.pin("main", "shown") and "shown", laptop)
+    laptop.merge("shown", "main")
+    assert shown(laptop) == shown(lab) == [{"id": "a", "payload": b"1", "p/k": 1}]
+
+
+def test_a_row_returns_though_its_hidden_value_has_a_former_type(tmp_path):
+    lab, laptop = (hedgerow.connect(tmp_path / name) for name in ("lab", "laptop"))
+    (main := lab.create_branch("main")).import_rows({"id": ["a", "b"], "payload": [b"1"] * 2})
+    put(main, 1)
+    for name, act in [
+        ("first", lambda: None),
+        ("hidden", lambda: main.detach("p") and main.remove(["a"])),
+        ("retyped", lambda: main.attach("p", {"id": ["b"], "k": ["one"]})),
+        ("restored", lambda: cut(main, b"1")),
+    ]:
+        act()
+        pin = lab.pin("main", name)
+        assert_same(copy_with_stops(lab, name, laptop), pin)

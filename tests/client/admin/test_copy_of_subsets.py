@@ -37,14 +37,10 @@ def test_a_branch_of_a_copied_subset_keeps_out_what_was_removed_before_it(stores
         sender.branch("main").remove(["c"])
     send(sender, "some", receiver, "id == 'b'")
     receiver.create_branch("team", "some")
-    if is_removed:
-        with pytest.raises(hedgerow.Conflict) as refusal:
-            receiver.merge("job", "team")
-        assert refusal.value.cells["id"].to_pylist() == ["c"]
-    else:
-        receiver.merge("job", "team")
+    receiver.merge("job", "team")
+    assert ("c" in keys(receiver, "team")) != is_removed
     receiver.merge("some", "main")
-    assert keys(receiver, "main") == {"a": 1, "b": 2, "c": 1, "d": 1}
+    assert keys(receiver, "main") == {"a": 1, "b": 2, "d": 1} | ({} if is_removed else {"c": 1})
 
 
 @pytest.mark.parametrize("later", ["lang == 'en'", "lang != 'fr'", "id == 'b'", None])
@@ -147,7 +143,7 @@ def test_a_sample_with_keys_is_restored_after_its_removal_was_copied(stores, ear
     if how == "revert":
         lab.revert(removal.id, "main")
     else:
-        main.import_rows({"id": ["a"]}, replace=True)
+        main.import_rows({"id": ["a"]}, restore=True)
     for value in (2, 1) if "correct" in how else ():
         main.attach("p", {"id": ["a"], "k": [value]}, replace=True)
     main.import_rows({"id": ["e"], "lang": ["en"]})
@@ -161,15 +157,12 @@ def test_a_sample_with_keys_is_restored_after_its_removal_was_copied(stores, ear
             assert keys(laptop, f"from-{start}") == keys(lab, f"from-{start}"), (start, name)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=hedgerow.Conflict, reason="the restore does not end the subset's own removal"
-)
 def test_a_restored_sample_reaches_a_branch_of_the_subset_that_lacked_it(stores):
     lab, laptop = stores
     send(lab, "first", laptop)
     lab.branch("main").remove(["a"])
     send(lab, "second", laptop, "id != 'b'")
-    lab.branch("main").import_rows({"id": ["a"]}, replace=True)
+    lab.branch("main").import_rows({"id": ["a"]}, restore=True)
     send(lab, "restored", laptop)
     for store in stores:
         store.merge("restored", store.create_branch("work", "second").name)

@@ -6,12 +6,6 @@ import hedgerow
 
 IDS = "abc"
 FILTERS = ["lang == 'en'", "id == 'a'", "id != 'a'"]
-REASONS = ["wrote later", "brings back what", "cannot be made on the earlier copy"]
-"""Those of the manual for which two stores may refuse a copy."""
-
-
-class Refused(Exception):
-    """The two stores refused what one store does. That has changed nothing, and ends the comparison."""
 
 
 class Story:
@@ -30,8 +24,6 @@ class Story:
                 store.pin("lab-0", name, where=where)
         for name in self.pins["laptop"]:
             self.lab.copy(name, self.laptop)
-        # Nothing is sent of a sample that was withdrawn, unless the laptop has its id.
-        self.laptop.create_branch("own").import_rows({"id": ["c"]})
         self.stores = {"lab": self.lab, "laptop": self.laptop}
         self.refs = {"lab": ["lab-0"], "laptop": []}
         self.commits = {"lab": [], "laptop": []}
@@ -46,15 +38,11 @@ class Story:
             before = heads(store)
             try:
                 results.append(act(store, at))
-            except (hedgerow.Conflict, hedgerow.NotFound) as error:
+            except (hedgerow.Conflict, hedgerow.InvalidInput, hedgerow.NotFound) as error:
                 assert heads(store) == before
                 results.append(None)
                 cause = str(error)
-        if results[0] is not None and results[1] is None:
-            raise Refused(f"{said[0]}: {cause}")
-        if results[1] is not None and "would leave out" in cause:
-            raise Refused("one store, since a merge was reverted")
-        assert (results[0] is None) == (results[1] is None), f"one store refuses it: {cause}"
+        assert (results[0] is None) == (results[1] is None), f"only one of them refuses it: {cause}"
         for ref in self.refs[side]:
             assert content(self.stores[side], ref) == content(self.one, ref), ref
         if isinstance(results[0], hedgerow.Commit):
@@ -72,7 +60,7 @@ class Story:
         row = {"id": [id], "payload": [payload], "lang": [rng.choice(["en", "en", "de"])]}
         acts = {
             "attach": lambda branch: branch.attach("p", {"id": [id], "k": [value]}, replace=True),
-            "import": lambda branch: branch.import_rows(row, replace=True),
+            "import": lambda branch: branch.import_rows(row, restore=True),
             "remove": lambda branch: branch.remove([id]),
             "detach": lambda branch: branch.detach("p", ids=[id]),
         }
@@ -106,13 +94,7 @@ class Story:
             is None
         ):
             return
-        before = heads(self.stores[other])
-        try:
-            self.stores[side].copy(name, self.stores[other])
-        except hedgerow.HedgerowError as error:
-            assert heads(self.stores[other]) == before, "a refused copy has left something"
-            assert any(reason in str(error) for reason in REASONS), error
-            raise Refused(f"copy: {str(error)[:30]}") from error
+        self.stores[side].copy(name, self.stores[other])
         self.pins[other].append(name)
         if self.rng.random() < 0.3:
             self.write(other, self.rng.choice(self.refs[other]))
@@ -140,22 +122,10 @@ class Story:
                 self.revert(side, ref)
             else:
                 self.write(side, ref)
-        for side, refs in self.refs.items():
-            for ref in refs:
-                self.show_hidden(side, ref)
-
-    def show_hidden(self, side, ref):
-        for payload in b"1", b"2":
-            rows = {"id": list(IDS), "payload": [payload] * len(IDS), "lang": ["en"] * len(IDS)}
-            self.both(
-                side, lambda store, _, r=rows: store.branch(ref).import_rows(r, replace=True), "show", ref
-            )
 
 
 def heads(store):
-    """No pin can be deleted, so those by which a copy makes its subsets stay."""
-    refs = store.refs()
-    return {ref.name: ref.head for ref in refs if ref.kind == "branch" or not ref.name.startswith("copy/")}
+    return {ref.name: ref.head for ref in store.refs()}
 
 
 def content(store, ref):

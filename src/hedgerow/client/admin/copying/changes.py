@@ -66,6 +66,9 @@ class Base(NamedTuple):
         here, there = removed(ours), removed(theirs)
         returning = changes.added & there
         dropped = pasts.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
+        # The pin may have such a sample's removal by another way, and then a merge of it does take the sample.
+        gone = dropped & changes.lost & removed(pin) if dropped else NONE
+        dropped -= withdrawn(pin, gone) | kept_out(pin, ours, gone)
 
         # To build on a removal that the sender has not seen would end it. Such a sample arrives as a new one.
         dropped |= (returning - here) | (withdrawn(theirs, returning) - withdrawn(ours, returning))

@@ -1,4 +1,4 @@
-"""Work that is copied back and merged means what it would mean had it been done in the first store."""
+"""Work that is copied back and merged brings its corrections and removals, and ends no removal that it never saw."""
 
 import random
 from contextlib import suppress
@@ -7,7 +7,6 @@ import pytest
 
 import hedgerow
 from hedgerow.api import limits
-from hedgerow.client.admin.copying import scratch
 from tests.client.admin.copies import assert_same, copy_with_stops
 
 
@@ -41,7 +40,7 @@ def label(branch, id, value):
 
 
 def labels(store, ref="main"):
-    return {row["id"]: row["p/label"] for row in store.snapshot(ref).scan().read_all().to_pylist()}
+    return {row["id"]: row.get("p/label") for row in store.snapshot(ref).scan().read_all().to_pylist()}
 
 
 def bring_back(laptop, lab, ref="work", name="done", where=None):
@@ -59,9 +58,7 @@ def test_other_pins_of_the_twin_change_nothing(lab, laptop, work):
     assert bring_back(laptop, lab) == {"a": "speech", "c": None}
 
 
-@pytest.mark.parametrize("filter_bytes", [1 << 20, 5])
-def test_a_subset_brings_its_own_corrections_only(lab, laptop, work, filter_bytes, monkeypatch):
-    monkeypatch.setattr(scratch, "_FILTER_BYTES", filter_bytes)
+def test_a_subset_brings_its_own_corrections_only(lab, laptop, work):
     label(work, "a", "speech")
     label(work, "c", "left out")
     assert bring_back(laptop, lab, where="lang == 'en'") == {"a": "speech", "b": "speech", "c": None}
@@ -82,7 +79,9 @@ def test_a_subset_sends_no_row_that_it_leaves_out(lab, laptop):
     lab.branch("main").import_rows({"id": ["private", "d"], "lang": ["cy", "de"]})
     pin = lab.pin("main", "german", where="lang == 'de'")
     assert_same(lab.copy("german", laptop), pin)
-    assert not any("private" in labels(laptop, each.id) for each in laptop.log("german") if each.added)
+    assert not any(
+        "private" in labels(laptop, each.id) for each in laptop.log("german", merged=True) if each.added
+    )
 
 
 @pytest.mark.parametrize("what", ["row", "value"])
@@ -90,11 +89,13 @@ def test_what_the_lab_removed_does_not_come_back_unasked(lab, laptop, work, what
     work.import_rows({"id": ["new", *["gone"] * (what == "row")], "lang": ["en"] * (1 + (what == "row"))})
     if what == "value":
         work.attach("p", {"id": ["c", "new"], "label": ["speech"] * 2})
-    laptop.pin("work", "unaware")
-    with pytest.raises(hedgerow.Conflict, match="had removed") as refusal:
-        laptop.copy("unaware", lab)
-    assert refusal.value.cells["id"].to_pylist() == ["gone" if what == "row" else "c"]
-    assert (lab.branches(), lab.pins()) == (["main"], ["run"])
+    assert_same(
+        copy_with_stops(laptop, laptop.pin("work", "unaware") and "unaware", lab), laptop.snapshot("work")
+    )
+    for into, source in ("main", "unaware"), (lab.create_branch("other way", "unaware").name, "main"):
+        with pytest.raises(hedgerow.Conflict) as refusal:
+            lab.merge(source, into)
+        assert refusal.value.cells["id"].to_pylist() == ["gone" if what == "row" else "c"]
     work.remove(["gone"]) if what == "row" else work.detach("p", ids=["c"])
     merged = bring_back(laptop, lab)
     assert (list(merged), merged["c"]) == (["a", "b", "c", "new"], None)
@@ -106,19 +107,10 @@ def test_what_was_restored_on_purpose_is_restored(lab, laptop):
     for name, step in ("one", lambda: None), ("two", lambda: main.remove(ids)):
         step()
         lab.copy(lab.pin("main", name) and name, laptop)
-    main.import_rows({"id": ["new", *ids]}, replace=True)
+    main.import_rows({"id": ["new", *ids]}, restore=True)
     pin = lab.pin("main", "three")
     assert_same(lab.copy("three", laptop), pin)
-    assert laptop.snapshot("two").id in {commit.id for commit in laptop.log("three")}
-
-
-def test_a_change_that_was_changed_back_supersedes_it(lab, laptop, work):
-    for branch in work, lab.branch("main"):
-        label(branch, "b", "noise")
-        branch.import_rows({"id": ["d"], "lang": ["en"]})
-    label(work, "b", "speech")
-    work.remove(["d"])
-    assert bring_back(laptop, lab) == {"a": "music", "b": "speech", "c": None}
+    assert laptop.snapshot("two").id in {commit.id for commit in laptop.log("three", merged=True)}
 
 
 @pytest.mark.parametrize("before_the_twins", [True, False])
@@ -126,7 +118,7 @@ def test_rows_in_another_order_lose_no_correction(lab, tmp_path, before_the_twin
     laptop = hedgerow.connect(tmp_path / "other")
     if not before_the_twins:
         lab.copy("run", laptop)
-        lab.branch("main").import_rows({"id": ["c"], "lang": ["cy"]}, replace=True)  # which is no conflict
+        lab.branch("main").import_rows({"id": ["c"], "lang": ["cy"]}, restore=True)  # which is no conflict
     laptop.create_branch("slow").import_rows({"id": ["early"], "lang": ["en"]})
     work = laptop.create_branch("work", lab.copy("run", laptop).id)
     work.import_rows({"id": ["late"], "lang": ["en"]})
@@ -161,25 +153,22 @@ def test_a_value_that_was_detached_while_hidden_stays_away(lab, laptop):
     main.remove(["b"])
     lab.copy(lab.pin("main", "hidden") and "hidden", laptop)
     main.detach("p", ids=["b"])
-    main.import_rows({"id": ["b"]}, replace=True)
+    main.import_rows({"id": ["b"]}, restore=True)
     label(main, "a", "noise")
     pin = lab.pin("main", "restored")
     assert_same(lab.copy("restored", laptop), pin)
 
 
-def test_a_correction_that_cannot_be_carried_is_refused(lab, tmp_path):
+def test_a_correction_shows_no_value_that_only_the_lab_has_had(lab, tmp_path):
     """The first payload's value, which the laptop never saw, would show again."""
     main, laptop = lab.branch("main"), hedgerow.connect(tmp_path / "other")
     main.import_rows({"id": ["x"], "payload": [b"1"]})
     label(main, "x", "hidden")
-    main.import_rows({"id": ["x"], "payload": [b"2"]}, replace=True)
+    main.import_rows({"id": ["x"], "payload": [b"2"]}, restore=True)
     lab.pin("main", "second")
     lab.copy("second", laptop)
-    laptop.create_branch("work", "second").import_rows({"id": ["x"], "payload": [b"1"]}, replace=True)
-    laptop.pin("work", "done")
-    with pytest.raises(hedgerow.HedgerowError, match="corrections and removals cannot be made"):
-        laptop.copy("done", lab)
-    assert "done" not in lab.pins()
+    laptop.create_branch("work", "second").import_rows({"id": ["x"], "payload": [b"1"]}, restore=True)
+    assert bring_back(laptop, lab)["x"] is None
 
 
 def test_a_long_name_and_more_columns_than_one_write_takes(lab, tmp_path, monkeypatch):
@@ -198,7 +187,7 @@ def step(rng, branch):
         [
             lambda: label(branch, id, other),
             lambda: label(branch, id, other),
-            lambda: branch.import_rows({"id": [id], "lang": [other]}, replace=True),
+            lambda: branch.import_rows({"id": [id], "lang": [other]}, restore=True),
             lambda: branch.remove([id]),
             lambda: branch.detach("p", ids=[id]),
         ]
@@ -245,15 +234,6 @@ def test_work_goes_through_a_third_store_only_if_that_has_a_twin(lab, laptop, wo
     assert "b" not in bring_back(colleague, lab, "carried")
 
 
-def test_a_change_that_was_changed_back_on_a_merged_branch(lab, laptop, work):
-    side = laptop.create_branch("side", "run")
-    for branch in side, lab.branch("main"):
-        label(branch, "b", "noise")
-    label(side, "b", "speech")
-    laptop.merge("side", "work")
-    assert bring_back(laptop, lab)["b"] == "speech"
-
-
 def test_merged_jobs_leave_no_branches(lab, laptop, work):
     for id in "abc":
         label(laptop.create_branch(id, "run"), id, "noise")
@@ -262,33 +242,39 @@ def test_merged_jobs_leave_no_branches(lab, laptop, work):
     assert len(lab.branches()) == 2
 
 
-def test_pasts_are_carried_though_a_column_took_another_type(lab, tmp_path):
+def test_a_detach_that_the_laptop_never_saw_holds_though_the_row_was_corrected(lab, laptop, work):
+    work.import_rows({"id": ["c"], "lang": ["cy"]}, replace=True)
+    label(work, "c", "speech")
+    with pytest.raises(hedgerow.Conflict) as refusal:
+        bring_back(laptop, lab)
+    assert "label" in refusal.value.cells["key"].to_pylist()
+
+
+def test_another_row_for_an_id_that_the_lab_withdrew_is_a_conflict(lab, laptop, work):
+    work.import_rows({"id": ["gone"], "lang": ["cy"]})
+    with pytest.raises(hedgerow.Conflict, match="'gone'"):
+        bring_back(laptop, lab)
+    lab.merge("done", "main", "into")
+    assert list(labels(lab)) == ["a", "b", "c"]
+    assert all(ref.merged for ref in lab.refs() if ref.name.startswith("copy/"))
+
+
+def test_a_later_copy_splits_its_wide_writes(lab, laptop, monkeypatch):
+    main = lab.branch("main")
+    for half in "xy":
+        main.import_rows({"id": [half]} | {f"{half}{n}": [1] for n in range(6)})
+        main.attach("wide", {"id": ["a"]} | {f"{half}{n}": [1] for n in range(6)})
+    pin = lab.pin("main", "wide")
+    monkeypatch.setattr(limits, "MAX_COLUMNS", 8)
+    assert_same(copy_with_stops(lab, "wide", laptop), pin)
+
+
+def test_a_columns_new_type_merges_into_a_branch_of_the_earlier_pin(lab, tmp_path):
     main, laptop = lab.branch("main"), hedgerow.connect(tmp_path / "other")
-    main.import_rows({"id": ["x"], "note": [1]})
-    lab.copy(lab.pin("main", "before") and "before", laptop)
-    label(laptop.create_branch("main", "before"), "b", "noise")
-    laptop.branch("main").import_rows({"id": ["d"]})
-    main.remove(["x"])
-    main.import_rows({"id": ["y"], "note": ["one"]})
-    for value in "noise", "speech":
-        label(main, "b", value)
-    main.import_rows({"id": ["d"]})
-    main.remove(["d"])
-    pin = lab.pin("main", "after")
-    assert_same(copy_with_stops(lab, "after", laptop), pin)
-    laptop.merge("main", laptop.create_branch("fresh", "after").name)
-    assert labels(laptop, "fresh") == labels(lab)
-
-
-def test_a_failed_replay_lets_no_removed_row_back_in(lab, laptop, work, monkeypatch):
-    def failing(*_):
-        raise hedgerow.InvalidInput("the twin has another type")
-
-    monkeypatch.setattr("hedgerow.client.admin.copying._Job._back", failing)
-    for value in "noise", "speech":
-        label(work, "b", value)
-    work.import_rows({"id": ["gone"], "lang": ["en"]})
-    laptop.pin("work", "unaware")
-    with pytest.raises(hedgerow.HedgerowError, match="'gone' was removed"):
-        laptop.copy("unaware", lab)
-    assert (lab.branches(), lab.pins()) == (["main"], ["run"])
+    main.import_rows({"id": ["old"], "note": [1]})
+    lab.copy(lab.pin("main", "first") and "first", laptop)
+    main.remove(["old"])
+    main.import_rows({"id": ["new"], "note": ["one"]})
+    lab.copy(lab.pin("main", "next") and "next", laptop)
+    laptop.merge("next", laptop.create_branch("work", "first").name)
+    assert laptop.snapshot("work").get(["a", "new"])["note"].to_pylist() == [None, "one"]

@@ -1,0 +1,42 @@
+"""Random histories with copies are exact, leak nothing, arrive, and keep withdrawn samples out."""
+
+import json
+import os
+import tarfile
+
+import pytest
+
+import hedgerow
+from tests.client.admin.copy_histories import PLACES, History, fixture_of
+
+SEEDS = range(int(os.environ.get("HEDGEROW_MODEL_SEEDS", "8")))
+
+
+def run(history, steps=40):
+    tally = history.run(steps).tally
+    print(tally)
+    assert tally["copies"] and tally["secrets sent"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_in_folders(tmp_path, seed):
+    run(History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, types=seed % 2))
+
+
+@pytest.mark.parametrize("place", [0, 1], ids=PLACES[:2])
+def test_with_a_cluster(shared_cluster, tmp_path, n, place):
+    stores = [hedgerow.connect(tmp_path / at) for at in PLACES]
+    stores[place] = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
+    run(History(stores, place, prefix=n.history), 30)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_after_copies_and_subsets_that_format_4_made(tmp_path, seed):
+    with tarfile.open(fixture_of(4)) as packed:
+        packed.extractall(tmp_path, filter="data")
+    state, digests = json.loads((tmp_path / f"{seed}/state.json").read_text())
+    for at in PLACES:
+        hedgerow.restore(tmp_path / str(seed) / at, tmp_path / at)
+    history = History([hedgerow.connect(tmp_path / at) for at in PLACES], seed, saved=state)
+    assert history.digests() == digests
+    run(history, 30)
