@@ -217,7 +217,7 @@ def test_the_refs_of_a_copy_that_went_its_own_way_are_refused(tmp_path, monkeypa
     shutil.copytree(tmp_path / "a", tmp_path / "b")
     write(tmp_path / "a", "a")
     for number in range(writes):
-        start(tmp_path / "b").create_branch(f"b{number}")
+        write(tmp_path / "b", f"b{number}")
     put_refs(tmp_path / "b", tmp_path / "a")
     with pytest.raises(hedgerow.WrongStore, match="another copy of the refs"):
         start(tmp_path / "a").gc()

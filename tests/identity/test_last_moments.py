@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -47,6 +48,44 @@ def test_refs_that_lack_the_only_hold_on_a_commit_are_refused(tmp_path, monkeypa
     put_refs(tmp_path, path)
     with pytest.raises(hedgerow.WrongStore, match="the refs are older than the objects"):
         start(path).gc()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda store: store.pin("main", "run"),
+        lambda store: store.create_branch("run", "main"),
+        lambda store: store.delete_branch("job"),
+        lambda store: store.protect("main"),
+    ],
+    ids=["pin", "branch", "delete", "protect"],
+)
+def test_so_are_those_that_lack_any_change_which_left_no_object(tmp_path, monkeypatch, change):
+    monkeypatch.setattr(folders, "STAMP_SECONDS", 3600)
+    (store := start(path := tmp_path / "store")).create_branch("main").import_rows(rows("main", 0))
+    store.create_branch("job", "main")
+    with closing(sqlite3.connect(path / "refs.sqlite")) as db:
+        db.execute("VACUUM INTO ?", [str(tmp_path / "refs.sqlite")])
+    change(store)
+    put_refs(tmp_path, path)
+    with pytest.raises(hedgerow.WrongStore, match="the refs are older than the objects"):
+        start(path).branches()
+
+
+def test_a_stamp_that_loses_to_one_whose_process_is_killed_still_leaves_a_mark(tmp_path):
+    async def main():
+        engine = await folders.open_folder(tmp_path)
+        refs, objects = engine.refs, engine.objects
+
+        async def lose(guards, changes):
+            assert await refs.commit(guards, changes)
+
+        await identity.stamp(
+            SimpleNamespace(get=refs.get, scan=refs.scan, commit=lose), objects, engine.store
+        )
+        assert (await identity.read(refs)).history.mark.name in await objects.marks()
+
+    asyncio.run(main())
 
 
 @pytest.mark.parametrize("behind", [300, "just before the write", -300])

@@ -12,10 +12,10 @@ from world import EAGER_PARKING, NO_RIDING, simulate
 from hedgerow.collect import check, epochs, full, logparts, replaced, sparing
 from hedgerow.collect.parking import Parker
 from hedgerow.collect.routine import Collector
+from hedgerow.engine import identity
 from hedgerow.engine.operations import directory
 from hedgerow.format import records
 from hedgerow.service import messages
-from hedgerow.storage.objects import Absent
 from hedgerow.storage.refs import Life
 
 LIMITS = pytest.mark.parametrize("most_kept", [replaced.MOST_KEPT, 0])
@@ -88,14 +88,6 @@ async def verify(world, newer):
     [
         *product([False, True], ["rows", "pin"], [replaced.MOST_KEPT]),
         *[(False, "rows", 0), (False, "pin", 0), (True, "rows", 0)],
-        pytest.param(
-            True,
-            "pin",
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=Absent, reason="no object tells a folder of the loss"
-            ),
-        ),
     ],
 )
 def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost, most_kept):
@@ -113,6 +105,24 @@ def test_what_both_refs_named_outlasts_its_replacement(use, is_folder, lost, mos
         await verify(world, newer)
 
     simulate(0, story, [*EAGER_PARKING, *NO_RIDING * is_folder, (replaced, "MOST_KEPT", most_kept)])
+
+
+@pytest.mark.parametrize("use", [replace_tables, replace_blocks])
+@pytest.mark.parametrize("lost", ["pin", "branch", "delete"])
+def test_a_folder_knows_that_its_refs_lack_what_left_no_object(use, lost):
+    async def story(world):
+        history, process = await fill(world)
+        process.is_embedded, older = True, dict(world.refs.entries)
+        await (history.delete("job") if lost == "delete" else getattr(history, lost)("lost", "main"))
+        newer, process = world.refs.entries, await start_cold(world, older, is_folder=True)
+        assert (
+            await identity.survey(process.engine.refs, process.engine.objects, process.engine.store)
+        ).is_torn
+        await use(history, process)
+        await collect(process)
+        await verify(world, newer)
+
+    simulate(0, story, [*EAGER_PARKING, *NO_RIDING, (replaced, "MOST_KEPT", 0)])
 
 
 @pytest.mark.parametrize("most_named", [4096, 0])

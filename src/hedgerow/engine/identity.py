@@ -194,7 +194,12 @@ async def stamp(
         elif guards:
             raise Unavailable("another change to the refs came first")
         elif history.mark.stamps and not (accept or salvaged or found.strangers):
-            return found  # Another's stamp does as well.
+            rival = await read(refs)
+            if rival and rival.revision != found.identity.revision:
+                await objects.put_mark(
+                    rival.history.mark.name
+                )  # Its stamp does as well, but it may be killed.
+                return found
 
 
 async def stamp_if_any_unheld(refs: Refs, objects: Objects, store: Store) -> None:

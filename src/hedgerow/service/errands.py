@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from hedgerow.api.access import OWNER
 from hedgerow.api.request import Request
+from hedgerow.engine import identity
 from hedgerow.engine.coordination.joining import Turns
 from hedgerow.engine.core import Engine, LocalCommitter
 from hedgerow.engine.incarnation import BoundRefs
@@ -17,7 +18,7 @@ from hedgerow.engine.operations.allowance import briefly
 from hedgerow.enrich.protocol import Coordinator
 from hedgerow.errors import Barred, HedgerowError, OpIdReused, Unavailable
 from hedgerow.service import wire
-from hedgerow.service.messages import Operation
+from hedgerow.service.messages import CreateRef, DeleteBranch, DeleteBranches, Operation, Protect
 from hedgerow.service.registry import REQUESTS, serve
 from hedgerow.service.sizes import weigh
 
@@ -28,6 +29,16 @@ _EXTENSION = b"ARROW:extension:name"
 
 
 async def serve_with_help(
+    engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
+) -> tuple[Any, pa.Table | None]:
+    answer = await _serve(engine, coordinator, request, data)
+    # These leave no object, so refs that lacked them would look right. A cluster knows when it has started cold.
+    if isinstance(request, CreateRef | DeleteBranch | DeleteBranches | Protect):
+        await identity.stamp(engine.refs, engine.objects, engine.store)
+    return answer
+
+
+async def _serve(
     engine: Engine, coordinator: Coordinator, request: Request[Any], data: pa.Table | None
 ) -> tuple[Any, pa.Table | None]:
     if not isinstance(request, Operation):
