@@ -34,13 +34,18 @@ def cluster() -> None:
 @click.option("--nodes", type=click.IntRange(1), help="How many nodes a new cluster has. Default: 3.")
 @click.option("--cores", type=click.IntRange(1), help="For each node. Default: an equal share of them all.")
 @zones_option
-def up(folder: Path, nodes: int | None, cores: int | None, zones: int | None) -> None:
+@click.option(
+    "--host", metavar="ADDRESS", help="Also serve other machines, with TLS, at this name or address."
+)
+def up(folder: Path, nodes: int | None, cores: int | None, zones: int | None, host: str | None) -> None:
     """Start or restart a cluster on this machine."""
-    description = local.up(folder, nodes, cores, zones)
+    description = local.up(folder, nodes, cores, zones, host)
     repairing = local.await_whole(folder)
     started = config.load(folder / setup.CLUSTER_FILE)
     click.echo(f"Serving at {description['url']}")
     click.echo(f"The token is in {Secrets(started.secrets).admin_token_path}")
+    if started.tls:
+        click.echo(f"Clients need a copy of {description['ca_file']}, named in HEDGEROW_CA")
     click.echo(f"{started.survives()} All of its nodes are on this machine.")
     if repairing:
         click.echo(f"Still repairing, and counted as failed until that ends: {', '.join(repairing)}")

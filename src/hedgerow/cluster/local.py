@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -33,18 +35,24 @@ _POLL_S = 0.05
 
 
 def up(
-    folder: Path | str, nodes: int | None = None, cores: int | None = None, zones: int | None = None
+    folder: Path | str,
+    nodes: int | None = None,
+    cores: int | None = None,
+    zones: int | None = None,
+    host: str | None = None,
 ) -> dict[str, Any]:
     """Start or restart every node, wait until all serve, and return the contents of `cluster.json`.
 
     A new cluster has `nodes` nodes (3 by default) of `cores` cores each (by default, an equal share),
-    in the most zones that fit.
+    in the most zones that fit. Once it was given a `host`, it serves other machines at that address, with TLS.
     """
     folder = Path(folder).resolve()
+    if host is not None:
+        _require_own(host)
     folder.mkdir(parents=True, exist_ok=True)
     with ports.locked(folder):
         if not (folder / setup.CLUSTER_FILE).exists():
-            _create(folder, 3 if nodes is None else nodes, cores, zones)
+            _create(folder, 3 if nodes is None else nodes, cores, zones, host)
     local = _Local(folder)
     members = local.cluster.nodes
     if nodes not in (None, len(members)) or cores not in (None, members[0].cores):
@@ -56,7 +64,9 @@ def up(
         raise InvalidInput(
             f"{folder} holds a cluster of {len(local.cluster.zones())} zones, which cannot change"
         )
-    if waiting_for := local.start(members, timeout_s=20):
+    if host:
+        local.move_to(host)
+    if waiting_for := local.start(local.cluster.nodes, timeout_s=20):
         raise Unavailable(f"the nodes are running, but waiting for {waiting_for}")
     return local.describe(local.pids())
 
@@ -86,11 +96,23 @@ def down(folder: Path | str) -> None:
                 time.sleep(_POLL_S)
 
 
-def _create(folder: Path, count: int, cores: int | None, zones: int | None) -> None:
+def _require_own(host: str) -> None:
+    """The nodes call each other at it, and clients check it against the certificate."""
+    try:
+        family, *_, address = socket.getaddrinfo(host, 0)[0]
+        with socket.socket(family) as probe:
+            probe.bind(address)
+    except (OSError, UnicodeError) as error:
+        raise InvalidInput(f"{host!r:.100} is not a name or an address of this machine: {error}") from None
+    if ipaddress.ip_address(address[0]).is_unspecified:
+        raise InvalidInput(f"give the name or the address at which clients reach this machine, not {host}")
+
+
+def _create(folder: Path, count: int, cores: int | None, zones: int | None, host: str | None) -> None:
     if count < 1:
         raise InvalidInput("a cluster needs at least one node")
     nodes: list[setup.Settings] = [
-        {"name": f"node{number}", "host": "127.0.0.1", "port": port, "data": f"node{number}"}
+        {"name": f"node{number}", "host": host or "127.0.0.1", "port": port, "data": f"node{number}"}
         for number, port in enumerate(ports.reserve(folder, count), start=1)
     ]
     share = max(1, config.available_cores() // count)
@@ -135,6 +157,16 @@ class _Local:
         self._spawn(nodes)
         return _run(self._await_serving(nodes, timeout_s))
 
+    def move_to(self, host: str) -> None:
+        with ports.locked(self.folder):
+            if self.cluster.tls and {node.host for node in self.cluster.nodes} == {host}:
+                return
+            if any(self.is_running(*node) for node in self.pids().items()):
+                raise InvalidInput(
+                    f"stop the cluster before it changes its address: hedgerow cluster down {self.folder}"
+                )
+            self.cluster = setup.move(self.folder, host)
+
     def pids(self) -> dict[str, int]:
         if not self._description.exists():
             return {}
@@ -152,6 +184,7 @@ class _Local:
             **({"removed": removed} if removed else {}),
             "url": setup.client_url(self.cluster.nodes),
             "token": self._secrets.admin_token,
+            **({"ca_file": str(self._secrets.ca_path)} if self.cluster.tls else {}),
             "nodes": [
                 {
                     "name": node.name,

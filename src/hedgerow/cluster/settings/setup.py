@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -39,6 +40,19 @@ def create(folder: Path, settings: Settings, nodes: Sequence[Settings], zones: i
         file.flush()
         os.fsync(file.fileno())
     sync_folder(folder)
+    return cluster
+
+
+def move(folder: Path, host: str) -> Cluster:
+    """Give every node of a cluster on one machine this address, and TLS."""
+    path = folder / CLUSTER_FILE
+    if len({node.host for node in config.load(path).nodes}) > 1:
+        raise InvalidInput(f"the nodes have different hosts: change them in {path}")
+    text = re.sub(r"(?m)^ *host *=.*\n?", lambda _: _table({"host": host}), path.read_text())
+    text = _table({"tls": True}) + re.sub(r"(?m)^ *tls *=.*\n?", "", text)
+    cluster = config.parse(text, folder)
+    secrets.Secrets(cluster.secrets).certify([host])
+    secrets.write_private(path, text.encode())
     return cluster
 
 
