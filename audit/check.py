@@ -8,10 +8,11 @@ import math
 from collections import Counter, defaultdict
 from datetime import datetime
 
-from . import model, samples
+from . import model, rights, samples
 from .cells import Moment
 from .client import family_of
 from .races import Races
+from .reverts import Due
 
 DENIALS = ("Unauthorized", "InvalidInput")
 UNSAVED = (*DENIALS, "Unavailable", "Crash")
@@ -293,7 +294,7 @@ class Checker:
         self.races.note([each for each in outcomes if not any(misfit(each))])
         if self.demand(not best.error, "merges", "not refused:", best.error, best.rivals, op):
             self.demand(not best.counts.errors(*counts), "counts", best.counts.errors(*counts), op)
-            is_forbidden = best.counts.needs_right and self.is_limited(op)
+            is_forbidden = self.is_refused(op, best.counts) is Due.MUST
             self.demand(not is_forbidden, "access", "a writer changed a protected branch:", op)
         state = self.state(family, head) if best.error else best.state
         self.model(family).add(
@@ -304,8 +305,8 @@ class Checker:
             request["ref"],
         )
 
-    def is_limited(self, op):
-        return op["by"] == "writer" and op["request"]["ref"] in self.protected
+    def is_refused(self, op, counts):
+        return rights.is_refused(op["by"], counts) if op["request"]["ref"] in self.protected else Due.NOT
 
     def possible(self, op, head, source):
         family, other = family_of(op["request"]["ref"]), op["request"].get("commit", source)
@@ -322,7 +323,7 @@ class Checker:
             yield {"error": "NotFound"}, model.Outcome("NotFound")
         for head, source in itertools.product(self.heads(request["ref"], during), sources):
             for outcome in self.possible(op, head, source):
-                if self.is_limited(op) and (outcome.counts.needs_right or outcome.counts.may_need_right):
+                if self.is_refused(op, outcome.counts):
                     yield {"error": "Unauthorized"}, outcome
                 if outcome.error:
                     yield refusal(family, outcome, op.get("answer", {})), outcome

@@ -17,6 +17,8 @@ class Counts:
     doubtful: int = 0  # reruns whose source has had the first run too, which may count as suppressed
     needs_right: bool = False
     may_need_right: bool = False
+    needs_right_for_rows: bool = False
+    changes_keys: Due = Due.NOT
 
     def add(
         self,
@@ -47,7 +49,14 @@ class Counts:
             self.doubtful += size * (due is Due.MAY)
             is_restored = new != old and bool(in_force(earlier, new))
             is_restored |= is_withdrawn(earlier) and not is_withdrawn(cell)
-            self.needs_right |= old not in (None, new) or cell.cuts != earlier.cuts or is_restored
+            needs_right = old not in (None, new) or cell.cuts != earlier.cuts or is_restored
+            self.needs_right |= needs_right
+            if slot == ROW:
+                self.needs_right_for_rows |= needs_right
+            elif needs_right or new != old or showed.get(slot) != shows.get(slot):
+                self.changes_keys = Due.MUST
+            elif cell != earlier:  # It may have learnt of a rerun, or may have stored the cell as it was.
+                self.changes_keys = max(self.changes_keys, Due.MAY)
 
     def errors(self, added: int, removed: int, suppressed: int, unchanged: int) -> list[str]:
         """What is wrong with a commit's counts."""

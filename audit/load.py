@@ -16,6 +16,7 @@ import pyarrow as pa
 import hedgerow
 
 from .client import LOST, PATIENCE, Client, command, events, family_of, plain
+from .rights import PRODUCERS
 from .samples import KEYS, NULL, TYPED
 
 FIRST = {"payload": 0, "text": 0, "v": 0}
@@ -114,6 +115,7 @@ class Load(Client):
         first = int((time.monotonic() - self.began) % 40 * speed) + random.randrange(spread)
         blocks, name = list(range(first, first + random.randint(1, 6))), f"{trunk}-{secrets.token_hex(5)}"
         dice, keys = random.random(), random.sample(KEYS, random.randint(1, 2))
+        merger = random.choice(["writer", *PRODUCERS])
 
         def job(name):
             at = self.fork(trunk, name, "writer") | {"blocks": blocks, "replace": False, "value": 0}
@@ -126,7 +128,7 @@ class Load(Client):
                 self.do(f"{name}/replace", "writer", do="attach", keys=keys, **at | changed)
             if dice < 0.9:
                 merge = {"do": "merge", "ref": trunk, "source": name, "prefer": None}
-                if self.do(f"{name}/merge", "writer", **merge) == {"error": "Unauthorized"}:
+                if self.do(f"{name}/merge", merger, **merge) == {"error": "Unauthorized"}:
                     self.do(f"{name}/merge-as-admin", **merge)
             if (
                 "error" in self.do(f"{name}/delete", "writer", do="delete", ref=name, force=False)
@@ -287,6 +289,10 @@ class Load(Client):
         ]
         if len(self.tokens) > 1:
             cases += [("reader", create), ("writer", create | {"ref": "outside" + name})]
+            values = {"ref": self.trunk("few", 6), "blocks": [999], "keys": KEYS[:1]}
+            cases += [
+                ("stranger", values | {"do": do, "value": 0, "replace": False}) for do in ("attach", "detach")
+            ]
             cases += [("expired", create)] * (time.monotonic() > self.began + 10)
         token, request = random.choice(cases)
         self.send(name, request, token, self.one_node(token), must="Unauthorized")
@@ -408,7 +414,10 @@ def make_tokens(url, run):
         return {"admin": None}
     tokens = {"admin": os.environ.get("HEDGEROW_TOKEN")}
     writer = ["--access", "write", "--refs", f"{run}/*", "--expires"]
-    for name, options in {"reader": [], "writer": [*writer, "3h"], "expired": [*writer, "1s"]}.items():
+    kinds = {
+        name: [*writer, "3h", *(f"--producers={each}" for each in own)] for name, own in PRODUCERS.items()
+    }
+    for name, options in {"reader": [], "expired": [*writer, "1s"], **kinds}.items():
         made = command("token", "create", f"{run}-{name}", *options, "--store", url, check=True)
         tokens[name] = made.stdout.strip()
     return tokens

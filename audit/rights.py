@@ -1,9 +1,22 @@
-"""Whether a merge overrules work that a protected branch never had, and so takes the right to replace."""
+"""Which tokens a protected branch refuses, and whether a merge overrules work that it never had."""
 
 from collections.abc import Collection, Iterable
 
 from .cells import Cell, Moment, Writing, names, standing, value
+from .counts import Counts
 from .reverts import Due
+
+PRODUCERS = {"writer": [], "owner": ["p*"], "stranger": ["q"]}
+"""The tokens that may write but not replace, with their own producers. The load's is p."""
+
+
+def is_refused(token: str, counts: Counts) -> Due:
+    """For a merge or revert on a protected branch."""
+    replaces = Due.MUST if counts.needs_right else Due.MAY if counts.may_need_right else Due.NOT
+    owners = Due.MUST if counts.needs_right_for_rows else Due.NOT
+    return {"writer": replaces, "owner": owners, "stranger": max(replaces, counts.changes_keys)}.get(
+        token, Due.NOT
+    )
 
 
 def overrules(ours: Cell, theirs: Cell, merge: Moment, prefer: str | None) -> Due:

@@ -25,3 +25,21 @@ that landed about 500 one-row cycles a second on three local nodes, 20 calls too
   planned again before it is refused.
 - `author` stays as the client gives it, since many people may share a job's token. `Commit.token` is the part that can be trusted.
 - `--refs` with `--access read` is refused. It would look like a limit on reading, and be none.
+
+## A token's own producers
+
+**Problem.** One team's token filled another's producer with junk on a protected trunk. The owner's run then computed nothing, and succeeded.
+
+A request now also names the producer that it writes under, which `admit` checks. A merge or a revert names none, so its plan reports an `Effect`:
+the producers whose cells it changes, and those of which it supersedes something.
+
+| how a plan tells what it changes | verdict |
+| --- | --- |
+| The producers of the segments that it holds | It would refuse a team that merged the trunk into its branch, where others' values only moved to an equal row. |
+| The counts of each column | A replacement, or a removal that is only brought, leaves them equal. |
+| The rulings: a cell that changes, or whose row leaves or comes | Kept. The draft has a set of producers where it had one flag. |
+
+- The usual merge reuses a stored plan, which has only that flag. It does so if the write's own segments show that it is allowed, and otherwise plans in full. So every refusal comes from one call, in `Draft.finish`.
+- `import` is no team's. Any token may write under it, and replacing there takes `--can-replace`.
+- To hide or show another producer's values counts as changing them, so `--can-replace` does not let such a token remove a row that has any.
+- An administrator cannot have `--producers`, since it could unprotect the branch or make another token.

@@ -1,12 +1,13 @@
 """Who may do what. Every rule about tokens and protected branches is here, and no other module refuses for them.
 
 `Caller.admit` rules on a request before anything is read, so a replay needs the same token as a first try. Its
-`Permit` rules on what shows only later: whether the branch is protected, and whether the plan supersedes anything.
+`Permit` rules on what shows only later: whether the branch is protected, and what `Effect` the plan has.
 """
 
+from collections.abc import Collection, Iterable
 from datetime import datetime
 from fnmatch import fnmatchcase
-from typing import Any, get_args
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
@@ -15,6 +16,20 @@ from hedgerow.errors import Unauthorized
 
 _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
+_IMPORTER = "import"
+"""The producer of the keys that an import attaches. Whoever may import needs it."""
+NO_PRODUCER = ""
+"""In a producer's place: rows, and all else that is no producer's."""
+
+
+class Effect(NamedTuple):
+    """The producers whose values a plan changes in any way, and those of which it supersedes something."""
+
+    changed: Collection[str] = ()
+    superseded: Collection[str] = ()
+
+
+_NO_EFFECT = Effect()
 
 
 class Permit(msgspec.Struct, frozen=True):
@@ -23,21 +38,26 @@ class Permit(msgspec.Struct, frozen=True):
     token: str
     target: str | None
     if_protected: IfProtected
+    producers: tuple[str, ...] = ()
 
-    def allows(self, is_protected: bool, supersedes: bool = False) -> bool:
-        if not is_protected or self.if_protected == "allowed":
-            return True
-        return self.if_protected == "may add" and not supersedes
+    def allows(self, is_protected: bool, effect: Effect) -> bool:
+        return not (is_protected and self._broken_rule(effect))
 
-    def require(self, is_protected: bool, supersedes: bool = False) -> None:
-        if self.allows(is_protected, supersedes):
-            return
-        rule = (
-            "it changes only by merges, reverts and enrich, and cannot be deleted"
-            if self.if_protected == "refused"
-            else "to replace or remove anything there takes an administrator, or a token made with --can-replace"
-        )
-        raise Unauthorized(f"the branch {self.target!r} is protected: {rule}")
+    def require(self, is_protected: bool, effect: Effect = _NO_EFFECT) -> None:
+        if is_protected and (rule := self._broken_rule(effect)):
+            raise Unauthorized(f"the branch {self.target!r} is protected: {rule}")
+
+    def _broken_rule(self, effect: Effect) -> str | None:
+        if self.if_protected == "refused":
+            return "it changes only by merges, reverts and enrich, and cannot be deleted"
+        for producer in sorted(effect.changed):
+            if rule := _not_its_producer(self.token, self.producers, producer):
+                return rule
+        is_own = all(each != NO_PRODUCER and _matches(each, self.producers) for each in effect.superseded)
+        if self.if_protected == "may add" and not is_own:
+            what = "anything but its own producers' values" if self.producers else "anything"
+            return f"to replace or remove {what} there takes an administrator, or a token made with --can-replace"
+        return None
 
 
 class Caller(msgspec.Struct, frozen=True):
@@ -48,6 +68,8 @@ class Caller(msgspec.Struct, frozen=True):
     """Shell-style patterns of the refs that it may change. With none, it may change any."""
     can_replace: bool = False
     expires: datetime | None = None
+    producers: tuple[str, ...] = ()
+    """Patterns of its own producers. With none, it may write under any, and none is its own."""
 
     def require_valid(self, now: datetime) -> None:
         if self.expires and now >= self.expires:
@@ -61,16 +83,33 @@ class Caller(msgspec.Struct, frozen=True):
         self.require(request.access)
         target = request.target
         if request.access != "read" and not self._covers(target):
-            allowed = " or ".join(map(repr, self.refs))
             asked = "the whole store" if target is None else repr(target)
             raise Unauthorized(
-                f"the token {self.token!r} may change only refs that match {allowed}, not {asked:.600}"
+                f"the token {self.token!r} may change only refs that match {_either(self.refs)}, not {asked:.600}"
             )
+        if rule := _not_its_producer(self.token, self.producers, request.writes_under):
+            raise Unauthorized(rule)
         may_replace = request.if_protected == "may add" and (self.can_replace or self.access == "admin")
-        return Permit(self.token, target, "allowed" if may_replace else request.if_protected)
+        return Permit(self.token, target, "allowed" if may_replace else request.if_protected, self.producers)
 
     def _covers(self, target: str | None) -> bool:
-        return not self.refs or (target is not None and any(fnmatchcase(target, each) for each in self.refs))
+        return not self.refs or (target is not None and _matches(target, self.refs))
+
+
+def _not_its_producer(token: str, patterns: Collection[str], producer: str | None) -> str | None:
+    if not patterns or producer is None or producer == _IMPORTER or _matches(producer, patterns):
+        return None
+    return (
+        f"the token {token!r} may change only producers that match {_either(patterns)}, not {producer!r:.600}"
+    )
+
+
+def _matches(name: str, patterns: Iterable[str]) -> bool:
+    return any(fnmatchcase(name, each) for each in patterns)
+
+
+def _either(patterns: Iterable[str]) -> str:
+    return " or ".join(map(repr, patterns))
 
 
 OWNER = Caller("", "admin")

@@ -41,6 +41,11 @@ class Request(msgspec.Struct, Generic[T], frozen=True, forbid_unknown_fields=Tru
         return None
 
     @property
+    def writes_under(self) -> str | None:
+        """The producer whose values it is meant to compute, write or take away."""
+        return None
+
+    @property
     def if_protected(self) -> IfProtected:
         """What it may do if that ref is a protected branch. With "may add", superseding takes a right of its own."""
         return "refused"

@@ -27,15 +27,26 @@ class _TakesPatterns(click.Command):
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
         spread: list[str] = []
         for word in args:
-            spread += ["--refs", word] if spread[-2:-1] == ["--refs"] and not word.startswith("-") else [word]
+            is_next = spread[-2:-1] in (["--refs"], ["--producers"]) and not word.startswith("-")
+            spread += [spread[-2], word] if is_next else [word]
         return super().parse_args(ctx, spread)
 
 
 @token.command(cls=_TakesPatterns)
 @click.argument("name")
-@click.option("--access", type=click.Choice(["read", "write", "admin"]), default="read", show_default=True)
+@click.option(
+    "--access",
+    type=click.Choice(["read", "write", "admin"]),
+    help="Default: read, or write with --producers.",
+)
 @click.option(
     "--refs", multiple=True, metavar="PATTERN...", help="It may change only these, such as 'asr/*' main."
+)
+@click.option(
+    "--producers",
+    multiple=True,
+    metavar="PATTERN...",
+    help="It may write only these producers' values, such as 'asr-*', and may replace them on protected branches.",
 )
 @click.option("--expires", callback=parse_age, metavar="AGE", help="How long it lasts, such as 12h or 30d.")
 @click.option("--can-replace", is_flag=True, help="It may replace and remove things on protected branches.")
@@ -44,17 +55,21 @@ class _TakesPatterns(click.Command):
 def create(
     store: Store,
     name: str,
-    access: Access,
+    access: Access | None,
     refs: tuple[str, ...],
+    producers: tuple[str, ...],
     expires: timedelta | None,
     can_replace: bool,
     as_json: bool,
 ) -> None:
     """Make a token called NAME, and print it. It cannot be shown again."""
     cluster, secret = _cluster(store), secrets.token_hex(32)
+    access = access or ("write" if producers else "read")
     lifetime = None if expires is None else expires.total_seconds()
     revision = cluster.call(GetTokenRevision(name))
-    cluster.call(CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime))
+    cluster.call(
+        CreateToken(name, revision, digest_of(secret), access, refs, can_replace, lifetime, producers)
+    )
     echo_result(as_json, {"name": name, "access": access, "token": secret}, secret)
 
 
@@ -65,12 +80,12 @@ def list_(store: Store, as_json: bool) -> None:
     """List the tokens that are not revoked, other than the one in the cluster's secrets folder."""
     tokens = _cluster(store).call(ListTokens())
     if as_json:
-        fields = "created", "expires", "refs", "can_replace"
+        fields = "created", "expires", "refs", "producers", "can_replace"
         echo_json(
             [{"name": it.name, "access": it.allows} | {f: getattr(it, f) for f in fields} for it in tokens]
         )
     else:
-        echo_table(["TOKEN", "ACCESS", "MADE", "EXPIRES", "REFS"], map(_row, tokens))
+        echo_table(["TOKEN", "ACCESS", "MADE", "EXPIRES", "REFS", "PRODUCERS"], map(_row, tokens))
 
 
 def _row(it: Token) -> tuple[str, ...]:
@@ -80,6 +95,7 @@ def _row(it: Token) -> tuple[str, ...]:
         exact_time(it.created),
         exact_time(it.expires) if it.expires else "never",
         shlex.join(it.refs) or "(no limit)",
+        shlex.join(it.producers) or "(no limit)",
     )
 
 

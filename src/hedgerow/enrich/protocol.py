@@ -178,6 +178,10 @@ class Sync(Request[Reply], frozen=True):
     def target(self) -> str:
         return self.job.trunk
 
+    @property
+    def writes_under(self) -> str:
+        return self.job.producer
+
 
 class RunInfo(msgspec.Struct, frozen=True):
     """An enrichment run that is under way."""
@@ -296,6 +300,10 @@ class NoteStop(Request[None], frozen=True):
     @property
     def target(self) -> str:
         return self.job.trunk
+
+    @property
+    def writes_under(self) -> str:
+        return self.job.producer
 
 
 class Coordinator(Protocol):

@@ -2,7 +2,7 @@
 
 from datetime import datetime
 from hashlib import sha256
-from typing import Annotated, TypeVar
+from typing import Annotated, TypeAlias, TypeVar
 
 import msgspec
 
@@ -18,6 +18,7 @@ PREFIX = TOKEN
 FIRST_ADMIN = "admin.token"
 """The name of the token in the secrets folder. No other may take it."""
 _CENTURY_SECONDS = 100 * 366 * 86_400
+_Patterns: TypeAlias = Annotated[tuple[str, ...], msgspec.Meta(max_length=256)]
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -29,9 +30,10 @@ class Token(msgspec.Struct, frozen=True):
     refs: tuple[str, ...] = ()
     can_replace: bool = False
     expires: datetime | None = None
+    producers: tuple[str, ...] = ()
 
     def caller(self) -> Caller:
-        return Caller(self.name, self.allows, self.refs, self.can_replace, self.expires)
+        return Caller(self.name, self.allows, self.refs, self.can_replace, self.expires, self.producers)
 
 
 def digest_of(token: str) -> bytes:
@@ -58,9 +60,10 @@ class CreateToken(_ForAdmins[None], frozen=True):
     revision: int
     digest: bytes
     allows: Access
-    refs: Annotated[tuple[str, ...], msgspec.Meta(max_length=256)] = ()
+    refs: _Patterns = ()
     can_replace: bool = False
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=_CENTURY_SECONDS)] | None = None
+    producers: _Patterns = ()
 
 
 class RevokeToken(_ForAdmins[None], frozen=True):

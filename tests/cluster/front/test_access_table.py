@@ -25,6 +25,8 @@ KINDS = {
     "member": ["--access", "write", "--refs", "nothing", "ours/*", "--expires", "1d"],
     "writer": ["--access", "write"],
     "replacer": ["--access", "write", "--can-replace"],
+    "owner": ["--producers", "x", "p*"],
+    "outsider": ["--access", "write", "--can-replace", "--producers", "q"],
     "their_admin": ["--access", "admin", "--refs", "theirs/*"],
     "our_admin": ["--access", "admin", "--refs", "ours/*"],
     "admin": ["--access", "admin"],
@@ -32,8 +34,11 @@ KINDS = {
 NOBODY = set()
 STORE_ADMINS = {"admin"}
 ADMINS = STORE_ADMINS | {"our_admin"}
-REPLACERS = ADMINS | {"replacer"}
-WRITERS = REPLACERS | {"writer", "member"}
+P_REPLACERS = ADMINS | {"replacer", "owner"}
+P_WRITERS = P_REPLACERS | {"writer", "member"}
+"""Those who may replace, and who may write, the values of the producer p."""
+REPLACERS = ADMINS | {"replacer", "outsider"}
+WRITERS = P_WRITERS | REPLACERS
 READERS = set(KINDS) - {"expired"}
 
 IDS = pa.table({"id": ["a"]})
@@ -49,8 +54,10 @@ class Trunk:
         self.store, self.head, self.name = store, base, f"ours/{uuid4().hex}"
         store.create_branch(self.name, base)
 
-    def fork(self, change):
-        change(branch := self.store.create_branch(f"forks/{uuid4().hex}", self.name))
+    def fork(self, *changes):
+        branch = self.store.create_branch(f"forks/{uuid4().hex}", self.name)
+        for change in filter(None, changes):
+            change(branch)
         return branch.name
 
     def sync(self):
@@ -65,8 +72,25 @@ def op(kind, *fields):
     return kind(*fields, op_id=uuid4().hex)
 
 
-def merge_of(change, policy="merge"):
-    return lambda t: op(messages.Merge, t.fork(change), t.name, policy)
+def merge_of(change, policy="merge", then=None):
+    return lambda t: op(messages.Merge, t.fork(change, then), t.name, policy)
+
+
+def revert_of_merge(change):
+    return lambda t: op(messages.Revert, t.store.merge(t.fork(change), t.name).id, t.name)
+
+
+def adding(branch):
+    branch.attach("p", NEW_VALUE)
+
+
+def importing(branch):
+    branch.import_rows(NEW_ROW)
+    branch.attach("import", {"id": ["new"], "duration": [1.0]})
+
+
+def removing_b(branch):
+    branch.remove(["b"])
 
 
 def merge_over_a_rival(policy):
@@ -130,17 +154,45 @@ CHANGES = {
     ),
     "begin an upload": (lambda t: uploads.HoldUpload(t.name, "0" * 16), None, WRITERS, WRITERS),
     "send a part": (lambda t: uploads.PutPart(t.name), as_part([b"chunk"]), WRITERS, WRITERS),
-    "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, WRITERS, NOBODY),
-    "replace a value": (lambda t: op(messages.Attach, t.name, "p", "replace"), OTHER_VALUE, WRITERS, NOBODY),
-    "fill": (lambda t: op(messages.Attach, t.name, "p", "fill"), NEW_VALUE, WRITERS, WRITERS),
-    "fill what was detached": (fill_detached, OTHER_VALUE, WRITERS, WRITERS),
+    "attach": (lambda t: op(messages.Attach, t.name, "p", "attach"), NEW_VALUE, P_WRITERS, NOBODY),
+    "attach an import's key": (
+        lambda t: op(messages.Attach, t.name, "import", "attach"),
+        VALUE,
+        WRITERS,
+        NOBODY,
+    ),
+    "replace a value": (
+        lambda t: op(messages.Attach, t.name, "p", "replace"),
+        OTHER_VALUE,
+        P_WRITERS,
+        NOBODY,
+    ),
+    "fill": (lambda t: op(messages.Attach, t.name, "p", "fill"), NEW_VALUE, P_WRITERS, P_WRITERS),
+    "fill what was detached": (fill_detached, OTHER_VALUE, P_WRITERS, P_WRITERS),
     "remove": (lambda t: op(messages.Remove, t.name), IDS, WRITERS, NOBODY),
-    "detach": (lambda t: op(messages.Detach, t.name, "p", None, False), IDS, WRITERS, NOBODY),
-    "revert": (lambda t: op(messages.Revert, t.head, t.name), None, WRITERS, REPLACERS),
+    "detach": (lambda t: op(messages.Detach, t.name, "p", None, False), IDS, P_WRITERS, NOBODY),
+    "revert": (lambda t: op(messages.Revert, t.head, t.name), None, WRITERS, P_REPLACERS),
+    "revert a merge of values": (revert_of_merge(adding), None, WRITERS, P_REPLACERS),
+    "revert a merge of rows": (revert_of_merge(importing), None, WRITERS, REPLACERS),
     "merge rows": (merge_of(lambda b: b.import_rows(NEW_ROW)), None, WRITERS, WRITERS),
-    "merge values": (merge_of(lambda b: b.attach("p", NEW_VALUE), "source"), None, WRITERS, WRITERS),
-    "merge a corrected new value": (merge_of(correcting_its_own), None, WRITERS, WRITERS),
-    "merge a replaced value": (merge_of(replacing), None, WRITERS, REPLACERS),
+    "merge an import": (merge_of(importing), None, WRITERS, WRITERS),
+    "merge an import's replaced key": (
+        merge_restoring(importing, lambda b: b.attach("import", {"id": ["new"], "duration": [2.0]}, True)),
+        None,
+        WRITERS,
+        REPLACERS,
+    ),
+    "merge values": (merge_of(adding, "source"), None, WRITERS, P_WRITERS),
+    "merge values behind an import": (merge_of(adding, then=importing), None, WRITERS, P_WRITERS),
+    "merge a corrected new value": (merge_of(correcting_its_own), None, WRITERS, P_WRITERS),
+    "merge a replaced value": (merge_of(replacing), None, WRITERS, P_REPLACERS),
+    "merge that and an import": (merge_of(replacing, then=importing), None, WRITERS, P_REPLACERS),
+    "merge that and a removal": (
+        merge_of(replacing, then=removing_b),
+        None,
+        WRITERS,
+        P_REPLACERS & REPLACERS,
+    ),
     "merge that again": (merge_again, None, WRITERS, WRITERS),
     "merge a replaced row": (
         merge_of(lambda b: b.import_rows(OTHER_ROW, replace=True)),
@@ -148,32 +200,38 @@ CHANGES = {
         WRITERS,
         REPLACERS,
     ),
-    "merge a removal": (merge_of(lambda b: b.remove(["a"])), None, WRITERS, REPLACERS),
-    "merge a detach": (merge_of(lambda b: b.detach("p")), None, WRITERS, REPLACERS),
+    "merge a removal": (merge_of(removing_b), None, WRITERS, REPLACERS),
+    "merge a removal that hides a value": (
+        merge_of(lambda b: b.remove(["a"])),
+        None,
+        WRITERS,
+        P_REPLACERS & REPLACERS,
+    ),
+    "merge a detach": (merge_of(lambda b: b.detach("p")), None, WRITERS, P_REPLACERS),
     "merge a restored row": (
         merge_restoring(lambda b: b.remove(["a"]), lambda b: b.import_rows(ROW, restore=True)),
         None,
         WRITERS,
-        REPLACERS,
+        P_REPLACERS & REPLACERS,
     ),
     "merge a restored value": (
         merge_restoring(lambda b: b.detach("p"), lambda b: b.attach("p", VALUE, replace=True)),
         None,
         WRITERS,
-        REPLACERS,
+        P_REPLACERS,
     ),
-    "prefer the source": (merge_over_a_rival("source"), None, WRITERS, REPLACERS),
-    "prefer the target": (merge_over_a_rival("into"), None, WRITERS, WRITERS),
+    "prefer the source": (merge_over_a_rival("source"), None, WRITERS, P_REPLACERS),
+    "prefer the target": (merge_over_a_rival("into"), None, WRITERS, P_WRITERS),
     "try a merge": (lambda t: messages.TryMerge(t.head, t.name, "merge"), None, WRITERS, WRITERS),
     "try to replace": (
         lambda t: messages.TryMerge(t.fork(replacing), t.name, "merge"),
         None,
         WRITERS,
-        REPLACERS,
+        P_REPLACERS,
     ),
     "bar earlier tries": (lambda t: messages.BarTries(uuid4().hex, t.name, b""), None, WRITERS, WRITERS),
-    "join a run": (Trunk.sync, None, WRITERS, WRITERS),
-    "note an early stop": (lambda t: protocol.NoteStop(t.job(), "ValueError"), None, WRITERS, WRITERS),
+    "join a run": (Trunk.sync, None, P_WRITERS, P_WRITERS),
+    "note an early stop": (lambda t: protocol.NoteStop(t.job(), "ValueError"), None, P_WRITERS, P_WRITERS),
 }
 # These change no ref, so one try with each token does.
 OF_THE_STORE = [
@@ -341,7 +399,7 @@ def test_enrich(root, stores, base, is_protected):
         trunk, computed = Trunk(root, base).name, []
         if is_protected:
             root.protect(trunk)
-        if kind in WRITERS:
+        if kind in P_WRITERS:
             assert store.enrich(trunk, "p", ["k"], compute).committed == 1
             assert next(root.log(trunk)).token == name
             assert root.snapshot(trunk).get(["a", "b"])["p/k"].to_pylist() == [1, 5]

@@ -109,7 +109,13 @@ def test_limits_are_listed_and_nonsense_is_refused(token, n):
     token("create", n.lab, "--refs", "a/*", "main", "--access", "write", "--refs", "b", "--can-replace")
     (listed,) = (it for it in token("list") if it["name"] == n.lab)
     assert (listed["refs"], listed["can_replace"], listed["expires"]) == (["a/*", "main", "b"], True, None)
+    token("create", n.team, "--producers", "asr-*", "score", "--refs", "main")
+    (listed,) = (it for it in token("list") if it["name"] == n.team)
+    assert (listed["access"], listed["producers"], listed["refs"]) == ("write", ["asr-*", "score"], ["main"])
     for options in (
+        ["--access", "read", "--producers", "p"],
+        ["--access", "admin", "--producers", "p"],
+        ["--producers", "p/k"],
         ["--refs", "a/*"],
         ["--can-replace"],
         ["--access", "write", "--refs", ""],

@@ -22,7 +22,8 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from hedgerow import values
-from hedgerow.api.column_names import is_key_column, key_column
+from hedgerow.api.access import NO_PRODUCER, Effect
+from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.api.outcomes import Commit
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.data.segments import Kind, Types
@@ -121,9 +122,11 @@ class Draft:
         """What a merge takes in."""
         self.clashes: dict[str, tuple[pa.DataType, pa.DataType]] = {}
         self.moves = Moves()
-        self.supersedes = False
+        self.changed: set[str] = set()
+        """The producers whose cells it changes, hides or shows. To store a value again is no change."""
+        self.superseded: set[str] = set()
+        """Those for which it takes the right to replace. A merge works that out in full only for a protected branch."""
         self._restores_freely = False
-        """Whether it takes the right to replace. A merge works that out in full only for a protected branch."""
         self.revises_rows = self.spoils_plans = self.changes_values = False
         self.rests_on_all_values = self.rests_on_all_rows = False
         self.rests_on_gaps: set[str] = set()
@@ -173,7 +176,8 @@ class Draft:
         self.moves.left += part.moves.left
         self.moves.came += part.moves.came
         self.moves.carried |= part.moves.carried
-        self.supersedes |= part.supersedes
+        self.changed |= part.changed
+        self.superseded |= part.superseded
         self.revises_rows |= part.revises_rows
         self.written |= part.written
         self._stored |= part._stored
@@ -183,6 +187,10 @@ class Draft:
         self._shadows |= part._shadows
         self._states |= part._states
         self._absent |= part._absent
+
+    def supersede(self, producer: str = NO_PRODUCER, *, only_if: object = True) -> None:
+        if only_if:
+            self.superseded.add(producer)
 
     def take_type(self, column: str, type: pa.DataType | None) -> None:
         if (ours := self.types.get(column)) is None:
@@ -200,6 +208,8 @@ class Draft:
     async def gain_whole(self, source: Version, numbers: I64, kind: Kind, count: int) -> None:
         """Count this many positions of these segments of the source, for which the target had nothing."""
         producer, keys = kind.producer, sorted(kind.keys)
+        if producer:
+            self.changed.add(producer)
         if producer and kind.is_removal:
             for key in keys:
                 self.take_type(key_column(producer, key), None)
@@ -212,12 +222,13 @@ class Draft:
     def narrow(self, column: str, type: pa.DataType | None) -> None:
         """Set a type that holds all that the column has after this draft, and so rest on no more arriving."""
         self.narrowed[column] = type
-        self.rests_on_all_values = self.supersedes = True
+        self.supersede(_producer_of(column))
+        self.rests_on_all_values = True
         self.rests_on_all_rows |= not is_key_column(column)
 
     def excuse_restores(self) -> None:
         """Those made so far take no right to replace. A merge of them does, so it cannot reuse this plan."""
-        self._restores_freely, self.supersedes = self.supersedes, False
+        self._restores_freely, self.superseded = bool(self.superseded), set()
 
     def suppress(self, column: str, stored: I64) -> None:
         """Count the source's rows or values at these addresses as suppressed."""
@@ -347,7 +358,12 @@ class Draft:
             not edit.segment.claims_ids for edit in self._edits
         )
         change.shadows = list(self._shadows)
-        change.supersedes, change.reverts = self.supersedes, self.reverts
+        change.supersedes, change.reverts = bool(self.superseded), self.reverts
+        retyped = {
+            _producer_of(column) for column, type in change.types.items() if type or column in self.narrowed
+        }
+        effect = Effect((self.changed | retyped) - {NO_PRODUCER}, self.superseded)
+        self.attempt.intent.permit.require(self.is_protected, effect)
         change.removes = self.revises_rows or self.spoils_plans or self.counts.removed > 0
         return Plan(change, self.premises(), self.counts)
 
@@ -491,14 +507,15 @@ class Draft:
     def _settle_types(self, change: Change) -> None:
         offered = self._offered_types()
         change.types, clashes = self.target.widened(offered)
-        self.supersedes |= self.target.reads_otherwise(change.types)
+        for column, encoded in change.types.items():
+            self.supersede(_producer_of(column), only_if=self.target.reads_otherwise({column: encoded}))
         for column in (each for each in clashes if each not in self.narrowed):
             # A merge brings no type that is only declared, so neither does such a type refuse one.
             is_counted = self.target.manifest.is_counted or is_key_column(column)
             keeps_none = self.target.count(column) + change.counts.get(column, 0) == self.gained[column]
             if keeps_none and (self.lost[column] or (self.source_id and is_counted)):
                 change.types[column], change.retyped[column] = offered[column], self.target.count(column)
-                self.supersedes = True
+                self.supersede(_producer_of(column))
             else:
                 self.clashes[column] = self.target.type(column), self.types[column]
         for column, type in self.narrowed.items():
@@ -506,6 +523,10 @@ class Draft:
             is_emptied = count and not count + change.counts.get(column, 0)
             change.types[column] = b"" if type is None or is_emptied else encode_type(type)
             change.retyped[column] = count
+
+
+def _producer_of(column: str) -> str:
+    return producer_and_key(column)[0] if is_key_column(column) else NO_PRODUCER
 
 
 async def propose(
@@ -521,13 +542,9 @@ async def propose(
     guards: Mapping[str, int] = {},
     touches: tuple[str, ...] = (),
 ) -> Commit:
-    """Hand a plan to the branch's queue."""
+    """Hand a plan, which the caller's permit allows, to the branch's queue."""
     intent = attempt.intent
     ref, revision = attempt.branch(branch)
-    if not intent.permit.allows(ref.protected, plan.change.supersedes):
-        if not await (await attempt.engine.commits.version(ref.head)).admits(plan):
-            raise Stale  # It was planned on a fork. Here it may supersede nothing.
-        intent.permit.require(ref.protected, plan.change.supersedes)
     time = clock = await attempt.engine.now()
     if source:
         time = max(time, (await attempt.engine.commits.get(source.commit)).time + TICK)

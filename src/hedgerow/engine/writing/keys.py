@@ -91,6 +91,8 @@ async def join(draft: Draft, offer: Offer, ours: Mapping[str, I64], policy: Poli
         for each in joins:
             changes[each.at] |= each.is_changed
             differs[each.at] |= ~(each.is_theirs & (each.ours.stored < each.theirs.stored))
+        if changes.any():
+            draft.changed.add(offer.producer)
         if offer.source:
             held |= offer.source.in_place & changes & ~differs
         async for each in pace.each(joins):
@@ -197,7 +199,7 @@ class _Join:
         draft.counts.unchanged += _count(shows & offered & ~added)
         draft.replaced += _count(added & lost)
         draft.hidden += hidden_added - hidden_removed
-        draft.supersedes |= bool(yields.any())
+        draft.supersede(self.offer.producer, only_if=yields.any())
         if lost.any():
             draft.lost[column] += _count(lost)
         draft.take_type(column, None)
@@ -263,7 +265,7 @@ class _Join:
             self._refuse(np.flatnonzero(left & stays & ~self.equal), "differs")
             self._refuse(np.flatnonzero(restores), "removed")
             stays |= restores
-        self.draft.supersedes |= bool(restores.any())
+        self.draft.supersede(self.offer.producer, only_if=restores.any())
         is_known = ours.present | (ours.stored == 0) | follows_detach
         self._take(left & ~stays & is_known, ours.links_of_writes(policy))
         found: Mask = left & ~is_known
@@ -348,7 +350,7 @@ class _Join:
             ~ruled.is_ours,
         )
         self.is_theirs[at] = ruled.is_theirs & (self.policy in MERGES)
-        self.draft.supersedes |= bool(ruled.supersedes.any())
+        self.draft.supersede(self.offer.producer, only_if=ruled.supersedes.any())
         if source := self.offer.source:
             where = self.offer.producer, self.key, self.offer.rows[self.at[at]]
             await overruling.check_values(

@@ -47,10 +47,12 @@ async def count(draft: Draft) -> None:
     async for producer, names, _, stored in find(draft, draft.target, (), left, with_removals=True):
         draft.contest(stored)
         lost = int(np.count_nonzero(await draft.engine.segments.have_values(stored)))
+        draft.changed.update([producer] if lost else [])
         draft.counts.removed += lost * len(names)
         draft.lost.update({key_column(producer, key): lost for key in names})
     returning = []
     async for producer, names, part, stored in find(draft, await draft.so_far(), list(draft.types), came):
+        draft.changed.add(producer)
         draft.counts.added += len(stored) * len(names)
         for at, types in await layouts.groups(draft.engine.segments, stored, names):
             for key in names:

@@ -41,7 +41,7 @@ async def check_merge(draft: Draft, action: str, source: Version, is_preferred: 
             if not is_preferred:
                 undo_id = await descent.commit_of(draft.attempt, op_id)
                 raise missed_undo_conflict(action, undo_id, draft.source_id)
-            draft.supersedes = True
+            draft.supersede()
 
 
 def _read(name: str) -> tuple[Pointer, Pointer, str]:

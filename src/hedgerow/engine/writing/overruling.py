@@ -9,6 +9,7 @@ from typing import TypeAlias
 
 import numpy as np
 
+from hedgerow.api.access import NO_PRODUCER, Effect
 from hedgerow.engine.cells import lookup, rulings, timings, value_revisions
 from hedgerow.engine.cells.merge_rules import Policy
 from hedgerow.engine.cells.rulings import Step
@@ -31,7 +32,7 @@ async def check_rows(
         met = lookup.met(await lookup.probe_past(draft.engine, source, claims.take(at)))
         return [number for number, each in (await _brought(draft, source, met)).items() if not each.producer]
 
-    await _check(draft, sides, policy, changed, first_writes)
+    await _check(draft, NO_PRODUCER, sides, policy, changed, first_writes)
 
 
 async def check_values(
@@ -54,7 +55,7 @@ async def check_values(
             if await value_revisions.are_all_first(engine.segments, each)
         ]
 
-    await _check(draft, sides, policy, changed, first_writes)
+    await _check(draft, producer, sides, policy, changed, first_writes)
 
 
 async def _brought(draft: Draft, source: Version, numbers: I64) -> dict[int, Segment]:
@@ -63,11 +64,16 @@ async def _brought(draft: Draft, source: Version, numbers: I64) -> dict[int, Seg
 
 
 async def _check(
-    draft: Draft, sides: Sequence[list[Step]], policy: Policy, changed: Mask, first_writes: _FirstWrites
+    draft: Draft,
+    producer: str,
+    sides: Sequence[list[Step]],
+    policy: Policy,
+    changed: Mask,
+    first_writes: _FirstWrites,
 ) -> None:
     """If it overrules in one of the `changed` cells, the draft supersedes."""
     permit = draft.attempt.intent.permit
-    if draft.supersedes or permit.allows(draft.is_protected, supersedes=True):
+    if producer in draft.superseded or permit.allows(draft.is_protected, Effect(superseded=[producer])):
         return
     work_bytes = int(np.count_nonzero(changed)) * rulings.WORK_BYTES
     corrected = await offload(work_bytes, timings.corrections, sides[0], sides[1], changed)
@@ -77,6 +83,7 @@ async def _check(
     found = await writers_of(draft.attempt, np.array(times, np.int64) << POSITION_BITS)
     made = {time: await draft.engine.commits.get(each.id) for time, each in zip(times, found, strict=True)}
     for *losers, winner in corrections | {each for each in rivalries if made[each[-1]].token == permit.token}:
-        draft.supersedes |= any(
+        if any(
             made[time].token != made[winner].token and made[time].line != made[winner].line for time in losers
-        )
+        ):
+            draft.supersede(producer)

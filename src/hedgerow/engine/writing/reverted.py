@@ -16,6 +16,7 @@ from itertools import compress
 
 import numpy as np
 
+from hedgerow.api.access import NO_PRODUCER
 from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing import lineage
@@ -111,7 +112,8 @@ def note_revert(
         entry = f"{commit.parents[1]} {commit_id}"
         if draft.written or not standing.get(entry):  # A repeat that undoes nothing is not the one to revert.
             draft.reverts[entry] = op_id
-    draft.supersedes |= bool(draft.reverts)
+    for producer in draft.changed or [NO_PRODUCER]:  # Whoever may undo those values may keep them undone.
+        draft.supersede(producer, only_if=draft.reverts)
     if op_id in draft.reverts.values():
         draft.reverts[_LISTED + op_id] = op_id
 
@@ -129,7 +131,7 @@ async def note_merge(draft: Draft, source: Version) -> None:
             revert = await engine.commits.get(await commit_of(draft.attempt, ours))
             if await _has_writes(engine, source, revert):
                 draft.reverts[entry] = ""
-    draft.supersedes |= bool(draft.reverts)
+    draft.supersede(only_if=draft.reverts)
     draft.reverts |= {_LISTED + op_id: op_id for op_id in sorted(listed(source) - listed(target))}
 
 

@@ -32,8 +32,12 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         raise AlreadyExists(f"{FIRST_ADMIN!r} is the name of the token in the cluster's secrets folder")
     if request.allows == "read" and (request.refs or request.can_replace):
         raise InvalidInput("--refs and --can-replace are about writing, so they need --access write or admin")
+    if request.producers and request.allows != "write":
+        raise InvalidInput("--producers needs --access write: a reader needs no limit, and an admin has none")
     for pattern in request.refs:
         limits.check_name("the pattern", pattern)
+    for pattern in request.producers:
+        limits.check_plain_name("the pattern of producers", pattern)
     now = await engine.now()
     token = Token(
         request.name,
@@ -43,6 +47,7 @@ async def create_token(engine: Engine, request: CreateToken) -> None:
         refs=request.refs,
         can_replace=request.can_replace,
         expires=now + timedelta(seconds=request.lifetime_seconds) if request.lifetime_seconds else None,
+        producers=request.producers,
     )
     while True:
         existing, revision = await _read(engine.refs, request.name)

@@ -1,0 +1,89 @@
+"""A team's day with a token for its own producers. The table of access has each single request."""
+
+import json
+import wave
+
+import pytest
+from click.testing import CliRunner
+
+import hedgerow
+from hedgerow import Unauthorized
+from hedgerow.cli import main
+from hedgerow.corpus import import_corpus
+
+
+@pytest.fixture
+def root(shared_cluster, n):
+    """`n.main` is protected, and has another team's score for a."""
+    store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
+    (trunk := store.create_branch(n.main)).import_rows({"id": ["a", "b"], "text": ["A", "B"]})
+    trunk.attach("score", {"id": ["a"], "k": [1]})
+    store.protect(n.main)
+    return store
+
+
+@pytest.fixture
+def team(shared_cluster, n):
+    environment = {"HEDGEROW_STORE": shared_cluster["url"], "HEDGEROW_TOKEN": shared_cluster["token"]}
+    made = CliRunner().invoke(
+        main, ["token", "create", n.team, "--producers", "asr-*", "--json"], env=environment
+    )
+    assert "'asr-*'" in CliRunner().invoke(main, ["token", "list"], env=environment).stdout
+    return hedgerow.connect(shared_cluster["url"], json.loads(made.stdout)["token"])
+
+
+def by_the_other_team(root, n, name, change):
+    change(root.create_branch(name, n.main))
+    return root.merge(name, n.main)
+
+
+def test_it_imports_a_corpus_and_merges_the_trunk_both_ways(root, team, n, tmp_path):
+    with wave.open(str(tmp_path / "clip.wav"), "wb") as clip:
+        clip.setparams((1, 2, 8000, 0, "NONE", ""))
+        clip.writeframes(bytes(16000))
+    job = team.create_branch(n.job, n.main)
+    import_corpus(team, tmp_path, n.job)
+    job.attach("asr-1", {"id": ["a"], "text": ["x"]})
+    by_the_other_team(root, n, n.scores, lambda on: on.attach("score", {"id": ["a", "b"], "k": [2, 3]}, True))
+    team.merge(n.main, n.job)
+    team.merge(n.job, n.main)
+    assert root.snapshot(n.main).keys() == {"asr-1/text": 1, "import/duration": 1, "score/k": 2}
+
+
+def test_another_teams_values_that_only_moved_to_an_equal_row_are_no_change(root, team, n):
+    def imports(branch):
+        branch.import_rows({"id": ["c"]})
+        branch.attach("score", {"id": ["c"], "k": [5]})
+
+    (job := team.create_branch(n.job, n.main)).import_rows({"id": ["d", "c"]})
+    by_the_other_team(root, n, n.scores, imports)
+    team.merge(n.main, n.job)
+    job.attach("asr-1", {"id": ["c"], "text": ["x"]})
+    assert team.merge(n.job, n.main).added == 2
+
+
+@pytest.mark.parametrize("way", ["merged", "reverted", "hidden"])
+def test_its_own_branch_carries_no_change_to_another_teams_values(root, team, n, way):
+    job = team.create_branch(n.job, n.main)
+    if way == "reverted":
+        team.revert(root.snapshot(n.main).id, n.job)
+    else:
+        root.create_branch(n.junk, n.main).attach("score", {"id": ["b"], "k": [9]})
+        team.merge(n.junk, n.job)
+    if way == "hidden":
+        by_the_other_team(root, n, n.removal, lambda on: on.remove(["b"]))
+    job.attach("asr-1", {"id": ["a"], "text": ["x"]})
+    before = root.snapshot(n.main).id
+    with pytest.raises(Unauthorized, match=r"only producers that match 'asr-\*', not 'score'"):
+        team.merge(n.job, n.main, op_id=n.op)
+    assert (root.snapshot(n.main).id, root.result(n.op)) == (before, None)
+    root.merge(n.job, n.main, op_id=n.op)
+
+
+def test_it_corrects_its_own_values_whoever_wrote_them_and_undoes_that(root, team, n):
+    by_the_other_team(root, n, n.first, lambda on: on.attach("asr-1", {"id": ["a"], "text": ["junk"]}))
+    team.create_branch(n.job, n.main).attach("asr-1", {"id": ["a"], "text": ["right"]}, replace=True)
+    commit = team.merge(n.job, n.main)
+    for text in "junk", "right":
+        commit = team.revert(commit.id, n.main)
+        assert root.snapshot(n.main).get(["a"])["asr-1/text"].to_pylist() == [text]
