@@ -9,11 +9,13 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from hedgerow.engine.data.segment_log import Fence
+from hedgerow.format.records import LAST_REMOVAL, LAST_RIVAL_WRITE
 from hedgerow.storage.refs import Entry
 from hedgerow.util.tasks import Cache
 
 RECALL_SECONDS = 2.0
 """In a cluster. A wrong guess costs a write its segment, and is likelier the older it is."""
+LANDINGS = LAST_REMOVAL, LAST_RIVAL_WRITE
 _REMEMBERED = 4096
 
 
@@ -46,10 +48,8 @@ class Recall:
             elif not (known := self._refs.get(name)) or known[0].revision < entry.revision:
                 self._refs.put(name, (entry, None), 1)
 
-    def saw_landings(self, keys: Sequence[str], entries: Sequence[Entry | None]) -> None:
-        self.landings |= {
-            key: entry.revision if entry else 0 for key, entry in zip(keys, entries, strict=True)
-        }
+    def saw_landings(self, entries: Mapping[str, Entry | None]) -> None:
+        self.landings |= {key: it.revision if it else 0 for key, it in entries.items() if key in LANDINGS}
 
     def wrote(self, name: str, value: bytes | None, revision: int, is_shared: bool = False) -> None:
         if value and self.seconds:

@@ -119,6 +119,7 @@ class Swaps:
                 records.REF + name, RESERVED + name, *fence.guard(), REIGN, *ops, *guessed
             )
             done, entries = rest[: len(ops)], dict(zip(guessed, rest[len(ops) :], strict=True))
+            self._recall.saw_landings(entries)
             if current is None or (ref := ref_in(current)) is None:
                 break  # It is deleted or parked. The planners find out which.
             flight.met_rival |= self._is_a_rivals(name, current.revision)

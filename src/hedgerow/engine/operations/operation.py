@@ -15,7 +15,7 @@ from hedgerow.engine import identity
 from hedgerow.engine.coordination.joining import OpLease
 from hedgerow.engine.coordination.lease import Lease
 from hedgerow.engine.core import Engine
-from hedgerow.engine.data.recall import Guess
+from hedgerow.engine.data.recall import LANDINGS, Guess
 from hedgerow.engine.data.segment_log import Fence
 from hedgerow.engine.operations import directory
 from hedgerow.engine.operations.allowance import Allowance, TooSlow
@@ -41,7 +41,6 @@ from hedgerow.util.tasks import abandon
 
 _FINAL_REFUSALS = (AlreadyExists, Conflict, NotFound, NotMerged)
 _MAX_ATTEMPTS = 50
-_LANDINGS = records.LAST_REMOVAL, records.LAST_RIVAL_WRITE
 
 
 class Stale(Exception):
@@ -194,13 +193,13 @@ async def _attempts(
             except Unread:
                 pass
         while earlier < _MAX_ATTEMPTS:
-            others = [op_lease.key, intent.barred_key, *_LANDINGS]
+            others = [op_lease.key, intent.barred_key, *LANDINGS]
             others += [] if earlier else [REIGN, *(records.HEAD_PACK + n for n in names)]
             fence, found, (leased, barred, removal, write, *quick), (stored,) = await directory.read(
                 engine, names, others, [records.OP + intent.op_id]
             )
             engine.recall.saw(found)
-            engine.recall.saw_landings(_LANDINGS, [removal, write])
+            engine.recall.saw_landings(dict(zip(LANDINGS, [removal, write], strict=True)))
             if stored is not None:
                 record = decode(stored, type=OpRecord)
                 if record.request not in (intent.request, *intent.former_requests):

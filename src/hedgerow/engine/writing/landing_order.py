@@ -43,7 +43,8 @@ class LandingOrder:
         return self._recalled.get(self._watched, _UNKNOWN)
 
     async def _read(self) -> int:
-        self._engine.recall.saw_landings([self._watched], await self._engine.refs.get(self._watched))
+        (entry,) = await self._engine.refs.get(self._watched)
+        self._engine.recall.saw_landings({self._watched: entry})
         return self._recalled[self._watched]
 
     def guards(self, written: Collection[int]) -> dict[str, int]:
@@ -63,7 +64,9 @@ class LandingOrder:
             self._recalled.pop(key, None)
 
     async def is_overtaken(self, written: Collection[int]) -> bool:
-        return any([revision != await self._read() for revision in self.guards(written).values()])
+        """Ask after a proposal has failed. A folder's queue is in this process, and has just read the key."""
+        ask = self._read if self._engine.recall.seconds else self.revision
+        return any([revision != await ask() for revision in self.guards(written).values()])
 
 
 def idle_claims(engine: Engine, op_id: str) -> Claims:
