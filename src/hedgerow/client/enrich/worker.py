@@ -190,7 +190,7 @@ class _Worker:
         return Done(survey.id, todo, gaps, skipped=skipped)
 
     def _survey_stale(self, survey: Survey) -> Done:
-        """The other surveys find the rows that also lack a key. The filter is left to the batches."""
+        """The other surveys find the rows that also lack a key."""
         job = self._job
         page, found = self._session.exchange(
             protocol.FindStale(survey.commit, job.producer, job.keys, survey.start)
@@ -198,7 +198,7 @@ class _Worker:
         assert found is not None
         addresses = found[ADDRESS].filter(found[protocol.WHOLE]).to_numpy()
         todo = [Samples.of(addresses)] if len(addresses) else []
-        if survey.recounts:
+        if survey.recounts or self._filter:
             todo = [each for samples in todo for each in self._still_missing(samples)]
         return Done(survey.id, todo, rest=page.rest)
 

@@ -70,10 +70,13 @@ class Proposal(msgspec.Struct, frozen=True, array_like=True):
     reverted: str = ""
     touches: tuple[str, ...] = ()
     """Keys that get a new revision as it lands."""
+    restores_bases: bool = False
+    """Whether it reverts to computed values. Only the reverted commit may have what they were computed from."""
 
     def kept_packs(self) -> list[str]:
         """Later merges are judged by a merge or revert that was reverted, and no branch need have that."""
-        return [pack.split(self.reverted)[0]] if self.reverted and self.plan.change.reverts else []
+        is_needed = self.plan.change.reverts or self.restores_bases
+        return [pack.split(self.reverted)[0]] if self.reverted and is_needed else []
 
     @property
     def has_guessed(self) -> bool:

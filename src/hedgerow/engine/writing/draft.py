@@ -135,6 +135,7 @@ class Draft:
         self.derivation: Derivation | None = None
         """That of the values which it stores."""
         self.reverted = ""
+        self.restores_bases = False
         self.reverts: dict[str, str] = {}
         self.written: dict[int, Segment] = {}
         self._stored: dict[int, Types] = {}
@@ -387,6 +388,7 @@ class Draft:
                 self.reverted,
                 self.order.guards(self.written),
                 touches,
+                self.restores_bases,
             )
             try:
                 commit = await propose(self.attempt, self.branch, self.fence, plan, source, *about)
@@ -541,6 +543,7 @@ async def propose(
     reverted: str = "",
     guards: Mapping[str, int] = {},
     touches: tuple[str, ...] = (),
+    restores_bases: bool = False,
 ) -> Commit:
     """Hand a plan, which the caller's permit allows, to the branch's queue."""
     intent = attempt.intent
@@ -564,6 +567,7 @@ async def propose(
         replay=replay,
         detached=detached,
         reverted=reverted,
+        restores_bases=restores_bases,
         token=intent.permit.token,
         source_name=source.name if source else "",
         source=source.commit if source else None,
