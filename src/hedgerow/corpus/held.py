@@ -172,8 +172,12 @@ class Held:
         return self._store.log(self._snapshot.id) if self.exists else iter(())
 
     def _removals(self, sample: str) -> list[Commit]:
+        """Those that took its row. A `remove` may also name a row that a revert had taken."""
         origins = self._store.history(self._snapshot.id, sample)
-        return [each.commit for each in origins if each.is_removal and not each.producer]
+        removals = (each.commit for each in origins if each.is_removal and not each.producer)
+        return [
+            each for each in removals if any(Held(self._store, it).among([sample]) for it in each.parents)
+        ]
 
     def removed_payloads(self, ids: Iterable[str]) -> dict[str, bytes]:
         """The digests of the rows that are `withdrawn`. One is empty where history does not say."""
