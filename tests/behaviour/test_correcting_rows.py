@@ -111,7 +111,7 @@ def test_a_copy_takes_away_a_column_that_the_pin_lacks(store, n, main, tmp_path)
     store.revert(first.id, n.main), main.import_rows({"id": ["x"], "lang": ["cy"]})
     second = store.pin(n.main, n.second)
     assert store.copy(n.second, laptop).digest() == second.digest()
-    assert laptop.snapshot(n.first).id in {commit.id for commit in laptop.log(n.second)}
+    assert laptop.snapshot(n.first).id in {commit.id for commit in laptop.log(n.second, merged=True)}
 
 
 @pytest.mark.parametrize("count", [1, 100])

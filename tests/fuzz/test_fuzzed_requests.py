@@ -82,7 +82,7 @@ def reads(node):
         (questions.ListRemoved(head), ids),
         (questions.SubsetSources(head), None),
         (questions.NamePayloads(head), ids),
-        (named := questions.NameCells(head, "p", "k"), ids),
+        (named := questions.NameCells(head, "p", "k", True), ids),
         (questions.KeptOut(head, "p", "k"), node.store.session.fetch(named, ids)),
         (questions.Tally(passes, [0]), None),
         (questions.GetParts(passes, [0]), None),

@@ -11,12 +11,16 @@ IDS = [f"{number:02}" for number in range(40)]
 
 def named(branch, *key):
     at = branch.store.snapshot(branch.name)
-    return at.session.fetch(NameCells(at.id, *key), pa.table({"id": [*IDS, "unknown"]}))
+    return at.session.fetch(NameCells(at.id, *key, with_payloads=True), pa.table({"id": [*IDS, "unknown"]}))
 
 
 def kept_out(branch, names, *key):
     at = branch.store.snapshot(branch.name)
-    return at.session.fetch(KeptOut(at.id, *key), names)["id"].to_pylist()
+    found, doubtful = (
+        at.session.fetch(KeptOut(at.id, *key), each)["id"].to_pylist() for each in (names, names.select([0]))
+    )
+    assert set(found) <= set(doubtful) <= set(IDS[:30])
+    return found
 
 
 @pytest.fixture
@@ -59,4 +63,4 @@ def test_only_the_very_value_of_the_very_payload_is_kept_out_even_if_it_is_hidde
 
 def test_other_data_is_refused(pair):
     with pytest.raises(hedgerow.InvalidInput, match="names"):
-        kept_out(pair[0], pa.table({"id": ["00"]}))
+        kept_out(pair[0], pa.table({"id": ["00"], "content": [b"short"], "payload": [b""]}))

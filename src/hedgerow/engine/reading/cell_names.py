@@ -15,25 +15,40 @@ from hedgerow.engine.graph.version import Version
 from hedgerow.format.claims import I64, Claims, Mask, claim_ids
 from hedgerow.util.tasks import offload
 
-SCHEMA = pa.schema({"id": pa.string(), "payload": pa.binary(), "content": pa.binary()})
+_SCHEMA = pa.schema({"id": pa.string(), "content": pa.binary(), "payload": pa.binary()})
 _LONGEST_NAME = 2 * NAME_BYTES
 _NO_CELL = stored_cells.encode(EMPTY)
 
 
-async def shown(engine: Engine, version: Version, ids: pa.Array, producer: str, key: str) -> pa.Table:
+async def shown(
+    engine: Engine, version: Version, ids: pa.Array, producer: str, key: str, with_payloads: bool
+) -> pa.Table:
     """Those of these rows that the version has, or with a producer, their values of a key."""
     rows = (await _find(engine, version, claim_ids(engine.store.secret, ids))).rows
     if producer:
         stored = await _values(engine, version, producer, key, rows)
         rows = rows * await engine.segments.have_values(stored)
-    contents, payloads = await row_revisions.names_at(engine.segments, rows[rows != 0])
+    if with_payloads or not producer:
+        contents, payloads = await row_revisions.names_at(engine.segments, rows[rows != 0])
     if producer:
         contents = await value_revisions.names_at(engine.segments, key, stored[rows != 0])
-    return pa.table([ids.filter(rows != 0), payloads, contents], SCHEMA.names).cast(SCHEMA)
+    named = pa.table({"id": ids.filter(rows != 0), "content": contents.cast(pa.binary())})
+    return named.append_column("payload", payloads.cast(pa.binary())) if with_payloads else named
+
+
+async def may_be_kept_out(engine: Engine, version: Version, ids: pa.Array, producer: str, key: str) -> Mask:
+    """It reads no row, so any row with a past may have a value that is."""
+    found = await _find(engine, version, claim_ids(engine.store.secret, ids))
+    has_past: Mask = found.revisions != 0
+    if producer:
+        at = np.flatnonzero(stored := await _values(engine, version, producer, key, found.rows))
+        async for group, revisions in value_revisions.read(engine.segments, [key], stored[at]):
+            has_past[at[group]] |= ~revisions[key].is_plain
+    return has_past
 
 
 def are_names(table: pa.Table) -> bool:
-    if table.schema != SCHEMA:
+    if table.schema != _SCHEMA:
         return False
     lengths = pc.binary_length(table["content"]).fill_null(0).to_numpy()
     return bool(((lengths >= NAME_BYTES) & (lengths <= _LONGEST_NAME)).all())

@@ -80,29 +80,35 @@ def withdrawn(snapshot: Snapshot, ids: Ids) -> Ids:
 
 def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose row in the pin, or whose value of a key, is kept out by a removal in another commit."""
-    named = filter(len, _answers(pin, NameCells(pin.id, *_owner(column)), ids))
-    return Ids.of(keeper.session.fetch(KeptOut(keeper.id, *_owner(column)), each) for each in named)
+    request = KeptOut(keeper.id, *_owner(column))
+    doubtful = Ids.of(_answers(keeper, request, ids))
+    named = filter(len, _answers(pin, NameCells(pin.id, *_owner(column), True), doubtful))
+    return Ids.of(keeper.session.fetch(request, each) for each in named)
 
 
 def compare(old: Snapshot, new: Snapshot, ids: Ids, column: str = "") -> tuple[Ids, Ids]:
-    """Across stores: the rows, or values of a key, that only `new` has as they are; and those that it lacks."""
+    """Across stores: the rows, or values of a key, that only `new` has as they are; and those that it lacks.
+
+    The first may include ids that neither shows.
+    """
+
+    def named(snapshot: Snapshot, part: pa.Table) -> pa.Table:
+        return snapshot.session.fetch(NameCells(snapshot.id, *_owner(column)), part)
 
     def sides(part: pa.Table) -> tuple[pa.Table, pa.Table]:
-        before, after = (
-            each.session.fetch(NameCells(each.id, *_owner(column)), part).select(["id", "content"])
-            for each in (old, new)
-        )
+        before = named(old, part) if old.count(column or None) else None
+        if not before:  # As for most of what a copy sends.
+            return part if new.count(column or None) == new.count() else named(new, part), part[:0]
+        after = named(new, part)
         written = after.join(before, ["id", "content"], join_type="left anti", use_threads=False)
-        return written.select(["id"]), before.select(["id"]).filter(
-            pc.invert(pc.is_in(before["id"], after["id"]))
-        )
+        return written, before.filter(pc.invert(pc.is_in(before["id"], after["id"])))
 
     found = list(prefetch(sides, ids.parts()))
     return Ids.of(each[0] for each in found), Ids.of(each[1] for each in found)
 
 
-def _owner(column: str) -> tuple[str, ...]:
-    return producer_and_key(column) if column else ()
+def _owner(column: str) -> tuple[str, str]:
+    return producer_and_key(column) if column else ("", "")
 
 
 def _answers(snapshot: Snapshot, request: Request[Any], ids: Ids) -> Iterator[pa.Table]:

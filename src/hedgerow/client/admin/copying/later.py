@@ -64,6 +64,7 @@ class LaterCopy:
                 return self._work.merge(side.branch.name, "into")
             except Conflict as conflict:
                 ids = Ids.of([conflict.cells.filter(pc.field("id").is_valid())])
+                ids = shown(self._pin, ids)
                 if not self._write_rows(ids, self._work) | self._write_rows(ids, side):
                     raise
 
@@ -83,7 +84,7 @@ class LaterCopy:
         if any(set(odd_columns(base.twin, pin)).intersection(columns) for base in self._bases):
             ids = Ids.of(pin.scan(["id"]))  # Freeing that column has emptied it in rows that are in no diff.
         differing, _ = compare(writer.head(), pin, ids)
-        self._done = pin.count() - len(differing)
+        self._done = max(pin.count() - len(differing), 0)
         for rows in in_steps(read(pin, differing, columns)):
             try:
                 writer.put(rows)
