@@ -34,7 +34,7 @@ def write(request):
 
 def test_it_cannot_bar_a_source_or_lift_a_bar(store, n, fork, plain):
     fork(n.staging), fork(n.idle), fork(n.job).import_rows(table("x"))
-    with pytest.raises(Unauthorized):
+    with pytest.raises(hedgerow.InvalidInput, match="needs its whole commit"):
         plain.revert(store.merge(n.job, n.staging).id, n.main)
     assert plain.merge(n.job, n.main).added == 1
 

@@ -97,13 +97,37 @@ def write_elsewhere(store):
     store.revert(other.remove(["y"]).id, on=store.create_branch("taken").name)
 
 
+def write_withdrawals(store):
+    """`many` have one shape, and are ruled on together."""
+    main = store.branch("main")
+    main.import_rows({"id": ["removed", "back", "kept"], "text": ["old"] * 3})
+    store.create_branch("typos", "main").import_rows({"id": ["removed"], "text": ["fixed"]}, replace=True)
+    many = [f"many{number}" for number in range(80)]
+    main.import_rows({"id": many[:40]})
+    job = main.import_rows({"id": ["reverted", "again", "taken-back", *many[40:]]})
+    store.revert(job.id, "main", message="A bad job")
+    store.create_branch("consent", "main").remove(["removed", "back", "again", *many[:40]])
+    store.merge("consent", "main")
+    store.revert(main.remove(["taken-back"]).id, "main")
+    main.import_rows({"id": ["back"], "text": ["new"]})
+    store.pin("main", f"digest/main/{store.snapshot('main').digest()}")
+
+    clips = store.create_branch("clips")
+    clips.import_rows({"id": ["moved", "fixed"], "payload": [b"R"] * 2, "payload_start": [1.0, 2.0]})
+    clips.attach("p", {"id": ["moved", "fixed"], "k": [1, 2]})
+    store.create_branch("job", "clips").attach("q", {"id": ["moved", "fixed"], "k": [3, 4]})
+    clips.import_rows({"id": ["fixed"], "text": ["fixed"]}, replace=True)
+    clips.import_rows({"id": ["moved"], "payload_start": [9.0]}, replace=True, op_id="move")
+    store.pin("clips", f"digest/clips/{store.snapshot('clips').digest()}")
+
+
 def main(name):
     with tempfile.TemporaryDirectory() as scratch:
         folder, refs = Path(scratch, "store"), Path(scratch, "refs.sqlite")
         store = hedgerow.connect(folder)
         store.create_branch("main").import_rows({"id": ["a"], "v": [0]})
         writers = write_twins, write_lines, write_untyped, write_worded, write_subset
-        writers += write_missed, write_again, write_elsewhere
+        writers += write_missed, write_again, write_elsewhere, write_withdrawals
         {each.__name__: each for each in writers}[f"write_{name.partition('-')[2]}"](store)
         with closing(sqlite3.connect(folder / "refs.sqlite")) as database:
             database.execute("VACUUM INTO ?", (str(refs),))

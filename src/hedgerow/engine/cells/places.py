@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+import msgspec
 import pyarrow as pa
 
 from hedgerow import values
@@ -45,4 +46,4 @@ def _name(payload: bytes, *cells: float | bytes | None) -> bytes:
     if (start, length, channels) == (None, None, None):
         return payload
     place = [round(each, _DIGITS) if isinstance(each, float) else each for each in (start, length, channels)]
-    return payload[:_SHARED_BYTES] + digest(payload + repr(place).encode())[_SHARED_BYTES:]
+    return payload[:_SHARED_BYTES] + digest(payload + msgspec.msgpack.encode(place))[_SHARED_BYTES:]

@@ -1,0 +1,134 @@
+"""An id that `remove` took comes back only through someone who saw that, and said so."""
+
+import pyarrow as pa
+import pytest
+
+import hedgerow
+from hedgerow import Conflict
+from hedgerow.service import messages, questions
+
+NEXT_RELEASE = {"id": ["a"], "payload": [b"A"], "lang": ["cy"]}
+
+
+def ids(store, ref):
+    return "".join(sorted(store.snapshot(ref).scan(["id"]).read_all()["id"].to_pylist()))
+
+
+def withdrawn(store, ref):
+    request = questions.ListRemoved(store.snapshot(ref).id, withdrawn=True)
+    return "".join(store.session.fetch(request, pa.table({"id": list("abcx")}))["id"].to_pylist())
+
+
+@pytest.mark.parametrize("replace", [False, True])
+@pytest.mark.parametrize(
+    "row", [NEXT_RELEASE, {"id": ["a"], "text": ["hello"]}, {"id": ["a"], "payload": [b"2"]}]
+)
+def test_no_import_brings_it_back(store, n, main, row, replace):
+    main.remove(["a"])
+    with pytest.raises(Conflict, match=r"'a' was withdrawn.*restore=True") as refusal:
+        main.import_rows(row, replace=replace)
+    assert refusal.value.total == 1
+    assert (ids(store, n.main), withdrawn(store, n.main)) == ("bc", "a")
+
+
+def test_a_restore_corrects_and_brings_it_back_with_its_keys(store, n, main, fork):
+    main.attach("p", {"id": ["a"], "k": [1]})
+    main.remove(["a"])
+    fork(n.job).import_rows({"id": ["a", "b"], "lang": ["cy", "cy"]}, restore=True)
+    store.branch(n.job).import_rows({"id": ["a"], "text": ["later"]}, replace=True)
+    store.merge(n.job, n.main)
+    assert store.snapshot(n.main).get(["a"]).to_pylist() == [
+        {"id": "a", "payload": b"A", "lang": "cy", "text": "later", "p/k": 1}
+    ]
+    assert withdrawn(store, n.main) == ""
+
+
+def test_a_restore_is_another_request_than_a_replace(n, main):
+    main.import_rows(NEXT_RELEASE, n.op, replace=True)
+    with pytest.raises(hedgerow.OpIdReused):
+        main.import_rows(NEXT_RELEASE, n.op, restore=True)
+
+
+@pytest.mark.parametrize("work", ["correction", "import elsewhere"])
+@pytest.mark.parametrize("keeps", ["removal", "row"])
+@pytest.mark.parametrize("is_removal_first", [False, True])
+def test_a_merge_with_a_row_that_did_not_know_is_a_conflict(
+    store, n, main, fork, work, keeps, is_removal_first
+):
+    job = fork(n.row) if work == "correction" else store.create_branch(n.row)
+    job.import_rows(NEXT_RELEASE, replace=True)
+    fork(n.removal).remove(["a"])
+    into, source = (n.removal, n.row) if is_removal_first else (n.row, n.removal)
+    with pytest.raises(Conflict, match="'a' was withdrawn on one side"):
+        store.merge(source, into)
+
+    store.merge(source, into, prefer="into" if into == n[keeps] else "source")
+    store.merge(source, into)
+    store.merge(into, source)
+    assert ids(store, into) == ids(store, source) == ("bc" if keeps == "removal" else "abc")
+
+
+def test_a_further_correction_conflicts_again(store, n, main, fork):
+    (job := fork(n.job)).import_rows(NEXT_RELEASE, replace=True)
+    main.remove(["a"])
+    store.merge(n.job, n.main, prefer="into")
+    job.import_rows({"id": ["a"], "lang": ["de"]}, replace=True)
+    with pytest.raises(Conflict, match="withdrawn on one side"):
+        store.merge(n.job, n.main)
+
+
+def test_reverting_a_restore_withdraws_it_again(store, n, main, fork):
+    main.remove(["a"])
+    restore = main.import_rows(NEXT_RELEASE, restore=True)
+    fork(n.job).import_rows({"id": ["a"], "lang": ["de"]}, replace=True)
+    store.revert(restore.id, n.main)
+    assert withdrawn(store, n.main) == "a"
+    with pytest.raises(Conflict, match="withdrawn on one side"):
+        store.merge(n.job, n.main)
+
+
+@pytest.mark.parametrize("by", ["revert", "a removal that does not withdraw"])
+def test_a_reverted_job_can_be_run_again_corrected(store, n, main, fork, by):
+    fork(n.bad).import_rows({"id": ["x"], "lang": ["wrong"]})
+    fork(n.early).import_rows({"id": ["x"], "lang": ["right"]})
+    merge = store.merge(n.bad, n.main)
+    if by == "revert":
+        store.revert(merge.id, n.main)
+    else:
+        store.session.call(messages.Remove(n.main, withdraws=False, op_id=n.op), pa.table({"id": ["x"]}))
+    assert withdrawn(store, n.main) == ""
+    assert fork(n.late).import_rows({"id": ["x"], "lang": ["right"]}).added == 1
+    assert [store.merge(job, n.main).added for job in (n.early, n.late)] == [1, 0]
+
+
+def test_a_remove_withdraws_what_only_a_revert_had_taken(store, n, main, fork):
+    revert = store.revert(main.import_rows({"id": ["x"], "lang": ["wrong"]}).id, n.main)
+    fork(n.rerun).import_rows({"id": ["x"], "lang": ["right"]})
+    removal = main.remove(["x"])
+    assert (removal.removed, removal.unchanged, withdrawn(store, n.main)) == (0, 1, "x")
+    for refused in (
+        lambda: store.merge(n.rerun, n.main),
+        lambda: store.merge(n.main, n.rerun),
+        lambda: store.revert(revert.id, n.main),
+    ):
+        with pytest.raises(Conflict, match="'x' was withdrawn"):
+            refused()
+
+    taken_back = store.revert(removal.id, n.main)
+    assert withdrawn(store, n.main) == ""
+    store.revert(taken_back.id, fork(n.again).name)
+    assert withdrawn(store, n.again) == "x"
+    assert store.merge(n.rerun, n.main).added == 1
+
+
+def test_many_ids_are_ruled_on_together(store, n, fork, main):
+    many = [f"s{number}" for number in range(500)]
+    store.revert(main.import_rows({"id": many[:200]}).id, n.main)
+    main.import_rows({"id": many[200:]})
+    fork(n.job).import_rows({"id": many, "lang": ["cy"] * 500}, replace=True)
+    main.remove(many[100:400])
+    with pytest.raises(Conflict) as refusal:
+        store.merge(n.job, n.main)
+    assert sorted(refusal.value.cells["id"].to_pylist()) == sorted(many[100:400])
+    assert store.merge(n.job, n.main, prefer="into").added == 200
+    assert main.import_rows({"id": many}, restore=True).added == 300
