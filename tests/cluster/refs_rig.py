@@ -35,7 +35,9 @@ from hedgerow.cluster.node import supervisor
 WORKER = '''
 import runpy, sys
 from hedgerow.cluster.journal import runner
+from hedgerow.metadata import leadership
 runner.should_resign = lambda *_: False
+leadership.AWAY_TICKS = 10**6
 runpy.run_module(sys.argv.pop(1), run_name="__main__")
 '''
 supervisor._Supervisor = lambda *args, real=supervisor._Supervisor: real(
@@ -67,8 +69,10 @@ async def answered(call, *arguments):
 class Rig(contextlib.AsyncExitStack):
     """Nodes are named by single letters, so a string is a set of nodes.
 
-    On a loaded machine a leader may resign at any time. A steady rig's is patched not to.
-    That is only for tests that demand that one leader stays, or that no call fails. All others run the released code.
+    On a loaded machine a leader may resign at any time, or give up a member that a test has paused for too long.
+    A steady rig's is patched not to.
+    That is only for tests that demand that one leader or voter stays, or that no call fails.
+    All others run the released code.
     """
 
     def __init__(self, folder: Path, names: str, is_steady: bool = False):

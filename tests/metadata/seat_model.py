@@ -30,6 +30,8 @@ class Machine(NamedTuple):
     journal: tuple[int, ...]
     seats: tuple[tuple[int, int], ...]
     held: tuple[int, int] | None
+    is_bad: bool = False
+    is_sound: bool = True
 
 
 class Election(NamedTuple):
@@ -42,6 +44,8 @@ class Election(NamedTuple):
     """Zones, as are the next two."""
     promised: frozenset[int] = frozenset()
     acked: frozenset[int] = frozenset()
+    skipped: frozenset[int] = frozenset()
+    """Those that a cold start does not wait for."""
 
 
 class State(NamedTuple):
@@ -60,15 +64,30 @@ class Model:
         self.no_seats = (NO_SEAT,) * zones
 
     def search(self):
+        return search(self._start(), self._violation, lambda state: map(self._trimmed, self._steps(state)))
+
+    def _start(self):
         seats, everyone = tuple((1, zone + 1) for zone in self.zones), frozenset(self.zones)
         first = [Machine(zone, zone + 1, 1, (1,), seats, seats[zone]) for zone in self.zones]
         second = [Machine(zone, zone + 11, 0, (), self.no_seats, None) for zone in self.doubled]
         term = Election(1, (1,), seats, frozenset(), everyone, everyone, everyone)
-        return search(State((*first, *second), (term,), 0), self._violation, self._steps)
+        return State((*first, *second), (term,), 0)
 
     def _is_won(self, election):
-        is_cold_start = len(election.promised) == len(self.zones)
+        is_cold_start = len(election.promised | election.skipped) == len(self.zones)
         return is_cold_start or len(election.promised & election.voters) >= self.majority
+
+    def _trimmed(self, state):
+        """Without what can no longer matter, so that states which differ only in that are one."""
+        askable, everyone = {(it.life, it.promise) for it in state.machines}, frozenset(self.zones)
+
+        def trim(it):
+            if not self._is_won(it):
+                return it._replace(asked=it.asked & askable)
+            acked = everyone if len(it.acked) >= self.majority else it.acked
+            return Election(it.term, it.journal, it.seats, frozenset(), everyone, everyone, acked)
+
+        return state._replace(elections=tuple(map(trim, state.elections)))
 
     def _violation(self, state):
         won = list(filter(self._is_won, state.elections))
@@ -98,16 +117,25 @@ class Model:
                         elections=_with(state.elections, at, marked),
                     )
             if state.restarts < self.most_restarts:
-                seats = machine.seats if self.keeps["seats on disk"] else self.no_seats
-                restarted = machine._replace(life=machine.life + 100, held=None, seats=seats)
-                yield State(_with(state.machines, place, restarted), state.elections, state.restarts + 1)
+                for restarted in self._restart(state, machine):
+                    yield State(_with(state.machines, place, restarted), state.elections, state.restarts + 1)
         if len(state.elections) < self.most_elections:
             choices = ([None, *(it for it in state.machines if it.zone == zone)] for zone in self.zones)
             for heard in product(*choices):
-                for election in self._stand([machine for machine in heard if machine]):
+                for election in self._candidacies(state, [machine for machine in heard if machine]):
                     yield state._replace(elections=(*state.elections, election))
 
-    def _stand(self, reports):
+    def _restart(self, state, machine):
+        seats = machine.seats if self.keeps["seats on disk"] else self.no_seats
+        yield machine._replace(life=machine.life + 100, held=None, seats=seats)
+
+    def _skipped(self, reports):
+        return frozenset()
+
+    def _candidacies(self, state, reports):
+        return self._stand(reports, self.most_elections)
+
+    def _stand(self, reports, last_term):
         if len(reports) < self.majority:
             return
         latest = [max(it.seats[zone] for it in reports) for zone in self.zones]
@@ -117,11 +145,13 @@ class Model:
             if self._is_voter(it) and (it.seats[it.zone] == latest[it.zone] or not self.keeps["latest seats"])
         )
         asked = frozenset((it.life, it.promise) for it in reports)
-        for term in range(max(it.promise for it in reports) + 1, self.most_elections + 1):
+        for term in range(max(it.promise for it in reports) + 1, last_term + 1):
             given = {it.zone: (term, it.life) for it in reports if it.life != latest[it.zone][1]}
             seats = tuple(given.get(zone, latest[zone]) for zone in self.zones)
             for journal in {it.journal for it in reports}:
-                election = Election(term, (*journal, term), seats, asked, voters)
+                election = Election(
+                    term, (*journal, term), seats, asked, voters, skipped=self._skipped(reports)
+                )
                 willing = frozenset(it.zone for it in reports if it.journal[-1:] <= journal[-1:])
                 if self._is_won(election._replace(promised=willing)):  # As `Election.could_win`.
                     yield election
@@ -140,10 +170,13 @@ class Model:
             synced = following._replace(
                 journal=journal, held=seat if seat[1] == machine.life else machine.held
             )
-            yield (
-                synced,
-                election._replace(acked=election.acked | zone) if self._is_voter(synced) else election,
-            )
+            if self._is_voter(synced):
+                yield (
+                    synced._replace(is_bad=False, is_sound=True),
+                    election._replace(acked=election.acked | zone),
+                )
+            else:
+                yield synced, election
 
 
 def _with(items, at, item):

@@ -81,8 +81,3 @@ def restart_beside_a_dead_member(story, name, is_disk_old=False):
 @pytest.mark.parametrize("is_disk_old", [False, True])
 def test_two_of_three_serve_after_a_witnessed_restart_unless_the_disk_is_old(name, is_disk_old):
     assert restart_beside_a_dead_member(WitnessedStory(), name, is_disk_old) != is_disk_old
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a node's disk from an old one")
-def test_two_of_three_serve_after_the_restart_of_a_whole_node():
-    assert restart_beside_a_dead_member(Story(), "A")

@@ -88,6 +88,8 @@ def _echo_cluster(cluster: dict[str, Any]) -> None:
         if node["refs_leading"]:
             held = f"{node['refs_keys']:,} keys at revision {node['refs_revision']:,}"
             click.echo(f"{node['name']} leads the refs: {held}.")
+            if node["refs_away"]:
+                click.echo(f"The others can restart without the member of {', '.join(node['refs_away'])}.")
     for node in nodes:
         if node["waiting_for"]:
             click.echo(safe(f"{node['name']} is waiting for {node['waiting_for']}"))

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from hedgerow.metadata.chain import BLANK, Position
-from hedgerow.metadata.messages import NO_SEAT, Report, Seat, Seats
+from hedgerow.metadata.messages import AWAY, NO_SEAT, VACANT, Report, Seat, Seats
 
 _REPORT_TICKS = 5
 _TURN_TICKS = 2
@@ -34,6 +34,8 @@ class Election:
         self.order = order
         self.newcomer = newcomer
         """For a sitting leader, the member for whose sake it wants a new term."""
+        self.leaving: Seats = {}
+        """Or the seats that it wants to vacate, or to mark as away."""
         self.reports: dict[str, Report] = {}
         """Once the votes are asked, they no longer change."""
         self.term = 0
@@ -62,8 +64,11 @@ class Election:
         return max(report.promise for report in self.reports.values())
 
     def seats(self) -> Seats:
-        """Those of the new term. Every life that has reported gets its zone's, and a silent zone's stays as it is."""
+        """Those of the new term. Every life that has reported gets its zone's, and one that is leaving goes a step."""
         seats, voters = self._latest_seats(), self._voters()
+        for name, seat in self.leaving.items():
+            if seats[name] == seat and name not in self.reports:
+                seats[name] = Seat(self.term, AWAY if seat.life == VACANT else VACANT)
         return seats | {
             name: Seat(self.term, report.life)
             for name, report in self.reports.items()
@@ -85,10 +90,13 @@ class Election:
             for name, report in self.reports.items()
             if _rank(report) > _rank(mine)
         )
-        free = {name for name, report in self.reports.items() if report.is_free}
-        if not better and (free | {lost_leader}).issuperset(self._needed()):
+        if not better and self.are_all_free(but=lost_leader):
             return True
         return self._ready_ticks > mine.handicap + _TURN_TICKS * better
+
+    def are_all_free(self, but: str | None = None) -> bool:
+        free = {name for name, report in self.reports.items() if report.is_free}
+        return (free | {but}).issuperset(self._needed())
 
     def is_outdone(self) -> bool:
         """Whether another member has a better journal of this store."""
@@ -118,7 +126,7 @@ class Election:
         }
 
     def _quorum(self) -> Callable[[str, set[str]], bool]:
-        """Whether a candidate wins with these votes: a majority of voters, or else everyone."""
+        """Whether a candidate wins with these votes: a majority of voters, or else everyone who is not away."""
         voters, needed, may_start_cold = self._voters(), self._needed(), self._has_sound_majority()
 
         def is_quorum(candidate: str, names: set[str]) -> bool:
@@ -138,7 +146,24 @@ class Election:
         return {name: max(seats.get(name, NO_SEAT) for seats in known) for name in self._members}
 
     def _needed(self) -> list[str]:
-        return [name for name in self._members if name not in self.order.absent]
+        skipped = self.order.absent | self._away()
+        if len(skipped) >= self._majority:
+            skipped = self.order.absent
+        return [name for name in self._members if name not in skipped]
+
+    def _away(self) -> set[str]:
+        """Those that every sound member but themselves says are away. Had one been seated since, some would know."""
+        sound = self._sound() if self._me in self.reports else set()
+        if len(sound) < self._majority:
+            return set()
+        said = {
+            name: {zone for zone, seat in self.reports[name].seats.items() if seat.life == AWAY}
+            for name in sound
+        }
+        away: set[str] = set().union(*said.values())
+        while doubted := {zone for name in sound - away for zone in away - said[name]}:
+            away -= doubted
+        return away
 
     def _has_sound_majority(self) -> bool:
         if self.order.salvage:

@@ -4,11 +4,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from hedgerow.metadata.chain import BLANK, Chain, Position
-from hedgerow.metadata.messages import NO_SEAT, Ack, Append, Letter, Missed, Seats, Snapshot
+from hedgerow.metadata.messages import AWAY, NO_SEAT, VACANT, Ack, Append, Letter, Missed, Seats, Snapshot
 
 _APPEND_BYTES = 512 << 10
 _WINDOW_BYTES = 3 << 20
 """No more is sent to a member while this much of what it was sent is not on its disk."""
+AWAY_TICKS = 300
+"""A silent member keeps its seat this long. Until then, it makes a majority from the moment that it is back."""
 
 
 @dataclass(slots=True)
@@ -50,6 +52,25 @@ class Leadership:
         for progress in self._others.values():
             progress.silence += 1
             progress.is_due = True
+
+    def silences(self) -> dict[str, int]:
+        """In ticks, of the other members that have a seat."""
+        return {name: it.silence for name, it in self._others.items() if self._seats[name].life > 0}
+
+    def give_up(self, name: str) -> None:
+        """Do not wait out the silence of a member that is known to have ended, with its witness."""
+        self._others[name].silence = AWAY_TICKS
+
+    def leaving(self) -> Seats:
+        """The committed seats that the next term should vacate, or mark as away."""
+        if not self.is_established:
+            return {}
+        return {
+            name: seat
+            for name, progress in self._others.items()
+            if (seat := self._seats[name]).life != AWAY
+            and progress.silence >= (1 if seat.life == VACANT else AWAY_TICKS)
+        }
 
     def has_welcomed(self, name: str, life: int) -> bool:
         return self._seats.get(name, NO_SEAT).life == life

@@ -19,6 +19,8 @@ class Seat(NamedTuple):
 
 
 NO_SEAT = Seat(0, 0)
+VACANT, AWAY = -1, -2
+"""In place of a life. A seat is first made vacant, and marked as away once that is committed."""
 Seats: TypeAlias = dict[str, Seat]
 """By zone. It is never changed in place."""
 

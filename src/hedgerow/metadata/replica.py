@@ -12,8 +12,8 @@ emptied, damaged, or put back to last week while its process was not running.
 3. A candidate first collects reports, and then sends vote requests that each name a report. A member votes only if its
    life and its promise are still those of the report, and its journal is no better than the candidate's. The new
    term exceeds every reported promise.
-4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members, of
-   which a majority must have found their files intact. That is a *cold start*.
+4. A candidate wins with the synced promises of a majority of voters. Failing that it needs those of all members that
+   are not *away*, and a majority must have found their files intact. That is a *cold start*.
 5. A read is answered once the opening batch is committed, and a majority of voters have said, after the read arrived,
    that they have promised no later term. A quick read, of `REIGN`, leaves that to the commit that follows it.
 6. A zone has one *seat*, since a machine that was replaced may run on beside its successor. A candidate takes the
@@ -21,6 +21,9 @@ emptied, damaged, or put back to last week while its process was not running.
    the term that it promised. Only the life in a seat is a voter, and only once it has synced an opening batch there.
 7. A member keeps its seat across a restart if a *witness*, outside its disk, holds every promise and acknowledgement
    that it has sent, and its files have them all. It is then as a member of Raft that has restarted.
+8. A leader makes the seat of a member that has gone *vacant*, by an election. Once that term's opening batch is
+   committed, another marks the seat as away. A cold start skips a minority of members only if every intact report of
+   the others says that all of those are away.
 
 Why nothing committed is lost. Say that a member is *bad* from when its disk is harmed until it is a voter again, and
 that at any time the bad are a minority. We claim that a voter knows all that its earlier lives have said, as far as it
@@ -36,6 +39,11 @@ An earlier life that runs on can say new things too, but none counts. Its succes
 the other zones, and every later quorum has the report of one of them. So no later candidate counts its vote, and it
 follows a later leader only with seats that say it is no voter. It can return only as a newcomer, which unseats the
 successor in the same way. If it stands for its zone in a cold start, its disk is an old one, and counts as bad.
+
+A cold start that skips members still hears a majority, of which some are not bad, and each of those says that the
+skipped are away. So their vacancies were committed. The last of them was committed by the others alone, as was all
+since, unless one was seated again. But the first such term was voted for by a majority of the others too, and one of
+them that is not bad would know of it. So every committed batch and won term is known to a majority that is all heard.
 
 Ticks, ranks and refusals only decide who tries, and when. `tests/metadata/` checks a model of these rules exhaustively,
 and this code in a simulator.
@@ -162,7 +170,7 @@ class Replica:
                 self.resign()
         if self.election:
             self._tick_election(self.election)
-        elif not self.reign and self._silence >= ELECTION_TIMEOUT_TICKS:
+        elif self.leadership.leaving() if self.leadership else self._silence >= ELECTION_TIMEOUT_TICKS:
             self._stand()
 
     def lose_leader(self) -> None:
@@ -323,6 +331,7 @@ class Replica:
     def _stand(self, newcomer: str | None = None) -> None:
         order = self._order if self._order_ticks > 0 else Order()
         self.election = Election(self.me, self._members, order, newcomer)
+        self.election.leaving = self.leadership.leaving() if self.leadership else {}
         # Those who stood a moment earlier were told that this member still heard its leader.
         self._letters += [(name, self._report(name)) for name in self._members if name != self.me]
         self._poll(self.election)
@@ -343,7 +352,7 @@ class Replica:
             self._stand_anew()
         elif election.term:
             self._request_votes(election)
-        elif election.newcomer and election.ticks >= ELECTION_TIMEOUT_TICKS:
+        elif self.reign and election.ticks >= ELECTION_TIMEOUT_TICKS:
             self.election = None
         else:
             self._poll(election)
@@ -355,7 +364,8 @@ class Replica:
             return self._stand_down()
         if election.term or not election.could_win():
             return
-        if self.reign or election.is_its_turn(self.leader):
+        # A sitting leader serves until it asks for votes. The more it can ask, the less one slow disk matters.
+        if (election.ticks or election.are_all_free()) if self.reign else election.is_its_turn(self.leader):
             self._open_voting(election)
 
     def _open_voting(self, election: Election) -> None:

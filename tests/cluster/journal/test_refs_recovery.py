@@ -305,7 +305,7 @@ async def test_an_operator_can_salvage_the_last_copy_with_its_uncommitted_tail(r
     await rig.check()
 
 
-@with_rig("abc")
+@with_rig("abc", is_steady=True)
 async def test_a_member_that_is_far_behind_restores_the_quorum(rig):
     await rig.serve()
     leader = await rig.leader()

@@ -1,10 +1,13 @@
-"""With one machine of three dead, the journal's process on another ends and starts again."""
+"""With one machine of three dead, another node, or its journal's process, ends and starts again."""
 
 import os
 import shutil
 import signal
 
+import pytest
 from refs_rig import eventually, with_rig
+
+from hedgerow.cluster.journal.departures import has_ended
 
 
 async def restart_the_journal(rig, name):
@@ -28,12 +31,39 @@ async def test_the_two_serve_on(rig):
     await rig.check("ab")
 
 
+@pytest.mark.parametrize("restarted", ["a", "ab"])
+@with_rig("abc", is_steady=True)
+async def test_whole_nodes_restart_beside_one_that_has_ended(rig, restarted):
+    await rig.serve()
+    rig.kill("c")
+
+    async def know_that_it_is_away():
+        return all([(await rig.member(name)).away == ["zone3"] for name in "ab"])
+
+    await eventually(know_that_it_is_away)
+    await rig.write(5)
+    rig.kill(restarted)
+    await rig.serve("ab")
+    await rig.write(5)
+    await rig.serve()
+    await rig.check()
+
+
+@with_rig("a")
+async def test_a_node_has_ended_only_with_its_supervisor(rig):
+    await rig.serve()
+    rig.signal("a", signal.SIGSTOP)
+    os.kill(rig.pid("a", "journal"), signal.SIGKILL)
+    assert not await has_ended(node := rig.cluster.node("a"))
+    rig.kill("a")
+    assert await has_ended(node)
+
+
 @with_rig("abc")
 async def test_a_disk_that_was_put_back_meanwhile_does_not_vote(rig):
     await rig.serve()
-    rig.kill("c")
-    await rig.write(5)
     await rig.save_live_disk("a")
+    rig.kill("c")
     await rig.write(5)
     rig.signal("a", signal.SIGSTOP)
     shutil.rmtree(rig.folder / "a/journal")

@@ -1,6 +1,7 @@
 """The journal in a cluster. `hedgerow.metadata` has its rules and its files.
 
-runner      the process of one member: its ticks and messages, with `disk`, `machines`, `transfers` and `witness_file`
+runner      the process of one member: its ticks and messages, with `departures`, `disk`,
+            `machines`, `transfers` and `witness_file`
 service     what a member answers to callers
 segments    what it answers about the log, whose segments the leader numbers
 client      the refs, as every other process sees them, by the calls of `protocol`

@@ -40,6 +40,8 @@ class Status(msgspec.Struct, frozen=True):
     life: Life | None = None
     bucket: str | None = None
     """Where its cluster file keeps the objects."""
+    away: list[str] = []
+    """The zones whose seats it knows to be marked so."""
 
 
 class Greeting(msgspec.Struct, frozen=True):

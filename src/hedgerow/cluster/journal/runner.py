@@ -11,6 +11,7 @@ from msgspec import msgpack
 
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import rereading
+from hedgerow.cluster.journal.departures import has_ended
 from hedgerow.cluster.journal.disk import Disk
 from hedgerow.cluster.journal.holds import Holds
 from hedgerow.cluster.journal.machines import Machines
@@ -30,8 +31,9 @@ from hedgerow.cluster.settings.config import Cluster, Node, Role, majority
 from hedgerow.errors import Unavailable
 from hedgerow.format import records
 from hedgerow.metadata.election import Order
+from hedgerow.metadata.leadership import Leadership
 from hedgerow.metadata.member import Member
-from hedgerow.metadata.messages import Append, Letter, Message, Snapshot
+from hedgerow.metadata.messages import AWAY, Append, Letter, Message, Snapshot
 from hedgerow.metadata.replica import TICK_SECONDS, UNFIT_TICKS
 from hedgerow.storage.refs import Life
 from hedgerow.util.tasks import spawn
@@ -130,6 +132,7 @@ class Runner:
             is_displaced=self._rival() is not None,
             life=self._life,
             bucket=self._bucket,
+            away=[zone for zone, seat in replica.standing.seats.items() if seat.life == AWAY],
         )
 
     def _state(self) -> State:
@@ -210,11 +213,24 @@ class Runner:
                 replica.handicap = self._handicap()
                 self.member.tick()
                 self._turn()
+                self._look_for_the_silent()
                 self._disk.tick()
                 if not self.transfers.receivers:  # Their receivers need all that follows.
                     replica.chain.trim(KEPT_BYTES)
                 self._log_changes()
                 await asyncio.sleep(TICK_SECONDS)
+
+    def _look_for_the_silent(self) -> None:
+        """At each tick of the first second, and then once a second."""
+
+        async def look(leadership: Leadership, zone: str) -> None:
+            if await has_ended(self._nodes[zone]):
+                leadership.give_up(zone)
+
+        if leadership := self.member.replica.leadership:
+            for zone, ticks in leadership.silences().items():
+                if ticks > 1 and (ticks < _SECOND_TICKS or not ticks % _SECOND_TICKS):
+                    spawn(look(leadership, zone))
 
     def _every_second(self) -> None:
         for node in self._others():

@@ -47,6 +47,8 @@ class NodeReport(msgspec.Struct):
     refs_keys: int | None = None
     refs_segments: int | None = None
     refs_held_seconds: float | None = None
+    refs_away: list[str] | None = None
+    """The zones that its member would not wait for in a cold start."""
     cpu_seconds: float | None = None
     cpu_by_role: dict[str, float] | None = None
     rss_bytes: int | None = None
@@ -149,6 +151,7 @@ class Survey:
         if member:
             report.refs_serving = member.is_voter and member.leader is not None
             report.refs_leading, report.queues = member.state == "leading", queues
+            report.refs_away = member.away
             report.refs_revision, report.refs_keys = member.revision, member.keys
             report.refs_held_seconds, report.refs_segments = member.held_seconds, member.segments
         if report.up:
