@@ -6,11 +6,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
 import hedgerow
 from hedgerow.client.local import embedded
-from hedgerow.storage import byte_locks, sqlite_files
+from hedgerow.storage import byte_locks, sqlite_files, stalls
 
 
 def test_a_write_ends_in_doubt_by_its_timeout(tmp_path, monkeypatch):
@@ -61,6 +63,28 @@ def test_so_does_a_read_that_hangs_on_the_event_loop(tmp_path, monkeypatch):
             assert "does not answer" in str(pool.submit(store.snapshot, "main").exception(30))
         finally:
             is_thawed.set()
+
+
+def test_a_write_that_timed_out_does_not_go_on_with_the_callers_buffers(tmp_path, monkeypatch):
+    hedgerow.connect(tmp_path).create_branch("main")
+    main, values = hedgerow.connect(tmp_path, timeout=0.5).branch("main"), np.array([1])
+    is_thawed, has_ended, serve = threading.Event(), threading.Event(), embedded.serve_with_help
+
+    async def hang(*arguments):
+        try:
+            with stalls.waiting(tmp_path, "read"):
+                await asyncio.to_thread(is_thawed.wait)
+            return await serve(*arguments)
+        finally:
+            has_ended.set()
+
+    with monkeypatch.context() as hung, pytest.raises(hedgerow.Unavailable):
+        hung.setattr(embedded, "serve_with_help", hang)
+        main.import_rows(pa.table({"id": ["a"], "x": values}))
+    values[0] = 2
+    is_thawed.set()
+    assert has_ended.wait(60)
+    assert hedgerow.connect(tmp_path).snapshot("main").count() == 0
 
 
 def test_work_that_keeps_moving_outlasts_its_timeout(tmp_path, monkeypatch):

@@ -134,6 +134,9 @@ def run(work: Coroutine[Any, Any, T], *, stops_if_interrupted: bool = False, wat
                 pass
             if watch:
                 watch.look(loop, _threads[loop])
+    except Unavailable:
+        stops_if_interrupted = True  # The caller may go on to change the data that the work still reads.
+        raise
     finally:
         if stops_if_interrupted:
             loop.call_soon_threadsafe(abandon, begun)

@@ -166,7 +166,7 @@ async def open_folder(path: Path) -> Engine:
 
 async def _check_place(path: Path, objects: FolderObjects) -> None:
     """SQLite would make empty refs, whose files could spoil the right ones when those are put back."""
-    if not (refs := path / "refs.sqlite").exists():
+    if not ((refs := path / "refs.sqlite").exists() or (path / "refs.turns").exists()):
         if (path / "cluster.toml").exists():
             raise InvalidInput(f"{path} is a cluster's folder: connect to the cluster's hedgerow:// URL")
         make_folder(path)
