@@ -73,6 +73,8 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     nonce: bytes = b""
     token: str = ""
     """For a part, its random bytes and its sender. With its chunks, they give the same object again."""
+    is_derived: bool = False
+    """Whether its header has a derivation."""
 
     @property
     def may_remove(self) -> bool:
@@ -267,6 +269,7 @@ def encode(
         origin=origin,
         nonce=nonce,
         token=op_id if nonce else "",
+        is_derived=derivation is not None,
     )
     return Encoded(segment, data, packed)
 

@@ -25,7 +25,7 @@ from hedgerow.engine.cells.shapes import Input
 from hedgerow.engine.core import Engine
 from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Segments
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, distinct
+from hedgerow.format.claims import I64, POSITION_BITS, Mask
 from hedgerow.format.derivations import BASIS, OWN
 from hedgerow.format.segment import CELL, Segment
 
@@ -148,16 +148,7 @@ async def are_all_first(segments: Segments, segment: Segment) -> bool:
 async def bases_at(segments: Segments, key: str, stored: I64) -> I64:
     """The basis of the value at each address, or 0."""
     column = (await segments.take(stored, {key + BASIS: pa.int64()}))[key + BASIS]
-    return _bases(column, await _own_bases(segments, stored * await segments.have_values(stored)))
-
-
-async def _own_bases(segments: Segments, stored: I64) -> I64:
-    """Those that the values have unless a column says otherwise."""
-    numbers = stored >> POSITION_BITS
-    entries = await segments.entries(distinct(numbers[numbers != 0]).tolist())
-    headers = zip(entries, await segments.headers(entries.values()), strict=True)
-    computed = [number for number, header in headers if header.derivation]
-    return stored * np.isin(numbers, computed) if computed else np.zeros_like(stored)
+    return _bases(column, stored * await segments.are_derived(stored))
 
 
 def _bases(column: pa.Array | None, own: I64) -> I64:
@@ -171,7 +162,7 @@ async def _revisions(
     segments: Segments, keys: Sequence[str], columns: dict[str, pa.Array], stored: I64, present: Mask
 ) -> dict[str, Revisions]:
     found, nothing = {}, Revisions.first(pa.nulls(len(stored)))
-    own = await _own_bases(segments, stored * present)
+    own = stored * await segments.are_derived(stored)
     for key in keys:
         links = columns[key + LINK].fill_null(0).to_numpy() if key + LINK in columns else nothing.links
         is_first, is_bare = (links == 0) | (links <= -_OF_FIRST), links > 0

@@ -49,6 +49,7 @@ class Kind(NamedTuple):
     producer: str | None
     keys: frozenset[str]
     is_removal: bool
+    is_derived: bool = False
 
 
 class Segments:
@@ -59,7 +60,7 @@ class Segments:
         self._pages = Pages(objects, cache_bytes * 5 // 8)
         self._condensed: Cache[_ColumnPages] = Cache(cache_bytes // 8)
         """What reads took from many small segments, by the addresses and the columns."""
-        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool], int] = {}
+        self._kind_numbers: dict[tuple[str | None, tuple[str, ...], bool, bool], int] = {}
         self._kinds: list[Kind] = []
         self.kinds = Memo(partial(self._facts, self._kind), np.int32)
         """A number for each `Kind`."""
@@ -92,10 +93,18 @@ class Segments:
 
     async def have_values(self, stored: I64) -> Mask:
         """Whether there is a value at each address, as against a removal or address 0."""
+        return await self._are(stored, lambda kind: not kind.is_removal)
+
+    async def are_derived(self, stored: I64) -> Mask:
+        """Whether there is a value at each address, in a segment that has a derivation."""
+        return await self._are(stored, lambda kind: kind.is_derived and not kind.is_removal)
+
+    async def _are(self, stored: I64, test: Callable[[Kind], bool]) -> Mask:
         found: Mask = stored != 0
         kinds = await self.kinds.get(stored[found] >> POSITION_BITS)
-        met = np.flatnonzero(np.bincount(kinds)).tolist()
-        found[found] = ~np.isin(kinds, [kind for kind in met if self._kinds[kind].is_removal])
+        passes = np.bincount(kinds) != 0
+        passes[passes] = [test(self._kinds[kind]) for kind in np.flatnonzero(passes).tolist()]
+        found[found] = passes[kinds]
         return found
 
     async def entries(self, numbers: Sequence[int]) -> dict[int, Segment]:
@@ -301,11 +310,10 @@ class Segments:
         )
 
     def _kind(self, segment: Segment) -> int:
-        if (
-            kind := self._kind_numbers.get(key := (segment.producer, segment.keys, segment.is_removal))
-        ) is None:
+        key = segment.producer, segment.keys, segment.is_removal, segment.is_derived
+        if (kind := self._kind_numbers.get(key)) is None:
             kind = self._kind_numbers[key] = len(self._kinds)
-            self._kinds.append(Kind(segment.producer, frozenset(segment.keys), segment.is_removal))
+            self._kinds.append(Kind(segment.producer, frozenset(segment.keys), *key[2:]))
         return kind
 
 
