@@ -278,10 +278,14 @@ class History:
 
         def is_unseen(id):
             def removals(store, pin):
-                own = origins(store, pin, id)
-                return Counter(each.key for each in own if each.is_removal) + Counter(
-                    [0] * is_withdrawn(store, pin, id)
-                )
+                """Each with what it took, if that showed."""
+                found = Counter(["withdrawn"] * is_withdrawn(store, pin, id))
+                for each in origins(store, pin, id):
+                    if each.is_removal:
+                        had = content(store, each.commit.parents[0]).get(id, {})
+                        row = {name: value for name, value in had.items() if "/" not in name}
+                        found[each.key, repr(had.get(f"p/{each.key}") if each.key else row)] += 1
+                return found
 
             return id and any(removals(receiver, each) - removals(sender, each) for each in bases)
 
