@@ -6,8 +6,6 @@
 
 **Cause.** The removal only marks a segment as seen, which nothing clears.
 
-**Fix.** The revert of the removal, or of the merge that brought it, notes that the segment is taken back (`writing/repeated_removals.py`). Merges pass the note on, and a revert of the revert ends it.
-
-**Cost.** A revert reads the log's entries of the segments that its commit saw and did not hold.
+**Fix.** The revert of the removal, or of the merge that brought it, takes it back. Format 4 kept a note of that. Now it is [part of the cell](../a-withdrawal-is-a-marked-removal.md).
 
 **Test.** `test_the_removal_of_a_reverted_row_lasts_while_it_stands` in `tests/corpus/test_corpus_upgraded_commands.py`.

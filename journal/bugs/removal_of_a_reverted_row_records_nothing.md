@@ -13,3 +13,5 @@
 **Cost.** Such a `remove` stores a small segment, and an import that meets removed rows makes one more request for them. Earlier releases stored nothing, and `copy` does not send the segment, so run the `remove` again there.
 
 **Test.** `test_a_row_that_is_removed_after_its_revert_stays_out` in `tests/corpus/test_corpus_upgraded_commands.py`.
+
+Format 5 [stores that removal in the cell](../a-withdrawal-is-a-marked-removal.md), and keeps no such note.

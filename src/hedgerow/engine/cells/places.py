@@ -2,48 +2,51 @@
 
 from collections.abc import Mapping
 
-import msgspec
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api.column_names import PLACE_COLUMNS
-from hedgerow.engine.cells.merge_rules import digest
+from hedgerow.engine.cells.merge_rules import NAME_BYTES
 
 COLUMNS = (*PLACE_COLUMNS, "duration", "end")
 """The last two give the length of a row that has a `payload_start`, and no `payload_duration`."""
 _SHARED_BYTES = 8
 """The names of all the places in one payload begin with this much of its name."""
-_DIGITS = 6
+_PER_SECOND = 1e6
+_NO_NAME = pa.scalar(None, pa.binary())
 
 
 def names(payloads: pa.Array, columns: Mapping[str, pa.Array]) -> pa.Array:
     """Given the names of rows' payloads, those of their places. A row that has no place keeps the name."""
     if columns.keys().isdisjoint(PLACE_COLUMNS):
         return payloads
-    cells = [_cells(columns.get(name, pa.nulls(len(payloads)))) for name in COLUMNS]
-    return pa.array(map(_name, payloads.to_pylist(), *cells), pa.binary())
+    payloads, absent = payloads.cast(pa.binary()), pa.nulls(len(payloads))
+    start, length, channels, duration, end = (_comparable(columns.get(name, absent)) for name in COLUMNS)
+    if end.type == pa.float64():  # -1 is an open end.
+        end = pc.if_else(pc.equal(end, -1), None, pc.subtract(end, start) if start.type == end.type else end)
+    implied = pc.if_else(start.is_valid(), pc.coalesce(_named(duration), _named(end)), _NO_NAME)
+    place = _named(start), pc.coalesce(_named(length), implied), _named(channels)
+    joined = pc.binary_join_element_wise(
+        payloads, *(each.fill_null(bytes(NAME_BYTES)) for each in place), b""
+    )
+    own = pc.binary_slice(_named(joined), _SHARED_BYTES, NAME_BYTES)
+    placed = pc.binary_join_element_wise(pc.binary_slice(payloads, 0, _SHARED_BYTES), own, b"")
+    return pc.if_else(pc.coalesce(*place).is_valid(), placed, payloads)
 
 
 def share_payload(one: bytes, other: bytes) -> bool:
     return one[:_SHARED_BYTES] == other[:_SHARED_BYTES]
 
 
-def _cells(column: pa.Array) -> list[float | bytes | None]:
-    """Numbers of any type are compared as floats, and other values by their names."""
-    if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
-        found: list[float | bytes | None] = column.cast(pa.float64(), safe=False).to_pylist()
-        return found
-    named = zip(values.value_names(column).to_pylist(), column.is_valid().to_pylist(), strict=True)
-    return [name if is_valid else None for name, is_valid in named]
+def _comparable(column: pa.Array) -> pa.Array:
+    is_number = pa.types.is_integer(column.type) or pa.types.is_floating(column.type)
+    return column.cast(pa.float64(), safe=False) if is_number else column
 
 
-def _name(payload: bytes, *cells: float | bytes | None) -> bytes:
-    start, length, channels, duration, end = cells
-    if start is not None and length is None:
-        length = duration
-        if length is None and end not in (None, -1):
-            length = end - start if isinstance(end, float) and isinstance(start, float) else end
-    if (start, length, channels) == (None, None, None):
-        return payload
-    place = [round(each, _DIGITS) if isinstance(each, float) else each for each in (start, length, channels)]
-    return payload[:_SHARED_BYTES] + digest(payload + msgspec.msgpack.encode(place))[_SHARED_BYTES:]
+def _named(column: pa.Array) -> pa.Array:
+    if column.null_count == len(column):
+        return pa.nulls(len(column), pa.binary())
+    if column.type == pa.float64():
+        column = pc.round(pc.multiply(column, _PER_SECOND))
+    return pc.if_else(column.is_valid(), values.value_names(column).cast(pa.binary()), _NO_NAME)

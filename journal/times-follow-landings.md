@@ -1,0 +1,31 @@
+# Times follow landings
+
+## The problem
+
+A commit's time is its last segment's number. A write could take its number, pause, and land after a removal with a higher one. Its merge was then suppressed, where every serial order gives a `Conflict`. A script saw it in about 1 try of 200, and the simulator now forces it.
+
+## The options
+
+All but the last were only reasoned about.
+
+| option | why not |
+| --- | --- |
+| Record the log's end at the landing | A pause between that read and the swap is the same fault. Guarding on the end would race with every append. |
+| Use the op record's revision | The archive and a restore both lose it. |
+| Count removals in a key, and put the count in each time's high bits | It is exact both ways. But a time also names its writer, which leaves 24 bits: 8 million removals. |
+| Have the later of two rivals fence the earlier | Values of a corrected row lie at another address, so the index does not show them as rivals. |
+| Keep the latest removal's time in a key | Removals would then race each other for it. |
+| **Guard on a key's revision, and append again** | Chosen. Nothing that reads times changes. |
+
+Each removal writes `last/removal` blindly. A write lands under the revision that it knew before its last append. If that fails, it appends a segment of one null, and proposes the same plan again, so no data is stored twice.
+`last/rival-write` does the same for a removal that a write overtakes. If every write changed it, no removal would land on a busy store, so only one that met a removal in the index does.
+
+## What failed
+
+The first version read the key before each append, and again after any stale proposal. Four tests of slow processes then failed: with calls of 3 s, others waited 4.4 s where they had waited 1.5 s, since that read held a reservation.
+The key now comes with an attempt's first read, and a folder's queue tells what it has just read. A write that no removal overlaps makes no further call.
+
+## What is left open
+
+- A removal that lands just after a write which the index did not show as its rival can count as the earlier. The merge is then a `Conflict`, and loses nothing.
+- Any removal makes each write that is under way append once more. Twenty writes landed at their first request beside three processes that never stopped removing. Higher rates were not tried.
