@@ -75,6 +75,7 @@ def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
         ("start_frame,end_frame", "8000,16000", "frames", {"times": "samples"}, (8000, 8000)),
         ("start,upto", "1.0,2.0", "no end", {"time_columns": ["start", "upto"]}, (8000, 8000)),
         ("start,stop,duration", "1,2,1", "--times", {"times": "seconds"}, (8000, 8000)),
+        ("start,stop,duration", "1000,2000,1000", "--times", {"times": "ms"}, (8000, 8000)),
         ("start", "1.0", "no end", {"times": "seconds"}, (8000, 24000)),
         (
             "start,end,duration",

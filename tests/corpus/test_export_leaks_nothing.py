@@ -23,7 +23,7 @@ SAID = {
 CUT = {"id": "a", "type": "MonoCut", "duration": 2.0, "recording": RECORDING}
 MORE = {"custom": {"raw": "i am ZELDA.", "who": {"name": "Zorro"}, "room": "attic"}}
 CORPORA = {
-    "cut": {"cuts.jsonl": jsonl(CUT | {"supervisions": [SAID | MORE]})},
+    "cut": {"cuts.jsonl": jsonl(CUT | MORE | {"supervisions": [SAID | MORE]})},
     "two turns": {"cuts.jsonl": jsonl(CUT | {"supervisions": [SAID | MORE, SAID | {"start": 1.0}]})},
     "supervision": {"supervisions.jsonl": jsonl(SAID), "recordings.jsonl": jsonl(RECORDING)},
 }

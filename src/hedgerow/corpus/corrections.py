@@ -24,6 +24,8 @@ from hedgerow.corpus.names import (
     OWN_KEYS,
     PART_COLUMNS,
     PLACE_COLUMNS,
+    SPEAKER_COLUMNS,
+    TEXT_COLUMNS,
     TIME_COLUMNS_KEY,
     chosen_column,
     folded,
@@ -200,6 +202,8 @@ def _with_place_kept(chunk: Chunk, held: Held, options: Options) -> Iterator[Chu
         if field.name in (*PLACE_COLUMNS, "channel")
         or not (field.type.num_fields or field.type == pa.binary())
     ]
+    if not set(names).difference(["id", *TEXT_COLUMNS, *SPEAKER_COLUMNS]):  # the usual case, at no cost
+        return iter([chunk])
     is_safe = not (columns or options.time_columns or set(PLACE_COLUMNS).intersection(names))
     theirs = held.last_seen(list(held.removed(ids)) if is_safe else ids, names)
     for row, line in enumerate(cells_of(chunk.table.select(names)) if theirs else ()):

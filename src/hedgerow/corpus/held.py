@@ -110,7 +110,7 @@ class Held:
         names = set[str]()
         for held, removed in self._removers(ids):
             for sample in {*removed[:1], *removed[-1:]}:
-                for removal in held._removals(sample)[:1]:
+                if removal := held._last_removal(sample):
                     names.update(Held(self._store, removal.parents[0]).types)
         return names
 
@@ -119,7 +119,7 @@ class Held:
         found: dict[str, Commit | None] = {}
         for held, removed in self._removers(ids):
             last = held._last_removals(removed)
-            found |= {each: last.get(each) or next(iter(held._removals(each)), None) for each in removed}
+            found |= {each: last.get(each) or held._last_removal(each) for each in removed}
         return found
 
     def last_seen(self, ids: Collection[str], columns: Sequence[str]) -> dict[str, Cells]:
@@ -171,13 +171,14 @@ class Held:
     def _log(self) -> Iterator[Commit]:
         return self._store.log(self._snapshot.id) if self.exists else iter(())
 
-    def _removals(self, sample: str) -> list[Commit]:
-        """Those that took its row. A `remove` may also name a row that a revert had taken."""
+    def _last_removal(self, sample: str) -> Commit | None:
+        """One that took its row. A `remove` may also name a row that is gone already."""
         origins = self._store.history(self._snapshot.id, sample)
-        removals = (each.commit for each in origins if each.is_removal and not each.producer)
-        return [
-            each for each in removals if any(Held(self._store, it).among([sample]) for it in each.parents)
-        ]
+        commits = [each.commit for each in origins if each.is_removal and not each.producer]
+        real = (
+            each for each in commits if not commits[1:] or Held(self._store, each.parents[0]).among([sample])
+        )
+        return next(real, None)
 
     def removed_payloads(self, ids: Iterable[str]) -> dict[str, bytes]:
         """The digests of the rows that are `withdrawn`. One is empty where history does not say."""

@@ -207,7 +207,7 @@ def _load(audio: Audio) -> bytes | None:
     assert not isinstance(audio, Timed)
     if (recording := recording_of(audio)) is None:
         return None
-    source = _source(recording) if isinstance(audio, Head | Segment) else _read(recording)
+    source = _source(recording)
     try:
         if sound.is_cut_short(source):
             raise BadRow("its audio file is cut short: it ends before the length that its header states")

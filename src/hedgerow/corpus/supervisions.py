@@ -33,21 +33,27 @@ def are_lhotses(supervisions: object) -> bool:
 
 def corrected(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> list[dict[str, Any]]:
     """Made to agree with some of the row's `SAID_COLUMNS`, with nothing left of the words that those replaced."""
-    then = said_columns(supervisions)
-    changes = {
-        name: None if cell is None else str(cell) for name, cell in columns.items() if cell != then[name]
-    }
-    if not changes:
+    if not (changes := _changes(supervisions, columns)):
         return supervisions
-    gone = _words([one[name] for one in supervisions for name in changes]) - _words([*changes.values()])
+    gone = replaced_words(supervisions, columns)
     if changes.get("text") and len(supervisions) > 1:  # Nothing says how to divide it.
         start = min(one["start"] for one in supervisions)
         end = max(one["start"] + one["duration"] for one in supervisions)
         channels = sorted({channel for one in supervisions for channel in one["channel"] or ()})
         joined = {"start": start, "duration": round(end - start, 9), "channel": channels, "custom": None}
-        supervisions = [supervisions[0] | then | joined]
+        supervisions = [supervisions[0] | said_columns(supervisions) | joined]
     changes |= {"alignment": None} if "text" in changes else {}
-    return [one | changes | {"custom": _without(one["custom"], gone)} for one in supervisions]
+    return [one | changes | {"custom": without_words(one["custom"], gone)} for one in supervisions]
+
+
+def replaced_words(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> set[str]:
+    changes = _changes(supervisions, columns)
+    return _words([one[name] for one in supervisions for name in changes]) - _words([*changes.values()])
+
+
+def _changes(supervisions: list[dict[str, Any]], columns: dict[str, Any]) -> dict[str, str | None]:
+    then = said_columns(supervisions)
+    return {name: None if cell is None else str(cell) for name, cell in columns.items() if cell != then[name]}
 
 
 def is_of_other_words(alignment: object, text: object) -> bool:
@@ -68,7 +74,7 @@ def _words(value: object) -> set[str]:
     return set(re.findall(r"\w+", value.casefold())) if isinstance(value, str) else set()
 
 
-def _without(custom: Any, words: set[str]) -> Any:
+def without_words(custom: Any, words: set[str]) -> Any:
     """A JSON object, less the fields that have any of these words."""
     with suppress(TypeError, ValueError, AttributeError, RecursionError):
         kept = {name: value for name, value in json.loads(custom).items() if words.isdisjoint(_words(value))}

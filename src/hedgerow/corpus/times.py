@@ -346,7 +346,13 @@ def _unit_of(rows: list[Timed]) -> str | Unreadable | None:
     starts = [row.start for row in rows if not row.end and row.start in _bare(row)]
     if not all(time.is_integer for time in starts or bare) and 2 * long <= len(rows):
         return "seconds"
-    if (usual := rows[0].usual_unit) and (usual == "seconds" or max(time.value for time in bare) >= LONG_S):
+    if (usual := rows[0].usual_unit) == "seconds":
+        return usual
+    # SpeechBrain's duration is in seconds, so it is not the difference of two counts of samples.
+    is_one_unit = any(
+        row.duration and row.duration.value == _span(row, "seconds", 1)[1] for row in rows if row.end
+    )
+    if usual and not is_one_unit and max(time.value for time in bare) >= LONG_S:
         return usual
     return Unreadable(
         "its times are whole numbers, which may be seconds, ms or samples; say which with --times, "

@@ -2,35 +2,43 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 import pyarrow as pa
 
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import cells_of
 from hedgerow.corpus.model import BadRow, Problem, Segment, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS
-from hedgerow.corpus.supervisions import SAID_COLUMNS, are_lhotses, corrected, is_of_other_words
+from hedgerow.corpus.supervisions import (
+    SAID_COLUMNS,
+    are_lhotses,
+    corrected,
+    is_of_other_words,
+    replaced_words,
+    without_words,
+)
 
 
 def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch:
     names = rows.schema.names
     if "supervisions" in names and (said := [name for name in SAID_COLUMNS if name in names]):
-        old = rows["supervisions"].to_pylist()
-        columns = cells_of(rows.select(said)) if any(map(are_lhotses, old)) else []
-        new = [
-            corrected(each, row) if are_lhotses(each) else each
-            for each, row in zip(old, columns, strict=False)
-        ]
-        if new and new != old:
-            rows = _with(rows, "supervisions", new)
+        supervisions = rows["supervisions"].to_pylist()
+        customs = rows["custom"].to_pylist() if "custom" in names else [None] * len(rows)
+        is_changed = False
+        for at, row in enumerate(cells_of(rows.select(said)) if any(map(are_lhotses, supervisions)) else ()):
+            if are_lhotses(old := supervisions[at]) and (new := corrected(old, row)) is not old:
+                supervisions[at], customs[at] = new, without_words(customs[at], replaced_words(old, row))
+                is_changed = True
+        if is_changed:
+            rows = _with(rows, "supervisions", supervisions)
+            rows = _with(rows, "custom", customs) if "custom" in names else rows
     if {"alignment", "text", "recording_id"} <= set(names) and rows["alignment"].type == pa.string():
-        old = rows["alignment"].to_pylist()
-        new = [
-            None if is_of_other_words(*pair) else pair[0]
-            for pair in zip(old, rows["text"].to_pylist(), strict=True)
-        ]
-        if new != old:
+        texts, given = rows["text"].to_pylist(), rows["alignment"].to_pylist()
+        kept = [None if is_of_other_words(*pair) else pair[0] for pair in zip(given, texts, strict=True)]
+        if kept != given:
             rows, note = (
-                _with(rows, "alignment", new),
+                _with(rows, "alignment", kept),
                 "alignments with words that their text lacks were left out",
             )
             notes += [note] * (note not in notes)
@@ -57,6 +65,6 @@ def cut_to_their_places(rows: pa.RecordBatch, folder: str, tally: Tally) -> pa.R
     return _with(rows, "payload", payloads).drop_columns(own).filter(is_kept)
 
 
-def _with(rows: pa.RecordBatch, name: str, cells: list[object]) -> pa.RecordBatch:
+def _with(rows: pa.RecordBatch, name: str, cells: Sequence[object]) -> pa.RecordBatch:
     field = rows.schema.field(name)
     return rows.set_column(rows.schema.get_field_index(name), field, pa.array(cells, field.type))
