@@ -27,7 +27,10 @@ def are_lhotses(supervisions: object) -> bool:
     return (
         isinstance(supervisions, list)
         and bool(supervisions)
-        and all(isinstance(one, dict) and fields <= one.keys() for one in supervisions)
+        and all(
+            isinstance(one, dict) and fields <= one.keys() and None not in (one["start"], one["duration"])
+            for one in supervisions
+        )
     )
 
 

@@ -21,10 +21,10 @@ from hedgerow.corpus.supervisions import (
 
 
 def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch:
-    names = rows.schema.names
-    if "supervisions" in names and (said := [name for name in SAID_COLUMNS if name in names]):
+    texts = {field.name for field in rows.schema if field.type == pa.string()}
+    if said := [name for name in SAID_COLUMNS if name in rows.schema.names and name in _said_in(rows.schema)]:
         supervisions = rows["supervisions"].to_pylist()
-        customs = rows["custom"].to_pylist() if "custom" in names else [None] * len(rows)
+        customs = rows["custom"].to_pylist() if "custom" in texts else [None] * len(rows)
         is_changed = False
         for at, row in enumerate(cells_of(rows.select(said)) if any(map(are_lhotses, supervisions)) else ()):
             if are_lhotses(old := supervisions[at]) and (new := corrected(old, row)) is not old:
@@ -32,10 +32,10 @@ def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch
                 is_changed = True
         if is_changed:
             rows = _with(rows, "supervisions", supervisions)
-            rows = _with(rows, "custom", customs) if "custom" in names else rows
-    if {"alignment", "text", "recording_id"} <= set(names) and rows["alignment"].type == pa.string():
-        texts, given = rows["text"].to_pylist(), rows["alignment"].to_pylist()
-        kept = [None if is_of_other_words(*pair) else pair[0] for pair in zip(given, texts, strict=True)]
+            rows = _with(rows, "custom", customs) if "custom" in texts else rows
+    if {"alignment", "text", "recording_id"} <= texts:
+        lines, given = rows["text"].to_pylist(), rows["alignment"].to_pylist()
+        kept = [None if is_of_other_words(*pair) else pair[0] for pair in zip(given, lines, strict=True)]
         if kept != given:
             rows, note = (
                 _with(rows, "alignment", kept),
@@ -43,6 +43,13 @@ def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch
             )
             notes += [note] * (note not in notes)
     return rows
+
+
+def _said_in(schema: pa.Schema) -> set[str]:
+    """The fields of text in a column of supervisions."""
+    kind = schema.field("supervisions").type if "supervisions" in schema.names else pa.null()
+    fields = kind.value_type if pa.types.is_list(kind) and pa.types.is_struct(kind.value_type) else ()
+    return {field.name for field in fields if field.type == pa.string()}
 
 
 def cut_to_their_places(rows: pa.RecordBatch, folder: str, tally: Tally) -> pa.RecordBatch:
