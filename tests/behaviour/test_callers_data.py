@@ -1,7 +1,5 @@
 """What the caller gave is what is stored or asked, whatever it shares memory with."""
 
-from contextlib import suppress
-
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -141,7 +139,7 @@ def grouped(frame, groups):
     "data",
     [
         {"id": FRAME["id"], "k": FRAME["k"].sort_values()},
-        {"id": list("abc"), "j": FRAME["k"][::-1], "k": FRAME["k"]},
+        {"id": list("abc"), "k": FRAME["k"][::-1], "j": FRAME["k"]},
         {"id": FRAME["id"][1:], "k": FRAME["k"][::2]},
         {"id": list("cba"), "k": FRAME.groupby("id")["k"].sum()},
         {"id": FRAME["id"][::-1], "k": FRAME.groupby("id")["k"].sum()},
@@ -155,9 +153,13 @@ def grouped(frame, groups):
         {"id": FRAME["k"].astype(str), "k": pd.Series({1: 1, 2: 2, 3: 3})},
         {"id": list("210"), "k": FRAME["k"][::-1], "j": FRAME["k"]},
         {"id": pd.Series(list("201")), "k": FRAME["k"].rename_axis("id")},
+        {"id": FRAME["id"][1:], "k": pd.Series([1, 2])},
+        {"id": FRAME["id"][1:], "k": pd.Series([1, 2], ["ann", "bob"])},
+        {"id": list("bca"), "k": FRAME["k"].sort_values()},
+        {"id": pd.Series(list("abc")), "k": grouped(FRAME.set_axis(pd.date_range("2020", periods=3)), "xyx")},
     ],
 )
-def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
+def test_series_with_another_index_are_refused(store, n, data):
     main = store.create_branch(n.main)
     with pytest.raises(hedgerow.InvalidInput, match=r"'k'.*to_numpy"):
         main.import_rows(data)
@@ -168,26 +170,22 @@ def test_series_whose_labels_pair_them_otherwise_are_refused(store, n, data):
     "data",
     [
         dict(FRAME.sort_values("k")),
-        {"id": FRAME["id"][1:], "k": pd.Series([1, 2])},
-        {"id": FRAME["id"][1:], "k": pd.Series([1, 2], ["ann", "bob"])},
+        dict(FRAME.set_index(["k", "id"], drop=False)),
+        {"id": list("bc"), "k": pd.Series([1, 2])},
         {"id": FRAME["id"], "k": FRAME.groupby("id")["k"].sum()},
-        {"id": list("bca"), "k": FRAME["k"].sort_values()},
-        {"id": FRAME["id"], "k": grouped(FRAME, "aac")},
-        {"id": FRAME["id"][::-1], "k": grouped(FRAME[::-1], "xxy")},
         {"id": FRAME["id"][1:], "k": BY_ID.loc[FRAME["id"][1:]]},
-        {"id": FRAME["id"][::-1], "k": grouped(FRAME.set_index("id")[::-1], "xxy")},
-        {"id": FRAME["id"][::-1], "k": FRAME["k"].set_axis(FRAME.index.astype("int64[pyarrow]"))[::-1]},
+        {"id": BY_ID.index, "k": BY_ID},
+        {"id": FRAME["id"][::-1], "k": [2, 1, 3]},
     ],
 )
-def test_others_are_paired_by_position(store, n, data):
+def test_series_with_the_ids_or_their_index_are_paired(store, n, data):
     store.create_branch(n.main).import_rows(data)
     rows = scan(store, n.main).to_pylist()
     assert rows and all(row in FRAME.to_dict("records") for row in rows)
 
 
-@pytest.mark.parametrize("k", [pd.Series([7, 8]), pd.Series([7, 8], pd.Index([1, 0], name="id"))])
-def test_ids_that_are_numbers_are_paired_by_position(store, n, k):
-    store.create_branch(n.main).import_rows({"id": pd.Series(["1", "0"]), "k": k})
+def test_ids_that_are_numbers_are_paired_by_position(store, n):
+    store.create_branch(n.main).import_rows({"id": pd.Series(["1", "0"]), "k": pd.Series([7, 8])})
     assert sorted(zip(*scan(store, n.main).to_pydict().values(), strict=True)) == [("0", 8), ("1", 7)]
 
 
@@ -215,6 +213,10 @@ def rolled(frame, by="speaker", on=None):
         (list("abc"), TALK.groupby("speaker")["k"].expanding().max()),
         (["x-a", "y-b", "x-c"], rolled(TALK)),
         (["e-a", "e-b", "e-c"], rolled(TALK, ["lang", "speaker"])),
+        (list("abc"), rolled(TALK).droplevel(0)),
+        (list("abc"), rolled(TALK, np.array(list("xyx")))),
+        (list("abc"), rolled(TALK, on="t")),
+        (list("abc"), rolled(TALK.set_index("t"))),
         (TALK["id"], rolled(TALK, on="t")),
         (TALK["id"], rolled(TALK, np.array(list("xyx")), on="t")),
         (TALK["id"], rolled(TALK.assign(t=DAYS.date), on="t")),
@@ -223,61 +225,9 @@ def rolled(frame, by="speaker", on=None):
 )
 def test_a_rolling_result_does_not_land_under_other_ids(store, n, ids, k):
     main = store.create_branch(n.main)
-    with pytest.raises(hedgerow.InvalidInput, match=r"'k' is in the order of its groups.*to_numpy"):
+    with pytest.raises(hedgerow.InvalidInput, match=r"'k'.*to_numpy"):
         main.import_rows({"id": ids, "k": k})
     assert main.import_rows({"id": ids, "k": k.to_numpy()}).added == 3
-
-
-@pytest.mark.parametrize(
-    "data",
-    [
-        {"id": BY_SPEAKER["id"], "k": rolled(BY_SPEAKER)},
-        {"id": list("acb"), "t": BY_SPEAKER["t"], "k": rolled(BY_SPEAKER)},
-        {"id": ["x-a", "x-c", "y-b"], "k": rolled(TALK, on="t")},
-        {"id": ["spk01/a", "spk01/c", "spk02/b"], "k": rolled(TALK.assign(speaker=[1, 2, 1]))},
-        {"id": list("021"), "k": rolled(TALK)},
-        {"id": list("abc"), "k": rolled(TALK, "lang")},
-        {"id": list("abc"), "k": TALK.set_index(["speaker", "t"])["k"]},
-        {"id": list("abc"), "k": TALK.set_index("t", append=True)["k"]},
-        {"id": list("acb"), "k": BY_SPEAKER.set_index(["speaker", "lang"])["k"]},
-        {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:]], keys=["train", "test"])["k"]},
-        {"id": list("abc"), "k": pd.concat([TALK[:2], TALK[2:].reset_index()], keys=["train", "test"])["k"]},
-        dict(BY_SPEAKER.set_index(["speaker", "t"])),
-        {"id": list("acb"), "k": BY_SPEAKER.set_index(["speaker", "t"])["k"]},
-        {"id": list("abc"), "k": TALK.set_index(["t", "k"], drop=False)["k"]},
-        {"id": list("abc"), "k": TALK.set_index(["speaker", "lang", "t"])["k"].rename_axis([0, 3, 1])},
-        {"id": TALK["id"], "k": TALK.set_index(["speaker", "lang", "t"])["k"].rename_axis([0, 3, 1])},
-        {"id": list("cab"), "k": pd.concat({"train": TALK.iloc[[2, 0]], "test": TALK[1:2]})["k"]},
-    ],
-)
-def test_groups_that_the_ids_follow_are_paired_by_position(store, n, data):
-    store.create_branch(n.main).import_rows(data)
-    stored = scan(store, n.main).to_pydict()
-    assert dict(zip(stored["id"], stored["k"], strict=True)) == dict(zip(data["id"], data["k"], strict=True))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column of the ids' frame looks the same")
-@pytest.mark.parametrize(
-    "k",
-    [
-        rolled(TALK).droplevel(0),
-        rolled(TALK, np.array(list("xyx"))),
-        rolled(TALK, on="t"),
-        rolled(TALK.set_index("t")),
-    ],
-    ids=["groups dropped", "no names", "on", "named index"],
-)
-def test_nor_does_any_rolling_result_land_under_other_ids_of_a_list(store, n, k):
-    with suppress(hedgerow.InvalidInput):
-        store.create_branch(n.main).import_rows({"id": list("abc"), "k": k})
-        assert all(row in FRAME.to_dict("records") for row in scan(store, n.main).to_pylist())
-
-
-def test_a_rolling_result_with_no_names_is_refused_beside_a_series_of_ids(store, n):
-    ids, k = pd.Series(list("abc")), pd.Series([1.0, 2, 3], pd.date_range("2020", periods=3))
-    with pytest.raises(hedgerow.InvalidInput, match="order of its groups"):
-        rows = {"id": ids, "k": k.groupby(np.array(list("xyx"))).rolling("1h").max()}
-        store.create_branch(n.main).import_rows(rows)
 
 
 @pytest.mark.parametrize("kind", [pl.Datetime("ns"), pl.Duration("ns"), pl.Time])
@@ -292,12 +242,6 @@ def test_a_series_of_polars_loses_no_nanoseconds_and_has_one_type(store, n, kind
     table = scan(store, n.main)
     assert table["fine"][0].value == 1001
     assert table["whole"].type.unit == "us"
-
-
-@pytest.mark.parametrize("ids", ["012", "120"])
-def test_the_row_numbers_of_a_sorted_frame_are_no_ids(store, n, ids):
-    store.create_branch(n.main).import_rows({"id": list(ids), "k": pd.Series([7, 8, 9]).iloc[[2, 0, 1]]})
-    assert scan(store, n.main).sort_by("k")["id"].to_pylist() == [ids[1], ids[2], ids[0]]
 
 
 class Rows(list):

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import pyarrow as pa
@@ -15,7 +16,7 @@ from hedgerow.client.columns import (
     loaded,
     require_no_objects,
     require_one_order,
-    with_sorted_sets,
+    with_kept_cells,
 )
 from hedgerow.errors import InvalidInput
 
@@ -31,8 +32,10 @@ def as_table(data: Any) -> pa.Table:
             strings = {name: object for name, dtype in data.dtypes.items() if is_padded(dtype)}
             frame = data.astype(strings) if strings else data
             # By default an index that is a range is no column.
-            data = pa.Table.from_pandas(frame, preserve_index=bool(index_names(data)) or None)
-            data = with_sorted_sets(data, (column for _, column in frame.items()))
+            make = partial(pa.Table.from_pandas, frame, preserve_index=bool(index_names(data)) or None)
+            unnamed = frame.index.set_names([None] * frame.index.nlevels)  # A name may be a level's number.
+            levels = [(name, unnamed.get_level_values(at)) for at, name in enumerate(frame.index.names)]
+            data = with_kept_cells(make, [*frame.items(), *levels])
         elif isinstance(data, loaded("polars", "DataFrame")):
             for series in data:
                 require_no_objects(series)
@@ -41,7 +44,7 @@ def as_table(data: Any) -> pa.Table:
                 if isinstance(column, Mapping | set | frozenset):
                     raise InvalidInput(f"a column must be a list, and {name!r} is a {type(column).__name__}")
             columns = {name: as_column(in_order(column)) for name, column in data.items()}
-            data = with_sorted_sets(pa.table(columns), columns.values())
+            data = with_kept_cells(partial(pa.table, columns), columns.items())
             require_one_order(columns, data)
         table = data if isinstance(data, pa.Table) else pa.table(data)
     except _NOT_ARROW as error:
