@@ -1,6 +1,5 @@
 """Lightning restores its own count of steps. One process plays the first of several ranks."""
 
-from contextlib import suppress
 from itertools import islice
 from operator import itemgetter
 
@@ -185,26 +184,24 @@ OPTIONS = [{}, {"estimates": True}, {"max_steps": 1000}]
     ("before", "after", "stop"),
     [(2, 2, stop) for stop in [(0, 4), (1, 8), (0, BATCHES), (0, "validation"), (0, "end")]]
     + [(1, 2, stop) for stop in [(0, BATCHES), (0, "validation"), (0, "end")]]
-    + [(2, 1, stop) for stop in [(0, 4), (1, 8), (0, "validation"), (0, "end")]],
+    + [(2, 1, stop) for stop in [(0, "validation"), (0, "end")]],
     ids=str,
 )
 def test_every_batch_is_trained_on_once(pin, tmp_path, before, after, stop, options):
     model = resumed(pin, tmp_path, before, after, stop, **options)
     assert model.seen == rest(pin, after, *stop)
-    cut = {stop[0]} if after < before and isinstance(stop[1], int) else set()  # See the last test.
-    assert set(model.validated) >= {epoch for epoch, _ in model.seen} - cut
+    assert set(model.validated) >= {epoch for epoch, _ in model.seen}
 
 
-@pytest.mark.parametrize("loader", ["workers", "bare", "decoded", "kept", "decoded loader"])
+@pytest.mark.parametrize(
+    "loader", ["workers", "bare", "decoded", "decoded loader", "listed", "decoded workers", "kept"]
+)
 def test_so_it_is_with_workers_or_no_loader(pin, tmp_path, loader):
     assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
 
 
-@pytest.mark.parametrize("after", [1, 2])
-def test_no_reload_is_needed_where_nothing_is_lost(pin, tmp_path, after):
-    model = resumed(pin, tmp_path, 2, after, (0, 4), reloads=0)
-    rows = [int(batch["n"]) for batch in Batches(pin, ["n"], batch_size=1)]  # No other epoch is announced.
-    assert model.seen == [(epoch, n) for epoch in range(EPOCHS) for n in rows[0 if epoch else 4 :: after]]
+def test_no_reload_is_needed(pin, tmp_path):
+    assert resumed(pin, tmp_path, 2, 2, (0, 4), reloads=0).seen == rest(pin, 2, 0, 4)
 
 
 @pytest.mark.parametrize("options", OPTIONS, ids=str)
@@ -236,11 +233,11 @@ SHAPES = [*OPTIONS, {"reloads": 0}, {"limit": 100}] + [
 ]
 
 
-@pytest.mark.parametrize("options", [*SHAPES, {"limit": 0.75}], ids=str)
+@pytest.mark.parametrize("options", [*SHAPES, {"limit": 0.75}, {"loader": "chained"}], ids=str)
 @pytest.mark.parametrize(
-    ("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 4)), (1, 3, (1, 6))], ids=str
+    ("before", "after", "stop"), [(1, 2, (0, 4)), (2, 3, (1, 4)), (1, 3, (1, 6)), (2, 1, (0, 4))], ids=str
 )
-def test_more_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, stop, options):
+def test_other_ranks_inside_an_epoch_are_refused(pin, tmp_path, before, after, stop, options):
     with pytest.raises(hedgerow.InvalidInput, match=f"resume on {before}, or from the end of an epoch"):
         resumed(pin, tmp_path, before, after, stop, **options)
 
@@ -252,8 +249,9 @@ def test_fewer_ranks_after_an_epochs_last_step_are_refused(pin, tmp_path, epoch,
         resumed(pin, tmp_path, 2, 1, (epoch, BATCHES), **options)
 
 
-def test_more_ranks_fill_an_epoch_that_its_limit_ends(pin, tmp_path):
-    assert resumed(pin, tmp_path, 1, 2, (0, 2), limit=4).seen[:2] == rest(pin, 2, 0, 2)[:2]
+def test_a_seek_to_another_place_than_the_checkpoints_is_refused(pin, tmp_path):
+    with pytest.raises(hedgerow.InvalidInput, match=r"at \(0, 8\) as .* is at \(0, 6\)"):
+        resumed(pin, tmp_path, 2, 2, (0, 8), lag=2)
 
 
 @pytest.mark.parametrize("reloads", [0, 1])
@@ -261,7 +259,7 @@ def test_more_ranks_fill_an_epoch_that_its_limit_ends(pin, tmp_path):
     ("options", "done"),
     [({"limit": limit}, done) for limit in (0.5, 3) for done in (4, 6)]
     + [({"loader": loader}, done) for loader in ("wrapped", "paired", "measured") for done in (4, BATCHES)]
-    + [({"loader": "combined"}, 8), ({"loader": "cycled"}, 8), ({"loader": "chained"}, 8), ({"lag": 2}, 8)],
+    + [({"loader": "combined"}, 8), ({"loader": "cycled"}, 8), ({"loader": "chained"}, 8)],
     ids=str,
 )
 def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch, options, done, reloads):
@@ -272,34 +270,11 @@ def test_the_same_ranks_resume_as_with_a_fixed_length(pin, tmp_path, monkeypatch
     assert (model.seen, model.validated) == (fixed.seen, fixed.validated)
 
 
-def test_a_lightning_with_other_private_names_gets_the_length(pin):
-    scope = {"__name__": "lightning.pytorch.loops.fit_loop"}
-    exec("def setup_data(self, combined_loader, loader): return len(loader)", scope)
-    batches = Batches(pin, ["n"], batch_size=1)
-    batches.seek(0, 4)
-    loader = DataLoader(batches, None)
-    assert scope["setup_data"](object(), CombinedLoader(loader), loader) == BATCHES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint does not name its ranks")
-def test_more_ranks_lose_no_batch_of_a_chain_or_are_refused(pin, tmp_path):
-    with suppress(hedgerow.InvalidInput):
-        seen = resumed(pin, tmp_path, 1, 2, (0, 6), loader="chained").seen
-        assert [each for each in seen if each[1] >= 0] == rest(pin, 2, 0, 6)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checkpoint does not name its ranks")
-def test_an_epoch_that_returns_to_its_first_ranks_loses_no_batch_or_is_refused(pin, tmp_path):
-    with suppress(hedgerow.InvalidInput):
-        assert resumed(pin, tmp_path, 2, 2, (0, 4), between=[(1, (0, 6))]).seen == rest(pin, 2, 0, 6)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's trial reads a pass")
-@pytest.mark.parametrize("loader", ["listed", "decoded workers"])
-def test_a_wrapper_that_reads_at_once_keeps_the_seek(pin, tmp_path, loader):
-    assert resumed(pin, tmp_path, 3, 3, (1, 3), loader=loader).seen == rest(pin, 3, 1, 3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning's count never reaches the length")
-def test_an_epoch_that_resumes_on_fewer_ranks_is_validated(pin, tmp_path):
-    assert resumed(pin, tmp_path, 2, 1, (0, 4)).validated == list(range(EPOCHS))
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_checkpoint_that_names_no_ranks_resumes_if_its_seek_shows_them(pin, tmp_path, monkeypatch, ranks):
+    monkeypatch.setattr("hedgerow.torch.lightning._Hooks.on_save_checkpoint", lambda *_: None)
+    if ranks == 2:
+        assert resumed(pin, tmp_path, ranks, 2, (1, 4)).seen == rest(pin, 2, 1, 4)
+    else:
+        with pytest.raises(hedgerow.InvalidInput, match="resume on the same ranks"):
+            resumed(pin, tmp_path, ranks, 2, (1, 4))

@@ -14,7 +14,7 @@ import hedgerow
 
 torch = pytest.importorskip("torch")
 
-from torch.utils.data import DataLoader  # noqa: E402
+from torch.utils.data import DataLoader, Subset  # noqa: E402
 
 from hedgerow.torch import IterableDataset, MapDataset  # noqa: E402
 
@@ -242,10 +242,36 @@ class ByBatch(MapDataset):
         return [{"n": 10 * row["n"]} for row in super().__getitems__(indexes)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loader prefers the inherited __getitems__")
 def test_a_loader_goes_through_the_getitem_of_a_subclass(pin):
     [batch] = DataLoader(ByRow(pin, ["n"]), batch_sampler=[[5, 2]])
     assert batch["n"].tolist() == [-5, -2]
+
+
+def test_each_override_is_applied_once_or_refused(pin):
+    class Own(MapDataset):
+        def __getitem__(self, index):
+            return {"n": 1 + self.__getitems__([index])[0]["n"]}
+
+    class Mixin:
+        def __getitem__(self, index):
+            return {"n": 2 * super().__getitem__(index)["n"]}
+
+    class Mixed(Mixin, Own):
+        pass
+
+    class Both(ByRow, ByBatch):
+        pass
+
+    class Upon(ByBatch, ByRow):
+        pass
+
+    for kind, expected in (Own, 4), (Mixed, 8), (Both, -30):
+        dataset = kind(pin, ["n"])
+        for each in dataset, Subset(dataset, range(5)):
+            [batch] = DataLoader(each, batch_sampler=[[3]])
+            assert batch["n"].tolist() == [dataset[3]["n"]] == [expected]
+    with pytest.raises(hedgerow.InvalidInput, match="applied twice"):
+        list(DataLoader(Upon(pin, ["n"]), 2))
 
 
 def test_subclasses_of_the_map_dataset_can_build_on_getitems(pin):

@@ -14,7 +14,6 @@ from hedgerow.errors import InvalidInput
 from hedgerow.ordering import DURATION_KEY
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns
-from hedgerow.torch.lightning import refuse_more_ranks
 from hedgerow.torch.passes import Resumable
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
@@ -40,6 +39,7 @@ class Batches(Resumable):
     """
 
     _derived = "_mixture", "_schema", "_plan"
+    _counts_all_ranks = True
     _refuses_shared = False  # as in the pickles of 0.5.0
 
     def __init__(
@@ -112,10 +112,7 @@ class Batches(Resumable):
         rank, ranks = self._place(caller)
         self._require_a_step(Epoch(self._plan, 0), ranks)
         own, workers = range(rank, self._stop(self._plan.regular, 0, ranks), ranks), caller.loader.workers
-        length = self._length([len(own[worker::workers]) for worker in range(workers)])
-        if 0 < (done := self._cursor.point.start) < self._plan.regular:
-            refuse_more_ranks(done, ranks, length)
-        return length
+        return self._length([len(own[worker::workers]) for worker in range(workers)])
 
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
         rank, ranks = self._place(caller)

@@ -32,6 +32,7 @@ class Loader(NamedTuple):
     """Whether it went through Accelerate's `prepare`, which divides all that it reads among the ranks."""
     dispatches: bool = False
     """Whether Accelerate reads it on one rank, joins a batch for each rank, and cuts the result into equal parts."""
+    persists: bool = False
 
 
 class Caller(NamedTuple):
@@ -68,6 +69,7 @@ def calling_loader() -> Loader | None:
         getattr(loader, "in_order", True),
         any(map(_is_prepared, loaders)),
         any(type(each).__name__ == "DataLoaderDispatcher" for each in loaders),
+        loader.persistent_workers,
     )
 
 

@@ -1,6 +1,7 @@
 """Datasets of one snapshot's rows: streamed, or by index."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextvars import ContextVar
 from itertools import chain, islice
 from typing import Any
 
@@ -18,6 +19,7 @@ from hedgerow.util.names import public
 
 Transform = Callable[[dict[str, Any]], Any]
 
+_in_getitem: ContextVar[object] = ContextVar("_in_getitem", default=None)
 _ROWS_AT_ONCE = 64
 _UNKNOWN_LAYOUT = (
     "start would repeat and skip rows unless the numbers of ranks and workers are as when it was counted, which this"
@@ -186,6 +188,14 @@ class MapDataset(_Filtered, torch.utils.data.Dataset):  # type: ignore[misc]
         self._where = frozen(where)
         self._transform = transform
 
+    def __init_subclass__(cls, **options: Any) -> None:
+        super().__init_subclass__(**options)
+        nearest = next(
+            vars(each) for each in cls.__mro__ if {"__getitem__", "__getitems__"} & vars(each).keys()
+        )
+        if "__getitems__" not in nearest:
+            _read_row_by_row(cls)
+
     def __len__(self) -> int:
         return self._count
 
@@ -199,6 +209,30 @@ class MapDataset(_Filtered, torch.utils.data.Dataset):  # type: ignore[misc]
         positions = [int(index) % self._count for index in indexes]
         rows: list[Any] = as_rows(self._snapshot.take(positions, self._columns, where=self._where))
         return list(map(self._transform, rows)) if self._transform else rows
+
+
+def _read_row_by_row(cls: Any) -> None:
+    """A loader prefers `__getitems__`, so that must call the `__getitem__` of a subclass, which may call it back."""
+    one = cls.__getitem__
+
+    def getitem(self: MapDataset, index: Any) -> Any:
+        token = _in_getitem.set(self)
+        try:
+            return one(self, index)
+        finally:
+            _in_getitem.reset(token)
+
+    def getitems(self: MapDataset, indexes: Sequence[int]) -> Any:
+        if _in_getitem.get() is self:
+            return super(cls, self).__getitems__(indexes)
+        if type(self).__getitems__ is not getitems:
+            raise InvalidInput(
+                f"{type(self).__name__}.__getitems__ builds on {cls.__name__}, which overrides __getitem__ alone, and"
+                " would be applied twice: override the same method in both"
+            )
+        return [self[index] for index in indexes]
+
+    cls.__getitem__, cls.__getitems__ = getitem, getitems
 
 
 def _resumed(items: list[int], start: int) -> list[tuple[int, int]]:

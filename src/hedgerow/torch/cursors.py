@@ -1,0 +1,119 @@
+"""Where a dataset's next pass starts, in memory that a rank shares with its loader's workers."""
+
+import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+from weakref import WeakSet
+
+import torch.utils.data
+
+from hedgerow.torch.callers import calling_loader
+
+_MOST_WORKERS = 1024
+
+
+class Point(NamedTuple):
+    epoch: int = 0
+    start: int = 0
+    chosen: int = 0
+    """When it was chosen, which tells it from an earlier point with the same values."""
+
+
+class Pass(NamedTuple):
+    """Where one began, and how it was read."""
+
+    epoch: int
+    start: int
+    ranks: int
+    workers: int
+    is_direct: int
+    stride: int
+    """How much `start` grows with each step of its loader."""
+
+
+class Cursor:
+    """The point at which the next pass starts. Its `start` serves that pass alone.
+
+    A rank shares it with its loader's workers, since those may persist, and only they know that a pass began.
+    Any other process, and any copy of the dataset, has its own.
+    """
+
+    def __init__(self, point: Point, layout: tuple[int, int]) -> None:
+        self._allocate(point, layout)
+        cursors.add(self)
+
+    def _allocate(self, point: Point, layout: tuple[int, int]) -> None:
+        self._latest = torch.zeros(3, dtype=torch.int64).share_memory_()
+        self._layout = torch.zeros(2, dtype=torch.int64).share_memory_()
+        self._trained = torch.zeros(len(Pass._fields), dtype=torch.int64).share_memory_()
+        # When the last point to be used was chosen, a name for the pass that used it, and the former by worker.
+        self._used = torch.zeros(2 + _MOST_WORKERS, dtype=torch.int64).share_memory_()
+        self.layout = layout
+        self.move(point.epoch, point.start)
+
+    @property
+    def layout(self) -> tuple[int, int]:
+        """The ranks and workers that a `start` refers to, or zeros."""
+        ranks, workers = self._layout.tolist()
+        return ranks, workers
+
+    @layout.setter
+    def layout(self, layout: tuple[int, int]) -> None:
+        self._layout.numpy()[:] = layout
+
+    @property
+    def trained(self) -> Pass | None:
+        """The latest pass in the present epoch of a Lightning trainer."""
+        return Pass(*self._trained.tolist()) if self._trained[-1] else None
+
+    @trained.setter
+    def trained(self, began: Pass | None) -> None:
+        self._trained.numpy()[:] = began or 0
+
+    @property
+    def is_used(self) -> bool:
+        return int(self._used[0]) >= self._point.chosen
+
+    @property
+    def point(self) -> Point:
+        return self._point._replace(start=0) if self.is_used else self._point
+
+    def move(self, epoch: int, start: int) -> None:
+        self._point, self._persisted = Point(epoch, start, time.monotonic_ns()), False
+        self._latest.numpy()[:] = self._point
+
+    @contextmanager
+    def begin(self, holds: bool) -> Iterator[Point]:
+        """Every worker of one pass gets the same point. It is used up, unless the pass is refused.
+
+        One that `holds` is given again, though it was used.
+        """
+        info = torch.utils.data.get_worker_info()
+        worker, name = (info.id, info.seed - info.id) if info else (0, -1)
+        # A worker may be slow to start, so its first pass is the one that was next when it was made.
+        point = Point(*self._latest.tolist()) if self._persisted else self._point
+        self._persisted = info is not None
+        used = self._used.numpy()
+        is_first = used[2 + worker] < point.chosen and (used[0] < point.chosen or used[1] == name)
+        yield point if is_first or holds else point._replace(start=0)
+        if is_first:
+            used[1] = name
+            used[0] = max(used[0], point.chosen)
+            used[2 + worker] = point.chosen
+
+    def detach(self) -> None:
+        self._allocate(self.point, self.layout)
+
+
+cursors: WeakSet[Cursor] = WeakSet()
+
+
+def _after_fork() -> None:
+    if cursors and calling_loader() is None:
+        for cursor in cursors:
+            cursor.detach()
+
+
+os.register_at_fork(after_in_child=_after_fork)
