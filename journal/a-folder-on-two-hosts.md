@@ -1,5 +1,7 @@
 # A folder on two hosts
 
+The lock below was replaced by [a generation for each turn](a-generation-for-each-turn.md). The readers stand.
+
 **Problem.** A folder's refs are in SQLite, in WAL mode, whose writers coordinate through locks and a mapped file. Two clients
 of a file server share neither. We mounted one folder twice with `bindfs`, which gives each mount its own pages and locks, and
 imported 20 rows through each at once. All 40 were acknowledged. In three runs, 19, 20 and 3 survived. A reader with no right to write

@@ -1,5 +1,7 @@
 # A mount that keeps its pages loses another host's writes
 
+**Ended** by [a generation for each turn](../a-generation-for-each-turn.md). The rest of this page describes 0.6.0, and its tests.
+
 **Found by** a model that tested shared folders, as two stale reads and an error that the refs are older, on `bindfs` with `kernel_cache` and caches of 60 s. A second model forced the order, and found the loss. 0.5.0 has it too. Earlier releases and NFS were not tried.
 
 **It shows** with no kill or other fault. One host reads the refs. Another writes `b` and closes them. Then, on the first host:

@@ -1,5 +1,7 @@
 # After one commit by a fast clock, answers about the past changed again
 
+**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
+
 **Found by** a model that tested the sealing of branches.
 
 **It showed** beside a writer: `snapshot(at=)` gave one commit, and later another.

@@ -1,10 +1,18 @@
-# A folder's calls outlast their timeout (open)
+# A folder's calls outlast their timeout
 
 **Found by** a model that checked a record of requests under faults. With the disk frozen for 30 s and `timeout=2`, writes and reads all waited 30 s, and then answered rightly. Behind a paused writer, a job with `timeout=1` failed after 6 to 9 s. 0.5.0 has it too.
 
 **Cause.** `Embedded.send` ignores its deadline, so the timeout only bounds the retries. Each wait for a lock is a fixed 5 s.
 
-**Why it is open.** These were thought through, and none was built.
+**Fix.** The caller's thread looks ten times a second. It gives up once the deadline has passed, and one wait for objects or refs has lasted as long as the timeout, or the loop's thread has used no CPU for as long though it was woken.
+Waits that fail on a lock count as one. A stall must show at three looks in a row, since the whole process may have been paused. The try is cancelled.
+
+**Cost.** One sync that outlasts the timeout ends a call that is past its deadline. A timeout under 1 s counts as 1 s, and 0, which asks for one try, as 10 s.
+A hang in the index's or the leases' own threads, or in a page fault that holds the interpreter's lock, is not seen.
+
+**Wrong guess.** The first version left the try running, as Ctrl-C does. The third point below, written a release earlier, showed why it must not.
+
+**Weighed** for 0.6.0, which built none:
 
 - To end a try at its deadline cuts off every long import, and every call with `timeout=0`. A cluster's client sees bytes move, but a folder's engine reports no progress.
 - To end it only while a system call has lasted some seconds takes a slow sync of a large object for a hang. It also misses the calls that the event loop makes itself, and faults on the mapped index.
@@ -12,4 +20,4 @@
 - To wait for a lock only until the deadline would make `timeout=0` fail beside any healthy writer. One transaction also serves callers with different deadlines.
 - To give up at once when the lock's holder is stopped would make a large import store its data again at every retry.
 
-**Test.** `tests/client/test_hung_folder.py`, with an expected failure for each.
+**Test.** `tests/client/test_hung_folder.py`.

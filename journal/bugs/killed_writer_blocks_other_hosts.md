@@ -1,4 +1,6 @@
-# A killed writer blocked other hosts (open where its death cannot be known)
+# A killed writer blocked other hosts
+
+**Ended** by [a generation for each turn](../a-generation-for-each-turn.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that tested the store for hangs. 0.5.0 has it.
 
@@ -11,7 +13,7 @@ Another host that finds that folder empty [removes the writer's file](../../docs
 
 **Cost,** only on a shared file system. A turn takes about ten more calls to the server.
 
-**Open.** Nothing reports the death of a whole host, nor of a process on a file system that hides no files, nor of one that is killed in the moment of taking its turn. The wait then ends at the timeout, with the holder's name and what to delete.
+**Open in 0.6.0.** Nothing reports the death of a whole host, nor of a process on a file system that hides no files, nor of one that is killed in the moment of taking its turn. The wait then ends at the timeout, with the holder's name and what to delete.
 
 | not built | why |
 | --- | --- |

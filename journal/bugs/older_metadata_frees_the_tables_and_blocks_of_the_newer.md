@@ -1,4 +1,6 @@
-# Older metadata freed the tables and blocks that the newer needs (open for a folder that lost no rows, and is short of room)
+# Older metadata freed the tables and blocks that the newer needs
+
+**Ended** for a folder by [a stamp for each pin, branch and delete](../marks-for-pins.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that read the collector, and repeated in the simulator.
 

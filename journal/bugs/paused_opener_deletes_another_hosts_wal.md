@@ -1,4 +1,6 @@
-# A paused writer whose turn is deleted can erase another host's writes (open)
+# A paused writer whose turn is deleted can erase another host's writes
+
+**Ended** by [a generation for each turn](../a-generation-for-each-turn.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that tested [the start of a turn](slow_copy_of_a_shared_folder_destroys_its_refs.md).
 

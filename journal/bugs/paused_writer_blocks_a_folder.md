@@ -1,4 +1,4 @@
-# A paused writer blocks a folder (open)
+# A paused writer blocks a folder (a limit)
 
 **Found by** a model that tested the store for hangs.
 
@@ -6,7 +6,7 @@
 
 **Cause.** SQLite has one writer at a time. A paused one has chosen its offsets in the WAL, and writes there when it wakes, so its lock cannot be taken away.
 
-**Open.** These ways were weighed, and none was built:
+**It stays,** among the processes of one host. Another host [takes the turn](../a-generation-for-each-turn.md), and a waiting call keeps its timeout. These ways were weighed, and none was built:
 
 | way | why not |
 | --- | --- |
@@ -16,4 +16,4 @@
 | [Put new files in place of its own](../../docs/internals/folder.md#hosts) | SQLite opens and deletes the WAL by its path, so a pause as it opens or closes would still block, as would a pause of the process that replaces them. A slow sync looks like a pause, so healthy stores would have their refs replaced under every open process. |
 | [A file for each commit](../a-folder-on-two-hosts.md#options) | It would end this, but is a new ref store and a new format. |
 
-**Test.** The expected failure `test_a_writer_that_is_paused_in_a_commit_does_not_keep_others_waiting`, in `tests/storage/test_hosts.py`.
+**Test.** `test_so_does_one_behind_a_paused_writer`, in `tests/client/test_hung_folder.py`.

@@ -1,5 +1,7 @@
 # A reader with a fast clock dated all later commits
 
+**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
+
 **Found by** a model that tested the sealing of branches. No release had it.
 
 **It showed** after one `log --since` on a folder, by a clock that was a year ahead. Every later commit of the branch was dated a year ahead.

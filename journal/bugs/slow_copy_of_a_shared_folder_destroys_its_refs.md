@@ -1,4 +1,6 @@
-# A slow copy of a shared folder destroyed its refs (a narrow case is open)
+# A slow copy of a shared folder destroyed its refs
+
+**Ended** by [a generation for each turn](../a-generation-for-each-turn.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that tested folders on two hosts. 0.5.0 has it too.
 
@@ -15,7 +17,7 @@ Renaming a copy onto the name is not atomic: such a server first hides a file th
 
 **Cost.** Each turn makes and deletes two empty files. The turn after a kill writes the whole main file.
 
-**Open.** With no room to apply a leftover WAL, or no right to delete it, SQLite recovers it in place, under the old node. A refusal would keep a full disk from ever being collected.
+**Open in 0.6.0.** With no room to apply a leftover WAL, or no right to delete it, SQLite recovers it in place, under the old node. A refusal would keep a full disk from ever being collected.
 
 **A lead.** The main file cannot be deleted, so it shares its cache with one that another host replaced after a reboot. A late read did make that cache differ from the server, but four tries lost no row.
 

@@ -1,4 +1,6 @@
-# A snapshot at a past time changed later (partly open)
+# A snapshot at a past time changed later
+
+**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
 
 **Found by** a model that tested the core.
 
@@ -15,7 +17,7 @@ Readers who poll could starve a writer, so a queue that has lost twice to seals 
 So a writer now locks a range of the folder, named for the branch and the time, from before it reads the clock until its commit has landed. Such a reader waits for the locks up to its time, and raises `Unavailable` with the process id if one stays.
 That costs four system calls a commit, and a paused writer holds up those questions about its branch.
 
-**Open.**
+**Open in 0.6.0.**
 
 - Most shared file systems show that lock only on its host. A file for each commit would show everywhere, but a host that went down would leave it, and stop all such questions.
 - A writer that is killed in its sync leaves a commit that such a reader does not see, and that the next to open the folder recovers. Refusing would last until someone writes.

@@ -1,5 +1,7 @@
 # One write under a fast clock hid later commits from `snapshot(at=)`
 
+**Ended,** or answered otherwise, by [stamps that alone decide](../answers-about-a-time.md). The rest of this page describes 0.6.0, and its tests.
+
 **Found by** a model that tested time travel.
 
 **It showed** when a process with its clock a year ahead wrote to a folder. The branch "as of now" lacked every later commit.

@@ -196,9 +196,8 @@ async def stamp(
         elif history.mark.stamps and not (accept or salvaged or found.strangers):
             rival = await read(refs)
             if rival and rival.revision != found.identity.revision:
-                await objects.put_mark(
-                    rival.history.mark.name
-                )  # Its stamp does as well, but it may be killed.
+                # Its stamp does as well, but its process may be killed before the mark.
+                await objects.put_mark(rival.history.mark.name)
                 return found
 
 

@@ -1,0 +1,23 @@
+# Marks for pins, branches and deletes
+
+**Problem.** These leave no object, and a folder was stamped only once a second. So [refs that lacked only one of them](bugs/older_metadata_frees_the_tables_and_blocks_of_the_newer.md) looked right, and their collector could free what the newer refs needed.
+A cluster knows when it has started cold, and is not changed.
+
+Each option was timed with `hedgerow bench --saturate 64 --processes 16 --rows 1000000 --seconds 8` on a folder, on an idle machine of 32 cores. A cycle there has a branch and a delete.
+The first two rows alternated on one such machine, and the last two on another. The pins were timed on three cores of a busy one.
+
+| option | cycles a second, three runs | a branch's p50 there, ms | a lone pin, ms |
+| --- | --- | --- | --- |
+| Nothing, as in 0.6.0 | 107.6, 109.0, 110.0 | 21 | 3.1 to 3.5 |
+| **A stamp before each is acknowledged** | 93.2, 93.6, 96.1 | 61 | 8.8 to 9.5 |
+| The same, but a process that has lost a race waits for another's next stamp | 95.9, 96.5, 99.5 | 71 | 9.1 |
+| No stamp, but a mark that names the refs' revision | 100.6, 103.8, 104.4 | 29 | 5.0 |
+
+**Chosen:** the plain stamp, which costs a saturated folder 14%. A stamp that loses its race uses the winner's, and leaves that one's mark, in case the winner is killed first.
+
+Waiting for another's stamp gained about 3%, for 40 lines.
+
+The mark of a revision needs no transaction, and we expected it to be as good. It is not: older refs that are used reach that revision again, and the evidence is gone. The simulator's test, which uses them, lost a table.
+A folder refuses such refs as it opens, so that takes a program that has them open as they go back. But a stamp's nonce never comes back, and needs no new kind of mark.
+
+Both losers are in `experiments/`. To make it cheaper, the stamp would have to ride in the operation's own transaction, with no guard that all processes race for.
