@@ -10,4 +10,4 @@
 
 **Cost.** Some rolling results are paired by position again: see [that bug](rolling_result_is_paired_by_position.md).
 
-**Tests.** `test_groups_that_the_ids_follow_are_paired_by_position` in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each level without repeats is compared with the other indexes and with the ids. Beside a plain list of ids, a level of row numbers has nothing to be compared with, and position decides.
 
-**Tests.** `test_series_whose_labels_pair_them_otherwise_are_refused` in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Levels are read from a copy of the index with no names. The exemption is gone: names decide, and not the kind of the labels.
 
-**Tests.** `test_a_rolling_result_does_not_land_under_other_ids` and `test_series_whose_labels_pair_them_otherwise_are_refused`, in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** With reloads, a refusal comes after `on_train_start`, but still before any step.
 
-**Test.** `test_the_last_step_of_a_shorter_stage_resumes` in `tests/pytorch/test_lightning_resumes.py`.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It does not count the step as started either, which tells the two apart. There is no cost.
 
-**Test.** `test_the_end_of_an_epoch_that_the_program_cut_short_resumes` in `tests/pytorch/test_lightning_resumes.py`.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

@@ -1,4 +1,4 @@
-# Under Lightning, a subclass or wrapper with no `DataLoader` around it lost its `seek` (open if it reads at once)
+# Under Lightning, a subclass or wrapper with no `DataLoader` around it lost its `seek`
 
 **Found by** a model that tested the [fix for a bare dataset](lightning_without_a_loader_resumes_from_the_start.md).
 
@@ -8,6 +8,6 @@
 
 **Fix.** It is known anywhere among the callers, and the pass then begins at its first item. An empty iterator would starve a wrapper that keeps the first one it gets. Each `iter` walks the stack once more.
 
-**Still open.** A wrapper whose `__iter__` reads rows or starts workers before it returns. That is a real pass, and the dataset cannot know whether its rows will be thrown away.
+**Left open then.** A wrapper whose `__iter__` reads rows or starts workers before it returns. That is a real pass, and the dataset cannot know whether its rows will be thrown away.
 
-**Test.** `test_so_it_is_with_workers_or_no_loader` in `tests/pytorch/test_lightning_resumes.py`. `test_a_wrapper_that_reads_at_once_keeps_the_seek` is expected to fail.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A resume on more ranks inside an epoch is refused, and some changes of ranks are wrong again. On the same ranks, a program whose `done` is too small by just such a factor is refused too. It would repeat some batches and lose others.
 
-**Test.** `test_the_same_ranks_resume_as_with_a_fixed_length` in `tests/pytorch/test_lightning_resumes.py`.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

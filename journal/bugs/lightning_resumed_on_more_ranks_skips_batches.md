@@ -1,4 +1,4 @@
-# Under Lightning, a resume on another number of ranks skipped batches (open for some wrappers)
+# Under Lightning, a resume on another number of ranks skipped batches
 
 **Found by** a model that tested the clients.
 
@@ -13,7 +13,7 @@ Looking further: a checkpoint from an epoch's last step, resumed on fewer ranks,
 
 `IterableDataset` refuses another layout by itself. Accelerate keeps no such count.
 
-**Still open.** More ranks inside an epoch, with a wrapper whose length is no whole fraction of the dataset's, such as a chain, or was taken before Lightning asks. The checkpoint names neither its ranks nor its loader, so these look like a resume on the same ranks.
+**Left open then.** More ranks inside an epoch, with a wrapper whose length is no whole fraction of the dataset's, such as a chain, or was taken before Lightning asks. The checkpoint names neither its ranks nor its loader, so these look like a resume on the same ranks.
 On fewer ranks inside an epoch no batch is lost, but Lightning does not validate that epoch.
 
 **Tried.** Reporting Lightning's count plus the steps that are left [broke resumes on the same ranks](lightning_resume_on_the_same_ranks_skips_rows.md).
@@ -22,4 +22,4 @@ Hiding the length would make `estimated_stepping_batches` -1, and a fractional `
 **Cost.** A wrapper that reads only the first half looks like one that pairs batches on half the ranks, and is refused on the same ranks. The error gives the `limit_train_batches` that decides.
 It reads private names of Lightning. A version that lacks them gets no refusal.
 
-**Test.** `tests/pytorch/test_lightning_resumes.py`. Those of a chain and of validation are expected to fail.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** That call gets an iterator that begins a pass only if it is read. It is known by a private name of Lightning.
 
-**Test.** `test_so_it_is_with_workers_or_no_loader` in `tests/pytorch/test_lightning_resumes.py`.
+**Since.** [A callback](../lightning.md) has replaced all this, and nothing here is open. Its tests are `tests/pytorch/test_lightning_*.py`.

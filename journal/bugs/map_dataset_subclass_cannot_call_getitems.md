@@ -6,6 +6,6 @@
 
 **Cause.** That fix set `__getitems__` to `None`, which descendants inherited.
 
-**Fix.** It was undone, so its bug is open again.
+**Fix.** It was undone, and its bug was later fixed in another way.
 
 **Test.** `test_subclasses_of_the_map_dataset_can_build_on_getitems` in `tests/pytorch/test_torch_datasets.py`.

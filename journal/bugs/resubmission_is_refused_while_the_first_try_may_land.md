@@ -1,4 +1,4 @@
-# A resubmission was refused while the first try could still land (partly open)
+# A resubmission was refused while the first try could still land
 
 **Found by** a model that read the client.
 
@@ -14,8 +14,10 @@ It does so for any op id that it did not just draw, since another process may ha
 
 **Cost.** One more key in each operation's read and guards. A refused call with an op id of its own is sent twice, and leaves one empty key until that call has an outcome. Its next use is sent twice too, and needs a client of 0.6.0.
 
-**Open.** A token that is revoked, expired or may not write the ref can bar nothing, and a new process knows of no doubt. It gets `Unauthorized`, though an earlier process's try may have landed or may yet.
+**Left open then.** A token that is revoked, expired or may not write the ref can bar nothing, and a new process knows of no doubt. It gets `Unauthorized`, though an earlier process's try may have landed or may yet.
 Letting it bar would let anyone write to the store. Answering `Unavailable` would do so for every mistyped token.
 Nothing lies between those two. The earlier try may still be in the network, under a valid token, so the store and the new process see exactly what they see when there was none. Checking a token again as its try commits would not cover that try, nor one that has landed.
 
-**Tests.** `tests/client/test_failed_calls.py`, where that is an expected failure, and `tests/simulation/test_barred_tries.py`.
+**Since.** The error claims nothing. If the store refuses to bar, it is `Unauthorized` and `Unavailable` at once, with the op id, so the process keeps no set of its doubts. Its class is still named `Unauthorized`, for programs that record the name, and a command exits with 1, so that scripts do not retry for ever.
+
+**Tests.** `tests/client/test_failed_calls.py` and `tests/simulation/test_barred_tries.py`.

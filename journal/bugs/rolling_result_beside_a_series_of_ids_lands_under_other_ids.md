@@ -6,6 +6,6 @@
 
 **Cause.** An index with no names was taken for that of `concat`, even beside a Series with one level.
 
-**Fix.** There it counts as grouped, and is refused. It costs a refusal of a `concat` with keys beside such a Series. Beside a plain list it stays [open](rolling_result_is_paired_by_position.md).
+**Fix.** There it counts as grouped, and is refused. It costs a refusal of a `concat` with keys beside such a Series. Beside a plain list it stayed [open](rolling_result_is_paired_by_position.md).
 
-**Test.** `test_a_rolling_result_with_no_names_is_refused_beside_a_series_of_ids` in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -1,4 +1,4 @@
-# A rolling result was paired by position where its labels matched nothing (open where its index is like a frame's)
+# A rolling result was paired by position where its labels matched nothing
 
 **Found by** a model that tested the fixes to imports. 0.5.0 has it.
 
@@ -12,6 +12,6 @@
 
 **What failed.** The first fix also refused indexes with no names, or with all, beside a list. That met ordinary frames: a random split under `concat(keys=)`, and `set_index(["file", "channel"])`.
 
-**Open.** Beside a list of ids, a rolling result is paired by position if its groups were dropped from its index, if no level has a name, or if the last has one (`on=`, or a frame with a named index). Each looks like a column of the ids' own frame.
+**Left open then.** Beside a list of ids, a rolling result is paired by position if its groups were dropped from its index, if no level has a name, or if the last has one (`on=`, or a frame with a named index). Each looks like a column of the ids' own frame.
 
-**Tests.** `test_a_rolling_result_does_not_land_under_other_ids` and the next two, the last an expected failure, in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such programs must add `.to_numpy()`, as the error says.
 
-**Tests.** `test_series_whose_labels_pair_them_otherwise_are_refused`, the next, and `test_nor_is_a_dict_one_of_its_keys`, in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An index that equals the ids needs no other check. Labels are compared as objects. Only frames and NumPy's arrays are refused for their dimensions. Polars converts its own lists.
 
-**Tests.** `test_others_are_paired_by_position` and `test_a_sequence_of_rows_is_a_column_of_lists` in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

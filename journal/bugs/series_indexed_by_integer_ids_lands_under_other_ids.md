@@ -8,4 +8,4 @@
 
 **Fix.** A level of integers is refused if its text is the ids in another order. One that has no name and has 0, 1, 2 and so on, in any order, only numbers the rows.
 
-**Tests.** `test_series_whose_labels_pair_them_otherwise_are_refused` and `test_ids_that_are_numbers_are_paired_by_position` in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.

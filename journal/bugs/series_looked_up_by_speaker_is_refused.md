@@ -10,4 +10,4 @@
 
 **Weighed.** A reordered `pd.concat(keys=)` frame beside a fresh Series stays refused. The same two indexes come from a column of the frame before it was split, where position is wrong.
 
-**Tests.** `test_others_are_paired_by_position` and the one before it in `tests/behaviour/test_callers_data.py`.
+**Since.** [One rule on indexes](../cells-read-back.md#series) has replaced all this, and nothing here is open. Its tests are in `tests/behaviour/test_callers_data.py`.
