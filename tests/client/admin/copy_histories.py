@@ -4,7 +4,7 @@
 - **No leak:** no request to the receiver holds an id, payload or value that it lacks and the pin does not show.
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
   sender. Only a sample of which the receiver's pin has a removal that the sender's lacks may differ. A subset that
-  the receiver made may also refuse what its source had undone.
+  the receiver made may also refuse what its source had undone, and so may a pin that has reverted its merge.
 - **Stays:** no plain merge brings back a withdrawn id, unless someone who saw the withdrawal did.
 
 Run as a program under a release, it adds that release's fixture of histories that have begun.
@@ -310,8 +310,9 @@ class History:
                 continue
             if isinstance(away, Exception):
                 differing = set(away.cells["id"].to_pylist())
-                if "before the subset" in str(away):
-                    differing -= {id for id in differing if is_stale(id, base)}
+                differing -= {id for id in differing if id and is_stale(id, base)}
+                if any(each.reverted and each.id in str(away) for each in receiver.log(base, merged=True)):
+                    differing = set()  # The receiver has reverted a merge of this work.
             else:
                 differing = {id for id in {*home, *away} if home.get(id) != away.get(id)}
                 differing -= {id for id in differing if id not in away and is_forgotten(id)}
