@@ -25,7 +25,7 @@ A `remove` of an id that only a revert took now stores a withdrawal with no cont
 
 ## How it was checked
 
-The plain model, the witness, the audit and the search of the rules were taught first. Against the old rules, 39 of the 154 tests that use the first, second and last of them failed, four of those for other reasons.
+The plain model, the witness, the audit and the search of the rules were taught first. Against the old rules, 39 of the 154 tests that use the first, second and last of them failed, at least three of those for other reasons.
 
 | search, afterwards | result |
 | --- | --- |
