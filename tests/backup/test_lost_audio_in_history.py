@@ -42,7 +42,7 @@ def test_a_mended_store_is_backed_up_and_restored(store, tmp_path, caplog, with_
             objects(tmp_path / "store")[name].unlink()
     lose(tmp_path / "store", "b")
     (main := store.branch("main")).remove(["b", "twin"])
-    write(main, "b", replace=True)
+    write(main, "b", restore=True)
 
     for name in "cd":
         write(main, name)

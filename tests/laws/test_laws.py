@@ -48,37 +48,33 @@ def test_a_cluster_obeys_them_and_a_plain_writer_only_adds(admin_and_writer, num
     Wanderer(admin, number % 2, writer).run(seeds_of(number))
 
 
-def test_a_plain_writer_brings_nothing_that_a_subset_left_out_by_a_revert_or_past_one(admin_and_writer):
+def test_a_subset_cannot_revert_a_change_to_a_row_that_it_left_out(admin_and_writer):
     witness = Witness(*admin_and_writer)
     first = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"A"]}))
     both = witness.import_rows(first, pa.table({"id": ["b"], "payload": [b"B"]}))
     part = witness.subset(both, ["a"])
-    assert witness.revert(part, witness.remove(both, ["b"])).outcome == both.outcome
-    assert witness.merge(witness.revert(part, both), both, "source").outcome == both.outcome
+    for undone in both, witness.remove(both, ["b"]):
+        assert witness.revert(part, undone).outcome == "InvalidInput"
 
 
-def test_a_row_removed_before_a_subset_refuses_a_merge_in_one_direction(tmp_path):
+def test_a_row_removed_before_a_subset_stays_out_in_both_directions(tmp_path):
     witness = Witness(hedgerow.connect(tmp_path))
     both = witness.import_rows(witness.root, pa.table({"id": ["a", "b"], "payload": [b"A", b"B"]}))
     part = witness.subset(witness.remove(both, ["b"]), ["a"])
     results = witness.merge_in_every_order([both, part, witness.root])
-    assert results[0, 1].outcome == both.outcome
-    assert results[1, 0].named == {("b", None, None)}
+    assert results[0, 1].outcome == results[1, 0].outcome == part.outcome
 
 
-def test_a_revert_passes_over_a_replaced_key_whose_row_the_branch_never_had(tmp_path):
+def test_a_revert_of_a_key_that_the_branch_never_had_is_refused_whatever_its_row(tmp_path):
     witness = Witness(hedgerow.connect(tmp_path))
     job = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"A"]}))
     for value in 1, 2:
         job = witness.attach(job, "p", pa.table({"id": ["a"], "k": [value]}), replace=True)
     other = witness.import_rows(witness.root, pa.table({"id": ["a"], "payload": [b"B"]}))
-    assert witness.revert(other, job).outcome == other.outcome
-
-    # It does not pass over one whose row the branch has, or once had.
     same = witness.import_rows(other, pa.table({"id": ["a"], "payload": [b"A"]}), replace=True)
     replaced = witness.import_rows(same, pa.table({"id": ["a"], "payload": [b"B"]}), replace=True)
-    for head in same, replaced, witness.remove(same, ["a"]):
-        assert witness.revert(head, job).named == {("a", "p", "k")}
+    for head in other, same, replaced, witness.remove(same, ["a"]):
+        assert witness.revert(head, job).outcome == "InvalidInput"
 
 
 def test_a_refused_revert_names_each_row_and_value_that_changed_since(tmp_path):

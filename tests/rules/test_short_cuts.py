@@ -12,6 +12,7 @@ import pytest
 
 import hedgerow
 from hedgerow import values
+from hedgerow.api.access import Permit
 from hedgerow.engine.cells import merge_rules, reruns
 from hedgerow.engine.cells.merge_rules import EMPTY, Cell, Occasion, are_equal
 from hedgerow.engine.writing.draft import Draft
@@ -159,6 +160,7 @@ def test_the_engine_rules_as_the_rules_do(tmp_path, monkeypatch, seed):
 
     monkeypatch.setattr(Draft, "finish", finish_and_tell)
     monkeypatch.setattr(Draft, "is_protected", seed % 2 == 0)
+    monkeypatch.setattr(Permit, "require", lambda *_: None)  # It plans as for a protected branch, writes too.
     if seed % 3 == 0:
         monkeypatch.setattr(reruns, "_MOST_SCANNED", 0)
     both = Both(hedgerow.connect(tmp_path), rng, plans)

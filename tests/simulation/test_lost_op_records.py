@@ -1,5 +1,7 @@
 """Writes and merges that ask who wrote something, in a store of which an earlier release lost op records."""
 
+from functools import partial
+
 import pyarrow as pa
 import pytest
 from history import History
@@ -20,7 +22,7 @@ async def forget(history, commit):
 
 
 @pytest.mark.parametrize("is_sent_again", [False, True])
-def test_a_replace_starts_from_the_row_that_was_removed(is_sent_again):
+def test_a_restore_starts_from_the_row_that_was_removed(is_sent_again):
     async def story(world):
         history = History(world, [await world.start()])
         await history.branch("main")
@@ -32,7 +34,7 @@ def test_a_replace_starts_from_the_row_that_was_removed(is_sent_again):
         [process] = history.processes
         if is_sent_again:
             assert (await process.request(*history.asked[removal.op_id])).id != removal.id
-        restore = await history.do(messages.ImportRows, "main", True, data=A)
+        restore = await history.do(partial(messages.ImportRows, restore=True), "main", data=A)
         assert (await process.request(messages.Get(restore.id, ["x"]), A))["x"].to_pylist() == [1]
 
     simulate(0, story)
