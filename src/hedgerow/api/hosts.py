@@ -3,7 +3,7 @@
 import ipaddress
 
 DEFAULT_PORT = 7400
-PROTOCOL = 4
+PROTOCOL = 5
 """Raise it with any change to the messages. Clients and nodes refuse to talk to those with another."""
 
 
