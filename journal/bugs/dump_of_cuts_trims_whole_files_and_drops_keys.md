@@ -1,4 +1,6 @@
-# Reading a dump of Lhotse cuts as a table changed their audio (a lost edit is open)
+# Reading a dump of Lhotse cuts as a table changed their audio
+
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). Such a dump is refused, and under `--no-audio` its cells are written as they are. `test_an_edit_of_text_in_a_json_dump_of_cuts_is_refused_or_lands` shows both. What follows is of 0.6.0.
 
 **Found by** a model that tested [the fix for dumps](nemo_correction_with_ids_doubles_the_corpus.md), which caused it. No release has it.
 

@@ -1,4 +1,6 @@
-# A first end is stored if a row with no place has one (open)
+# A first end is stored if a row with no place has one
+
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). The key `import/time_columns` records the option. `tests/corpus/test_corpus_places.py` replaces those tests. What follows is of 0.6.0.
 
 **Found by** a model that tested corrections.
 

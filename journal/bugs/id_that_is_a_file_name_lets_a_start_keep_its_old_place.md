@@ -1,4 +1,6 @@
-# An id that is its file's name let a corrected start keep its old place (open if all start at 0)
+# An id that is its file's name let a corrected start keep its old place
+
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). The key `import/time_columns` records the option. `tests/corpus/test_corpus_places.py` replaces those tests. What follows is of 0.6.0.
 
 **Found by** a model that tested the fixes to imports. 0.5.0 has it.
 

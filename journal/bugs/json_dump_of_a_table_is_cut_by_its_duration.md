@@ -1,4 +1,6 @@
-# A JSON dump of a table whose ids are paths is cut by its durations (open)
+# A JSON dump of a table whose ids are paths is cut by its durations
+
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). Such a dump is refused, and under `--no-audio` its cells are written as they are. The test passes. What follows is of 0.6.0.
 
 **Found by** the model that mended corrections from dumps.
 

@@ -1,4 +1,6 @@
-# Times under names from `--time-columns` were corrected, and the row kept its old place (open if no whole recording's row has an end)
+# Times under names from `--time-columns` were corrected, and the row kept its old place
+
+**Fixed since** by [corrections without guesses](../corrections-without-guesses.md). The key `import/time_columns` records the option. `tests/corpus/test_corpus_places.py` replaces those tests. What follows is of 0.6.0.
 
 **Found by** a model that tested corrections. 0.5.0 keeps the old span too.
 

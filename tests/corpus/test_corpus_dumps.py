@@ -41,6 +41,7 @@ CORPORA = {  # The first file is the one to import.
     "nemo heads": {"m.json": nemo({"duration": 0.5}, {"audio_filepath": "s.wav", "duration": 2.0})},
     "nemo parts": {"m.json": nemo(*PARTS, {"audio_filepath": "s.wav", "duration": 2.0})},
     "nemo with ids": {"m.json": nemo(PARTS[0] | {"id": "u"}, PARTS[1] | {"id": "v"})},
+    "nemo with paths for ids": {"m.json": nemo({"id": "r.wav"})},
     "lhotse cuts": {"cuts.jsonl": jsonl(cut("a", 0.25, 0), cut("b", 1, 1))},
     "lhotse supervisions": {
         "supervisions.jsonl": jsonl(said("a", 0.25, 0), said("b", 1, 1)),
@@ -267,3 +268,14 @@ def test_an_edit_of_text_in_a_json_dump_of_cuts_is_refused_or_lands(lab):
     with pytest.raises(InvalidInput, match="--no-audio"):
         correct(lab, lines)
     assert correct(lab, lines, audio=False)["a"]["text"] == "hello"
+
+
+def test_a_parquet_dump_with_its_payloads_has_both_ways_out(lab):
+    rows = load(lab, "table parts", whole_recordings=True)
+    columns = lab.store.snapshot("main").scan().read_all().to_pydict()
+    with pytest.raises(InvalidInput, match=r"--no-audio.*--format parquet"):
+        lab.load({"d.parquet": parquet(**columns)}, "d.parquet", replace=True)
+    for text, options in ("one", {"audio": False}), ("two", {"format": "parquet"}):
+        files = {"d.parquet": parquet(**columns | {"text": [text] * 2})}
+        after = lab.load(files, "d.parquet", replace=True, **options)
+        assert after == {sample: row | {"text": text} for sample, row in rows.items()}

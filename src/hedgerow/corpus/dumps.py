@@ -61,10 +61,11 @@ def _rows_named(source: Source, reading: Reading, held: Held) -> Iterator[str]:
         ids = {each for line in lines for each in line[:2] if is_text(each)}
         theirs = held.last_seen(ids, ["source_id", "audio_filepath"])
         for own, named, line in lines:
-            is_new = named in theirs and str(theirs.get(own, {}).get("source_id")) != str(line["id"])
-            if is_new and (
-                reading.corrected or theirs[named].get("audio_filepath") == line["audio_filepath"]
-            ):
+            is_rerun = "source_id" not in line and str(theirs.get(own, {}).get("source_id")) == str(
+                line["id"]
+            )
+            has_its_path = theirs.get(named, {}).get("audio_filepath") == line["audio_filepath"]
+            if named in theirs and not is_rerun and (reading.corrected or has_its_path):
                 yield named
 
 

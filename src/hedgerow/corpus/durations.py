@@ -107,5 +107,8 @@ class Keys:
         if table:
             producer, key = producer_and_key(table.column_names[1])
             self._branch.attach(
-                producer, table.rename_columns(["id", key]), replace=replace, message=self._message
+                producer,
+                table.rename_columns(["id", key]),
+                replace=replace,
+                message=self._message or f"Record {table.column_names[1]}",
             )

@@ -1,0 +1,14 @@
+# An export held what its rows no longer have
+
+**Found by** a model that looked for leaks in 0.6.0.
+
+**How it showed.** A Lhotse cut's `text` and `speaker` were redacted, and all four formats still had the old ones in `supervisions`. A row of a whole recording was removed, and its audio left with its neighbour's 30 s.
+
+**Cause.** An export wrote rows as they are stored, and such a row holds its words twice, or others' audio too.
+
+**Fix.** `corpus/trimming.py` comes before every writer. It makes supervisions agree with the columns, drops alignments and custom fields that have the replaced words, and cuts each row to its place unless `--whole-recordings` is given.
+Storing the words once would have made every rerun of 0.6.0's imports conflict. Rewriting them in the importer would have missed corrections from Python.
+
+**Not caught.** A copy in another column of the corpus, such as `normalized_text`, or in the `custom` of a row that is one supervision: nothing in that row says what its text was. An edit of `supervisions` alone is overruled by `text`.
+
+**Test.** `tests/corpus/test_export_leaks_nothing.py`.

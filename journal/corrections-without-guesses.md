@@ -1,0 +1,54 @@
+# Corrections without guesses
+
+**Problem.** `import --replace` meant both "import this again" and "edit these cells", and compared a file's values with the branch's to tell which.
+`places.py` voted on which column had placed a row, by whether it agreed with the places of half of the corrected rows. `parts.py` cut each recording again, to see whether a repeated path meant new audio.
+Each fix added a case: 25 tests of the vote, five of their cases expected to fail, and four known issues.
+
+**Choice.** Three rules.
+
+1. A line that names audio gives the payload and its place by itself. Where a `duration` or `end` that stays would now place the row, the import writes a `payload_duration`.
+2. A line that names none writes its cells, and is reported if it would change a column that places its row. To repeat such a column unchanged is no change, so a whole manifest can go in under `--no-audio`.
+3. A file that could be either is refused before any write. `--no-audio` and `--format` each settle it.
+
+## What places a row
+
+| option | result |
+| --- | --- |
+| Always write `payload_duration`, and a column of names | Not built. Each row of 0.6.0 would differ from its rerun, and conflict in a merge with it. |
+| Refuse every change of a number in a part | Not built. No score of a segment could be corrected without its audio. |
+| A key on every clip that was cut | Not built. Usual names need no record, and every segmented corpus would gain a column. |
+| The key `import/time_columns`, only with `--time-columns` or `--whole-recordings` (chosen) | Rows stay as they were. A whole recording's row without it takes no new number, until a rerun of its import adds it. |
+
+A clip that 0.6.0 cut by `--time-columns` has no record until such a rerun. A table can change those columns, as it could then.
+
+## What is a dump
+
+Refusing every table that repeats a path would refuse the commonest correction, a manifest whose file was mended. Refusing every change of length would too.
+So a table is refused only if it has the store's own columns, or repeats a row's path and lacks something that cut that row. This reads no audio, but for the header of a file with NeMo's lone `duration`.
+The cost: a corpus with the same ids and paths as an earlier one, which 0.6.0 told apart by hashing, now needs `--type id=skip`.
+
+A test dumps 23 corpora, cut and whole, as CSV and JSON, with and without times and keys. Each dump changes only its edit or is refused, and under `--no-audio` each lands. It found two faults of the first draft:
+a NeMo manifest was taken for a dump of its own rows, and the empty `payload_start` that `--whole-recordings` makes counted as a time that the file gave.
+
+## Lengths
+
+`import/duration` was attached only where `duration` was missing or wrong, so a filter on either dropped a corpus. Now every clip has it, a part of a whole recording too.
+`Batches` had taken the key where a row has it, and else the column. After a new payload from Python the column is stale, and a batch of 20 s held 30 s. So by default it now takes the key alone, where a snapshot has it.
+That refuses a pin of 0.6.0 with both kinds of row, until it passes `duration="duration"`. We looked for a way to spare those: nothing that a reader sees says which release wrote a commit, or that a row's payload was replaced.
+
+The key comes in a commit after its rows, so the revert of an import's last commit undoes only lengths. One commit for both was not built: the engine joins keys only to rows that the branch has.
+
+## What it saved
+
+The vote, the second cut and the search of history for withdrawn rows went, and the engine now answers the last. The aim was 700 lines fewer, and it was missed: the redesign with the exports' fixes left the package about 100 lines shorter,
+and the headers of the rarer kinds of audio then added 200. Audio that is found by name, and the defaults of Lhotse's lines, still need their rules.
+
+One run each, on three busy cores, in seconds:
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| 8,000 FLAC clips from NeMo | 3.7 | 3.6 |
+| The same again, with `--replace` | 2.4 | 3.2 |
+| Export of 100 parts of one 10-minute FLAC | 6.1, and 1.5 GB | 3.6, and 15 MB |
+
+A sheet of 300,000 transcripts went from 13 s to 21 s while each row was looked up. A file of only ids, transcripts and speakers now looks up no row, and took 15.8 s against 14.6.
