@@ -1,4 +1,6 @@
-# After `copy`, a reverted import counts as a withdrawal (open)
+# After `copy`, a reverted import counts as a withdrawal
+
+**Fixed since.** The store itself now knows a withdrawal from a revert, a copy carries which it is, and the import asks. Both tests pass. What follows is of 0.6.0.
 
 **Found by** a model that tested the fixes to withdrawn clips. 0.5.0 does not have it.
 
