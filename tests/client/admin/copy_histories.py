@@ -3,8 +3,8 @@
 - **Exact:** a copy succeeds with the pin's content, wherever it was stopped.
 - **No leak:** no request to the receiver holds an id, payload or value that it lacks and the pin does not show.
 - **Arrives:** merged into a branch of any earlier pin that it grew from, a copy gives what that merge gives in the
-  sender. Only a sample of which the receiver's pin has a removal that the sender's lacks may differ. A subset that
-  the receiver made may also refuse what its source had undone, and so may a pin that has reverted its merge.
+  sender, but for an undo that one store's pin has and the other's lacks. That is a removal in the receiver's, one in
+  the sender's of a sample that the pin shows, or what the receiver undid before it made that pin by a filter or revert.
 - **Stays:** no plain merge brings back a withdrawn id, unless someone who saw the withdrawal did.
 
 Run as a program under a release, it adds that release's fixture of histories that have begun.
@@ -81,8 +81,6 @@ class History:
         self.branches, self.pins, self.known, self.rows, self.restored = map(
             self.state.get, ["branches", "pins", "known", "rows", "restored"]
         )
-        old = (self.stores[at].log(name, merged=True) for at in PLACES for name in self.pins[at])
-        self.old_subsets = {each.id for log in old for each in log if each.is_subset}
         if not saved:
             self.start("lab", None)
             for act in self.add, self.add, self.add, self.add, self.attach:
@@ -287,7 +285,10 @@ class History:
                         found[each.key, repr(had.get(f"p/{each.key}") if each.key else row)] += 1
                 return found
 
-            return id and any(removals(receiver, each) - removals(sender, each) for each in bases)
+            sides = [(receiver, sender), (sender, receiver)][: 1 + (id in content(sender, name))]
+            return id and any(
+                removals(one, each) - removals(other, each) for each in bases for one, other in sides
+            )
 
         def is_stale(id, base):
             """The receiver made that subset, and so knows what became of the samples that it left out."""
@@ -297,12 +298,6 @@ class History:
                 and id not in content(receiver, base)
                 and origins(receiver, subset.parents[0], id)
             )
-
-        def is_forgotten(id):
-            """A subset of format 4 holds no removals. Its copy has them, as a newer subset would."""
-            subsets = [each for each in sender.log(name, merged=True) if each.id in self.old_subsets]
-            own = (each for subset in subsets for each in origins(sender, subset.parents[0], id))
-            return any(each.is_removal and not each.key for each in own)
 
         for base in bases[-3:]:
             home, away = (self.try_merge(store, name, base) for store in (sender, receiver))
@@ -315,7 +310,6 @@ class History:
                     differing = set()  # The receiver has reverted a merge of this work.
             else:
                 differing = {id for id in {*home, *away} if home.get(id) != away.get(id)}
-                differing -= {id for id in differing if id not in away and is_forgotten(id)}
             self.tally.update({"arrivals": 1, "arrivals under an unseen removal": bool(differing)})
             assert all(map(is_unseen, differing)), f"arrives on {base}: {differing}\n{home}\n{away}"
 

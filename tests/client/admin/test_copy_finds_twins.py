@@ -233,3 +233,17 @@ def test_two_earlier_pins_may_each_have_a_payload_that_the_other_lacks(lab, conn
     laptop.create_branch("work", "old")
     merge_from(lab, "main", laptop, "work")
     assert laptop.snapshot("work").get(["x", "y"])["payload"].to_pylist() == [b"x", None]
+
+
+def test_a_relayed_subset_does_not_withdraw_a_restored_sample_that_it_leaves_out(lab, connect):
+    ann, bob, main = connect("ann"), connect("bob"), lab.branch("main")
+    lab.pin("main", "run")
+    for store in ann, bob:
+        lab.copy("run", store)
+    main.remove(["a"])
+    lab.copy(lab.pin("main", "without") and "without", ann)
+    main.import_rows({"id": ["a"]}, restore=True)
+    lab.copy(lab.pin("main", "part", where="id != 'a'") and "part", ann)
+    ann.copy("part", bob)
+    bob.merge("part", bob.create_branch("main", "run").name)
+    assert "a" in shown(bob, "main")

@@ -65,6 +65,11 @@ def shown(snapshot: Snapshot, ids: Ids) -> Ids:
     return Ids.of(read(snapshot, ids, ["id"]))
 
 
+def known(snapshot: Snapshot, ids: Ids) -> Ids:
+    """Those that it shows or has removed."""
+    return shown(snapshot, ids) | Ids.of(_answers(snapshot, ListRemoved(snapshot.id), ids))
+
+
 def removed(snapshot: Snapshot) -> Ids:
     """All that it has removed, be it by `remove` or by a revert."""
     pages, after, none = [], 0, pa.table({"id": pa.array([], pa.string())})

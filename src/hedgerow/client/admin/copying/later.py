@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from blake3 import blake3
 
 from hedgerow.client.admin.copying.changes import Base
-from hedgerow.client.admin.copying.ids import NONE, Ids, compare, read, removed, shown, withdrawn
+from hedgerow.client.admin.copying.ids import NONE, Ids, compare, known, read, removed, shown, withdrawn
 from hedgerow.client.admin.copying.scratch import Scratch
 from hedgerow.client.admin.copying.writing import Writer, by_owner, in_steps, odd_columns, row_columns
 from hedgerow.client.snapshot import Snapshot
@@ -91,11 +91,9 @@ class LaterCopy:
             except (
                 Conflict
             ) as clash:  # A returning row has hidden values, in a type that their key no longer has.
-                ids, head = Ids.of([rows]), writer.head()
+                had = known(writer.head(), Ids.of([rows]))
                 for cell in clash.cells.to_pylist():
-                    writer.detach_hidden(
-                        cell["producer"], cell["key"], shown(head, ids) | (ids & removed(head))
-                    )
+                    writer.detach_hidden(cell["producer"], cell["key"], had)
                 writer.put(rows)
             self._done += len(rows)
         return bool(differing)

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterator
 from datetime import datetime
 
 from hedgerow.api.outcomes import Commit
-from hedgerow.client.admin.copying.ids import NONE, Ids, shown
+from hedgerow.client.admin.copying.ids import NONE, Ids, known
 from hedgerow.client.admin.copying.twins import Twin
 from hedgerow.client.store import Store
 
@@ -62,7 +62,7 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
 
 
 def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
-    """Those that a subset's filter rejects on every way from a base to the pin."""
+    """Those that a subset leaves out on every way from a base to the pin. Some subsets leave out removed ids too."""
     ends = {each.id: each.time for each in filtered_from(store, base)}
     passing, left, oldest = {pin: ids}, ids, min(ends.values())
     for commit in store.log(pin, merged=True):
@@ -72,7 +72,7 @@ def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
         if commit.id in ends:
             left -= here
         if commit.is_subset:
-            here -= shown(store.snapshot(commit.parents[0]), here - shown(store.snapshot(commit.id), here))
+            here -= known(store.snapshot(commit.parents[0]), here - known(store.snapshot(commit.id), here))
         for parent in commit.parents:
             # Most ways meet no subset, and share one set.
             other = passing.setdefault(parent, here)
