@@ -13,6 +13,7 @@ from hedgerow import Conflict, EnrichmentReport
 from hedgerow.engine.cells import derived
 from hedgerow.engine.reading import stale as stale_module
 from hedgerow.engine.reading import suspects
+from hedgerow.engine.writing.draft import Draft
 
 
 @pytest.fixture
@@ -231,3 +232,16 @@ def test_show_counts_them_and_history_marks_them(store, tmp_path):
     assert json.loads(command(tmp_path, "show", "main", "--json"))["stale"] == {"norm/text": 1}
     assert command(tmp_path, "history", "a").count("(current, stale)") == 1
     assert "stale" not in command(tmp_path, "history", "b")
+
+
+def test_a_refresh_that_had_to_be_dated_later_is_counted(store, monkeypatch):
+    """Its commit then has a segment that is not the producer's."""
+    run(store), correct(store, "Old")
+    finish = Draft.finish
+
+    async def dated(draft, *args):
+        return await draft._date_later(await finish(draft, *args))
+
+    monkeypatch.setattr(Draft, "finish", dated)
+    assert run(store) == EnrichmentReport(1, 1)
+    assert stale(store) == []

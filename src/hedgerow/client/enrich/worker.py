@@ -314,9 +314,8 @@ class _Worker:
                 raise
             return self._fill(retyped, reading)
         offered, filled = len(result) * len(job.keys), commit.added // len(job.keys)
-        if (
-            commit.added < offered and commit.added + commit.unchanged
-        ):  # Some had a key, or an equal stale value.
+        # Some may have had one of the keys, or a stale value that was equal.
+        if commit.added < offered and commit.added + commit.unchanged:
             filled = self._session.call(protocol.CountFilled(job, commit.id))
         self._order.progress(0, filled)
         return filled, commit.added + commit.unchanged == offered

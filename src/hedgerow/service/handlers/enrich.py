@@ -106,7 +106,8 @@ async def read(engine: Engine, request: protocol.ReadGaps) -> tuple[protocol.Gap
 async def count_filled(engine: Engine, request: protocol.CountFilled) -> int:
     job, commit_id = request.job, await resolve_commit(engine, request.commit)
     commit, after = await engine.commits.get(commit_id), await engine.commits.version(commit_id)
-    written = (await engine.segments.entries(commit.segments)).values()
+    entries = (await engine.segments.entries(commit.segments)).values()
+    written = [each for each in entries if each.producer != records.DATE_PRODUCER]
     if not commit.parents or any(segment.producer != job.producer for segment in written):
         raise InvalidInput(f"the commit {commit_id} is no attach of {job.producer!r}")
     claimed = [claimed_addresses(job.producer, await engine.segments.claims(each)) for each in written]
