@@ -33,7 +33,7 @@ async def serve_with_help(
 ) -> tuple[Any, pa.Table | None]:
     answer = await _serve(engine, coordinator, request, data)
     # These leave no object, so refs that lacked them would look right. A cluster knows when it has started cold.
-    if isinstance(request, CreateRef | DeleteBranch | DeleteBranches | Protect):
+    if isinstance(request, CreateRef | DeleteBranch | DeleteBranches | Protect) and not engine.role:
         await identity.stamp(engine.refs, engine.objects, engine.store)
     return answer
 
