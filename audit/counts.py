@@ -53,7 +53,7 @@ class Counts:
             self.needs_right |= needs_right
             if slot == ROW:
                 self.needs_right_for_rows |= needs_right
-            elif needs_right or new != old or showed.get(slot) != shows.get(slot):
+            elif needs_right or new != old:
                 self.changes_keys = Due.MUST
             elif cell != earlier:  # It may have learnt of a rerun, or may have stored the cell as it was.
                 self.changes_keys = max(self.changes_keys, Due.MAY)

@@ -385,3 +385,48 @@ def test_the_null_of_a_row_that_the_source_has_stored_in_a_new_type_gives_way(st
             {"id": "a", "note": "x", "p/j": None, "p/k": None},
             {"id": "b", "note": None, "p/j": 2, "p/k": 1},
         ]
+
+
+def notes(store, ref):
+    return {row["id"]: row["note"] for row in store.snapshot(ref).scan().read_all().to_pylist()}
+
+
+@pytest.mark.parametrize(
+    "old",
+    [pa.array([1, None]), pa.array([[1], None]), tensor(2, 3).take([0, None])],
+    ids=["int", "list", "tensor"],
+)
+@pytest.mark.parametrize("nulls_are_offered", [False, True])
+def test_a_row_column_with_only_nulls_gives_way_on_either_side(store, n, old, nulls_are_offered):
+    (nulls := store.create_branch(n.nulls)).import_rows({"id": ["gone", "a"], "note": old})
+    nulls.import_rows({"id": ["b"], "note": pa.nulls(1, old.type)})
+    removal = nulls.remove(["gone"])
+    store.create_branch(n.texts).import_rows({"id": ["c"], "note": ["x"]})
+    source, target = (n.nulls, n.texts) if nulls_are_offered else (n.texts, n.nulls)
+    before, merge, whole = notes(store, target), store.merge(source, target), {"a": None, "b": None, "c": "x"}
+    assert notes(store, target) == whole
+
+    store.merge(target, store.create_branch(n.third).name)
+    store.revert(store.branch(n.third).remove(list(whole)).id, n.third)
+    store.branch(n.third).import_rows({"id": list(whole), "lang": ["cy"] * 3}, replace=True)
+    assert notes(store, n.third) == whole
+
+    with pytest.raises(hedgerow.Conflict, match="clash of types"):
+        store.revert(removal.id, target)
+    store.revert(merge.id, target)
+    assert notes(store, target) == before
+    assert type_of(store, target, "note") == (pa.string() if nulls_are_offered else old.type)
+
+
+def test_a_copy_with_a_retyped_column_merges_into_a_branch_that_corrected_a_row(store, n, tmp_path):
+    lab = hedgerow.connect(tmp_path / "lab")
+    (main := lab.create_branch("main")).import_rows({"id": ["a"], "text": ["wrong"]})
+    main.import_rows({"id": ["x"], "note": [1]})
+    lab.copy(lab.pin("main", n.first) and n.first, store)
+    store.create_branch(n.work, n.first).import_rows({"id": ["a"], "text": ["right"]}, replace=True)
+    main.remove(["x"])
+    main.import_rows({"id": ["y"], "note": ["one"]})
+    lab.copy(lab.pin("main", n.second) and n.second, store)
+    store.merge(n.second, n.work)
+    assert notes(store, n.work) == {"a": None, "y": "one"}
+    assert store.snapshot(n.work).get(["a"])["text"].to_pylist() == ["right"]

@@ -87,3 +87,34 @@ def test_it_corrects_its_own_values_whoever_wrote_them_and_undoes_that(root, tea
     for text in "junk", "right":
         commit = team.revert(commit.id, n.main)
         assert root.snapshot(n.main).get(["a"])["asr-1/text"].to_pylist() == [text]
+
+
+def test_it_reverts_and_repairs_its_own_merge_on_a_fork(root, team, n):
+    team.create_branch(n.job, n.main).attach("asr-1", {"id": ["a"], "text": ["junk"]})
+    merge = team.merge(n.job, n.main)
+    revert = team.revert(merge.id, (fork := team.create_branch(n.fork, n.main)).name)
+    assert team.merge(n.fork, n.main).removed == 1
+    team.revert(revert.id, n.fork)
+    fork.attach("asr-1", {"id": ["a"], "text": ["right"]}, replace=True)
+    team.merge(n.fork, n.main)
+    assert root.snapshot(n.main).get(["a"])["asr-1/text"].to_pylist() == ["right"]
+
+
+def test_its_own_values_carry_no_revert_that_would_refuse_another_teams_job(root, team, n):
+    merge = by_the_other_team(root, n, n.scores, lambda on: on.attach("score", {"id": ["b"], "k": [2]}))
+    by_the_other_team(root, n, n.undo, lambda on: on.detach("score", ids=["b"]))
+    team.create_branch(n.job, n.main).attach("asr-1", {"id": ["a"], "text": ["x"]})
+    team.revert(merge.id, n.job)
+    with pytest.raises(Unauthorized):
+        team.merge(n.job, n.main)
+
+
+def test_it_reruns_a_reverted_import_that_another_team_had_scored(root, team, n):
+    def imports(name, text):
+        team.create_branch(name, n.main).import_rows({"id": ["c"], "payload": [b"C"], "text": [text]})
+        return team.merge(name, n.main)
+
+    wrong = imports(n.first, "wrong")
+    by_the_other_team(root, n, n.scores, lambda on: on.attach("score", {"id": ["c"], "k": [5]}))
+    root.revert(wrong.id, n.main)
+    assert imports(n.second, "right").added == 2

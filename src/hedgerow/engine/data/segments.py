@@ -290,9 +290,10 @@ class Segments:
         """A page of `type` for each range. Widening whole pages could take far more memory than the answer."""
         lengths = np.subtract(visit.stops, visit.starts)
         runs = Runs(np.cumsum(lengths) - lengths, np.add(visit.starts, visit.base), lengths)
-        array = values.canonical(
-            (await self._assemble([visit], runs, visit.taken, {name: stored}))[name], type
-        )
+        array = (await self._assemble([visit], runs, visit.taken, {name: stored}))[name]
+        if array.null_count == len(array):  # Their type may have given way to any other.
+            return [(visit.base, visit.base + visit.segment.size, None)]
+        array = values.canonical(array, type)
         return [
             (address, address + length, values.as_page(array.slice(first, length)))
             for first, address, length in zip(*(each.tolist() for each in runs), strict=True)

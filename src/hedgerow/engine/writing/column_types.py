@@ -9,10 +9,11 @@ from hedgerow import values
 from hedgerow.api.column_names import is_key_column, key_column, producer_and_key
 from hedgerow.engine.cells import lookup
 from hedgerow.engine.core import Engine
+from hedgerow.engine.data import layouts
 from hedgerow.engine.data.segments import Types
 from hedgerow.engine.graph.version import Version
-from hedgerow.format.claims import I64, POSITION_BITS, Mask, claimed_addresses, distinct
-from hedgerow.format.segment import Segment, addresses_of
+from hedgerow.format.claims import I64, claimed_addresses, distinct
+from hedgerow.format.segment import Segment, addresses_of, encode_type
 
 _SEGMENTS_A_STEP = 256
 _Stored = tuple[int, Segment, str, pa.DataType]
@@ -50,23 +51,35 @@ async def needed(engine: Engine, version: Version, column: str, least: pa.DataTy
     async for number, segment, key, stored in _live_types(engine, version, column):
         unified = values.unify(least, stored)
         if unified != least and await shows(engine, version, number, segment, key):
-            if unified is None:
+            if unified is not None:
+                least = unified
+            elif segment.producer or await _has_values(engine, number, segment, key, version):
                 return None
-            least = unified
     return least
 
 
-async def have_clashing(engine: Engine, target: Version, source: Version, rows: I64) -> Mask:
-    """Which of the target's rows at these addresses, or 0, are stored with a column that clashes with the source's."""
-    found = np.zeros(len(rows), bool)
-    columns = (
-        [each for each in target.widened(source.types)[1] if not is_key_column(each)] if rows.any() else []
-    )
-    if columns:
-        async for number, _, stored in _stored_types(engine, distinct(rows[rows != 0] >> POSITION_BITS)):
-            if any(values.unify(stored.get(each, pa.null()), source.type(each)) is None for each in columns):
-                found |= rows >> POSITION_BITS == number
-    return found
+async def keeps_only_nulls(engine: Engine, before: Version, after: Version, column: str) -> bool:
+    """Whether no row that both hold has a value in this column."""
+    async for number, segment, key, _ in _live_types(engine, after, column):
+        if segment.producer or await _has_values(engine, number, segment, key, before, after):
+            return False
+    return True
+
+
+async def brings_only_nulls(engine: Engine, before: Version, after: Version, column: str) -> bool:
+    """The same, for the segments of which `after` holds more."""
+    async for number, segment, key, _ in _types_in(engine, (await after.beyond(before)).live(), column):
+        if segment.producer or await _has_values(engine, number, segment, key, after):
+            return False
+    return True
+
+
+async def _has_values(engine: Engine, number: int, segment: Segment, column: str, *holders: Version) -> bool:
+    held = np.logical_and.reduce([await each.held(number, segment.size) for each in holders])
+    async for _, found in layouts.read(engine.segments, addresses_of(number, segment)[held], [column]):
+        if any(each.null_count < len(each) for each in found.values()):
+            return True
+    return False
 
 
 async def may_change(engine: Engine, version: Version, column: str) -> bool:
@@ -103,6 +116,14 @@ async def _types_in(engine: Engine, numbers: I64, column: str) -> AsyncIterator[
     ]
     async for number, segment, stored in _stored_types(engine, numbers[np.isin(kinds, wanted)]):
         yield number, segment, key, stored.get(key, pa.null())
+
+
+def as_read(stored: Types, version: Version | None) -> Types:
+    """For rows that a version holds. Where a type has given way to its schema's, they have only nulls."""
+    clashes = (
+        version.widened({name: encode_type(type) for name, type in stored.items()})[1] if version else ()
+    )
+    return {**stored, **dict.fromkeys(clashes, pa.null())}
 
 
 def holds(type: pa.DataType | None, stored: pa.DataType) -> bool:

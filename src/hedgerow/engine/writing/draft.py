@@ -496,15 +496,20 @@ class Draft:
         return {column: b"" if type is None else encode_type(type) for column, type in self.types.items()}
 
     async def _give_up_types(self) -> None:
-        """Untyped nulls keep a column in the type of values that are gone. That must not refuse a merge."""
-        for column in self.target.widened(self._offered_types())[1] if self.source_id else ():
-            keeps_some = self.target.count(column) > self.lost[column]
-            if keeps_some and await column_types.may_change(self.engine, self.target, column):
-                needed = await column_types.needed(
-                    self.engine, await self.so_far(), column, self.types[column]
-                )
-                if needed is not None:
-                    self.narrow(column, needed)
+        """Nulls keep a column in the type of values that are gone. Untyped ones, and a row's, refuse no merge."""
+        engine, target = self.engine, self.target
+        for column in target.widened(self._offered_types())[1] if self.source_id else ():
+            if target.count(column) <= self.lost[column]:
+                continue
+            after, offered, is_row = await self.so_far(), self.types[column], not is_key_column(column)
+            may_change = await column_types.may_change(engine, target, column)
+            needed = await column_types.needed(engine, after, column, offered) if may_change else None
+            if needed is not None:
+                self.narrow(column, needed)
+            elif is_row and await column_types.keeps_only_nulls(engine, target, after, column):
+                self.narrow(column, offered)
+            elif is_row and await column_types.brings_only_nulls(engine, target, after, column):
+                self.types[column] = pa.null()
 
     def _settle_types(self, change: Change) -> None:
         offered = self._offered_types()

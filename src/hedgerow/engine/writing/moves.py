@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterable
 import numpy as np
 import pyarrow as pa
 
+from hedgerow.api.access import NO_PRODUCER
 from hedgerow.api.column_names import key_column
 from hedgerow.engine.cells import lookup, value_revisions
 from hedgerow.engine.cells.value_revisions import LINK
@@ -52,7 +53,8 @@ async def count(draft: Draft) -> None:
         draft.lost.update({key_column(producer, key): lost for key in names})
     returning = []
     async for producer, names, part, stored in find(draft, await draft.so_far(), list(draft.types), came):
-        draft.changed.add(producer)
+        if NO_PRODUCER in draft.superseded:  # Whoever may add a row need not own the keys that wait for it.
+            draft.changed.add(producer)
         draft.counts.added += len(stored) * len(names)
         for at, types in await layouts.groups(draft.engine.segments, stored, names):
             for key in names:

@@ -32,6 +32,7 @@ from hedgerow.engine.writing.descent import (
 from hedgerow.engine.writing.draft import Draft
 from hedgerow.format.claims import Mask
 from hedgerow.format.pack import Pointer, StoredCommit
+from hedgerow.format.records import DATE_PRODUCER, ROW_PRODUCER
 from hedgerow.format.states import LIVE, SEEN
 from hedgerow.util.tasks import map_eagerly
 
@@ -125,14 +126,23 @@ async def note_merge(draft: Draft, source: Version) -> None:
         if op_id:
             merge = await if_kept(engine, split(entry)[1])
             is_own = merge and await follows(engine, await engine.commits.get(ref.head), merge)
-            if is_own and not await _has(engine, ref.head, await commit_of(draft.attempt, op_id)):
-                draft.reverts[entry] = op_id
+            if is_own and not await _has(
+                engine, ref.head, revert_id := await commit_of(draft.attempt, op_id)
+            ):
+                await _take_over(draft, entry, op_id, await engine.commits.get(revert_id))
         elif ours := target.reverts.get(entry):
             revert = await engine.commits.get(await commit_of(draft.attempt, ours))
             if await _has_writes(engine, source, revert):
-                draft.reverts[entry] = ""
-    draft.supersede(only_if=draft.reverts)
+                await _take_over(draft, entry, "", revert)
     draft.reverts |= {_LISTED + op_id: op_id for op_id in sorted(listed(source) - listed(target))}
+
+
+async def _take_over(draft: Draft, entry: str, op_id: str, revert: StoredCommit) -> None:
+    """It takes the right that the revert itself would."""
+    written = (await draft.engine.segments.entries(revert.segments)).values()
+    producers = {each.producer or ROW_PRODUCER for each in written} - {DATE_PRODUCER}
+    draft.superseded |= {NO_PRODUCER} if ROW_PRODUCER in producers or not producers else producers
+    draft.reverts[entry] = op_id
 
 
 async def refuse_repeat(draft: Draft, action: str, source_id: Pointer, source: Version) -> None:
