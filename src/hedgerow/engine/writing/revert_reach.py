@@ -13,6 +13,7 @@ from hedgerow.engine.core import Engine
 from hedgerow.engine.graph.version import Version
 from hedgerow.engine.writing.known_reverts import Revert
 from hedgerow.format.claims import I64, distinct
+from hedgerow.format.records import ROW_PRODUCER
 from hedgerow.format.segment import Segment
 from hedgerow.format.states import CONTESTED, HELD, MASKED, ROWS
 
@@ -37,7 +38,9 @@ class Reach(NamedTuple):
         numbers, states = numbers[at], states[at]
         written, is_rival = list[Segment](), np.zeros(len(numbers), bool)
         for revert in reverts if len(numbers) else ():
-            if own := {number: each for number, each in revert.written.items() if each.claims_ids}:
+            if own := {
+                number: each for number, each in revert.written.items() if each.producer == ROW_PRODUCER
+            }:
                 parent = await engine.commits.version(revert.commit.parents[0])
                 is_met = await parent.states(numbers) != await revert.version.states(numbers)
                 is_met |= (numbers > min(own)) & (states & CONTESTED != 0)
