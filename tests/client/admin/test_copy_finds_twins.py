@@ -247,3 +247,16 @@ def test_a_relayed_subset_does_not_withdraw_a_restored_sample_that_it_leaves_out
     ann.copy("part", bob)
     bob.merge("part", bob.create_branch("main", "run").name)
     assert "a" in shown(bob, "main")
+
+
+def test_a_commit_that_came_twice_is_built_on_by_the_way_that_kept_its_samples(lab, connect):
+    laptop = connect("laptop")
+    lab.copy(lab.pin("main", "run") and "run", laptop)
+    laptop.create_branch("work", "run")
+    for name, where in ("once", None), ("twice", None), ("part", "id != 'b'"):
+        laptop.pin("work", name, where=where)
+        laptop.copy(name, lab)
+    for name in "once", "part":
+        lab.merge(name, "main")
+    correct(lab.branch("main"))
+    assert merge_from(lab, "main", laptop, "work") == CORRECTED

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from blake3 import blake3
 
 from hedgerow.api.column_names import producer_and_key
 from hedgerow.api.request import Request
@@ -43,6 +44,9 @@ class Ids:
         return (
             Ids(self.array.filter(pc.invert(pc.is_in(self.array, other.array)))) if self and other else self
         )
+
+    def digest(self) -> str:
+        return blake3(b"".join(map(pa.Buffer.to_pybytes, self.array.sort().buffers()[1:]))).hexdigest()
 
     def parts(self) -> Iterator[pa.Table]:
         """Each fits any request."""

@@ -10,7 +10,6 @@ from functools import reduce
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from blake3 import blake3
 
 from hedgerow.client.admin.copying.changes import Base
 from hedgerow.client.admin.copying.ids import NONE, Ids, compare, known, read, removed, shown, withdrawn
@@ -115,12 +114,11 @@ class LaterCopy:
 
     def _set(self, asked: dict[str, Ids]) -> None:
         """Keys that the same rows need are written together."""
-        head, groups = self._work.head(), dict[bytes, tuple[Ids, list[str]]]()
+        head, groups = self._work.head(), dict[str, tuple[Ids, list[str]]]()
         for column, ids in asked.items():
             differing, lacking = compare(head, self._pin, ids, column)
             self._work.detach(column, lacking)
-            name = blake3(b"".join(map(pa.Buffer.to_pybytes, differing.array.sort().buffers()[1:]))).digest()
-            groups.setdefault(name, (differing, []))[1].append(column)
+            groups.setdefault(differing.digest(), (differing, []))[1].append(column)
         for ids, group in groups.values():
             for columns in by_owner(group):
                 for table in in_steps(read(self._pin, ids, ["id", *columns])):

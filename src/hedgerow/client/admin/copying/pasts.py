@@ -48,14 +48,13 @@ def bases(source: Store, pin: str, target: Store, twins: Collection[Twin]) -> It
     past, whole = Past(source, pin), Past(source, filtered_from(source, pin)[-1].id, past_subsets=False)
     commits = {ours: filtered_from(source, ours) for ours in {twin.ours for twin in twins}}
     theirs = {twin.theirs: commit_at(target, twin.theirs) for twin in twins}
-    holders, found = list[Past](), set[str]()
+    holders = list[Past]()
     for twin in sorted(
         twins, key=lambda it: (commits[it.ours][0].time, theirs[it.theirs].time), reverse=True
     ):
-        if twin.theirs in found or any(each.has(theirs[twin.theirs]) for each in holders):
+        if any(each.has(theirs[twin.theirs]) for each in holders):
             continue
         if any(map(past.has, commits[twin.ours])):
-            found.add(twin.theirs)
             yield twin
             if any(map(whole.has, commits[twin.ours])):
                 holders.append(Past(target, twin.theirs, past_subsets=False))

@@ -28,7 +28,7 @@ class Scratch:
         """A ref that holds all of the commit, but knows nothing of these ids."""
         if not ids:
             return commit
-        request = BranchWithout(name := self._ref(f"{commit} less"), commit, **signed(None))
+        request = BranchWithout(name := self._ref(f"{commit} less {ids.digest()}"), commit, **signed(None))
         self._target.session.operate(request, pa.concat_tables(ids.parts()))
         return name
 
