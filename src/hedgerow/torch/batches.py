@@ -136,6 +136,9 @@ class Batches(Resumable):
 
         return items()
 
+    def _sequence(self) -> object:
+        return self._mixture.stream.shares, self._seed, self._size, self._max_duration, self._order == 3
+
     def _place(self, caller: Caller) -> tuple[int, int]:
         if caller.loader.prepared and caller.ranks > 1:
             raise InvalidInput(f"Accelerate would cut these batches again: {LEAVE_OUT}")

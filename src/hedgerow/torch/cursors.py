@@ -29,6 +29,8 @@ class Pass(NamedTuple):
     ranks: int
     workers: int
     is_direct: int
+    sequence: int
+    """A checksum of what, beside the epoch, decides the items."""
     stride: int
     """How much `start` grows with each step of its loader."""
 

@@ -13,6 +13,7 @@ from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where, frozen
 from hedgerow.torch.callers import LEAVE_OUT, Caller
 from hedgerow.torch.items import as_columns, as_rows
+from hedgerow.torch.lightning import Indexed
 from hedgerow.torch.passes import Resumable
 from hedgerow.util.caching import cached_property
 from hedgerow.util.names import public
@@ -125,6 +126,9 @@ class IterableDataset(_Filtered, Resumable):
         )
         return self._noting(map(self._transform, items) if self._transform else items, (ranks, workers))
 
+    def _sequence(self) -> object:
+        return self._count, self._shuffle, self._batch_size, self._buffer_rows and int(self._buffer_rows)
+
     def _noting(self, items: Iterator[Any], layout: tuple[int, int]) -> Iterator[Any]:
         """A look at the first item is not a pass that anyone resumes."""
         yield from islice(items, 1)
@@ -171,7 +175,7 @@ class IterableDataset(_Filtered, Resumable):
 
 
 @public("hedgerow.torch")
-class MapDataset(_Filtered, torch.utils.data.Dataset):  # type: ignore[misc]
+class MapDataset(_Filtered, Indexed, torch.utils.data.Dataset):  # type: ignore[misc]
     """Rows by their index, each a dict. A loader reads all of a batch's rows in one request."""
 
     def __init__(

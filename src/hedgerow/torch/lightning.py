@@ -12,12 +12,14 @@ from inspect import signature
 from typing import Any, NamedTuple
 
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import ConcatDataset, DataLoader, Subset
 
 from hedgerow.errors import InvalidInput
 from hedgerow.torch.cursors import Pass, Point, cursors
 
 _KEY = "hedgerow"
+_STATE = "combined_loader"
+"""Where Lightning keeps the state of loaders that have one."""
 _NEVER = 2**63 - 1
 _MOST_EMPTY_PASSES = 100
 """Lightning begins a few. An endless wrapper would ask for ever, and is refused at its first step instead."""
@@ -26,6 +28,14 @@ _TOO_EARLY = (
     "the training loader began before Lightning had loaded the checkpoint, as it does with estimated_stepping_batches"
     " under some strategies: use max_steps in its place"
 )
+_STARTS_AGAIN = (
+    "Lightning resumes inside an epoch, but the sampler of a MapDataset's DataLoader starts again, so rows would be"
+    f" repeated and skipped: use Batches or torchdata's StatefulDataLoader, {_OR_ELSE}"
+)
+
+
+class Indexed:
+    """A dataset whose order is its sampler's."""
 
 
 class Position(NamedTuple):
@@ -69,6 +79,10 @@ class _Fit:
     def __init__(self, trainer: Any) -> None:
         self.trainer = trainer
         self.latest: _Epoch | None = None
+        self._entered = math.inf
+        """Lightning's number for the epoch that it last trained in, or went back into."""
+        self._is_restored = False
+        """Whether the checkpoint has a loader's own state."""
         self._is_loaded = False
         """Whether a checkpoint has been loaded, and is yet to be checked."""
         self._is_late = False
@@ -99,6 +113,7 @@ class _Fit:
         is_spent = goes_on and is_last and not is_at_a_steps_end
         step = steps["processed"] if goes_on and not is_last else 0
         epoch = epochs["processed"] + (is_open and is_last) - is_spent
+        self._is_restored = _STATE in checkpoint["loops"]["fit_loop"].get("state_dict", ())
         if saved := checkpoint.get(_KEY):
             self.latest = _Epoch(saved["step"], saved["steps"], Pass(**saved["began"]))
             epoch = self.latest.began.epoch
@@ -107,13 +122,35 @@ class _Fit:
         self._is_loaded, self._is_late = True, any(cursor.trained for cursor in cursors)
         self._begin_epoch(max(epoch, 0), step, is_spent)
 
+    def enter(self) -> None:
+        self._entered = self.trainer.fit_loop.epoch_progress.current.processed
+
     def save(self, checkpoint: dict[str, Any]) -> None:
-        if latest := self.latest:
-            is_between = not (self._stepped_at or self._step or self._is_spent)
+        latest, loader = self.latest, self.trainer.train_dataloader
+        if not (counts := _counts(checkpoint)) or not (latest or _is_sampled(loader)):
+            return
+        if _is_torchdatas(loader) and (self not in _fits or (latest and latest.began.is_direct)):
+            # Its count includes a batch that Lightning has read ahead, and is 0 once the fit is over.
+            checkpoint["loops"]["fit_loop"]["state_dict"].pop(_STATE, None)
+        epochs, steps = counts
+        if is_open := epochs["current"]["processed"] > self._entered and self._goes_back(steps):
+            checkpoint["epoch"] = epoch = epochs["current"]["processed"] - 1
+            for count in epochs.values():
+                count.update(ready=epoch + 1, started=epoch + 1, processed=epoch, completed=epoch)
+        if latest:
+            is_between = not (is_open or self._stepped_at or self._step or self._is_spent)
             next_epoch = int(self._shared[0]) if is_between else None
             checkpoint[_KEY] = latest._asdict() | {"began": latest.began._asdict(), "next_epoch": next_epoch}
-            if counts := _counts(checkpoint):
-                _recount(*counts, is_between, by_epochs=self.trainer.max_steps == -1)
+            _recount(epochs, steps, is_between)
+
+    def _goes_back(self, steps: dict[str, Any]) -> bool:
+        """Whether a resume belongs in the epoch that Lightning has counted as done.
+
+        It does if that was cut short, as by `max_time`. With `max_steps` Lightning goes back, and would count it twice.
+        """
+        trainer, taken = self.trainer, steps["current"]["ready"]
+        has_more = not steps["is_last_batch"] and taken < trainer.num_training_batches
+        return bool(taken and (trainer.max_steps != -1 or (has_more and trainer.should_stop)))
 
     def position(self, dataset: object) -> Position:
         if self._stepped_at:
@@ -123,12 +160,17 @@ class _Fit:
             latest.at(self._step) if self._step and is_direct and latest and latest.began.is_direct else None
         )
         self._asked += 1
-        is_spent = self._is_spent and self._asked <= _MOST_EMPTY_PASSES
+        is_spent = self._is_spent and not self._is_restored and self._asked <= _MOST_EMPTY_PASSES
         return Position(self._shared, True, is_spent, is_direct, resumed)
 
     def step(self, step: int) -> None:
         if self._stepped_at:
             return
+        self.enter()
+        loader = self.trainer.train_dataloader
+        self._is_restored &= hasattr(loader, "load_state_dict")
+        if self._step and not self._is_restored and _is_sampled(loader):
+            raise InvalidInput(_STARTS_AGAIN)
         self._stepped_at, before = time.monotonic_ns(), self.latest
         if passes := [began for cursor in cursors if (began := cursor.trained)]:
             began = max(passes, key=lambda each: (each.is_direct, each.start > 0, each.epoch))
@@ -155,8 +197,13 @@ class _Fit:
                 f" Lightning's count would not fit one of {now.steps} on {began.ranks}: resume on"
                 f" {before.began.ranks}, or from the end of an epoch"
             )
-        if hasattr(self.trainer.train_dataloader, "load_state_dict"):
-            return  # Lightning has restored it.
+        if before and before.began.is_direct and before.began.sequence != began.sequence:
+            raise InvalidInput(
+                "the checkpoint is from inside an epoch of other batches, so its place means nothing among these:"
+                f" restore the dataset's rows and arguments, {_OR_ELSE}"
+            )
+        if self._is_restored:
+            return
         if began.is_direct and before and before.began.is_direct:
             wanted = before.at(self._step)[:2]
         elif has_length and not before:  # Only the `start` can show on how many ranks it was saved.
@@ -185,7 +232,32 @@ class _Fit:
         if "dataloader_iter" in signature(self.trainer.lightning_module.training_step).parameters:
             return None
         loader = self.trainer.train_dataloader
-        return loader.dataset if type(loader) is DataLoader else loader
+        is_plain = type(loader) is DataLoader or (
+            _is_torchdatas(loader) and not hasattr(loader.dataset, "state_dict")
+        )
+        return loader.dataset if is_plain else loader
+
+
+def _is_torchdatas(loader: object) -> bool:
+    return isinstance(loader, DataLoader) and type(loader).__module__.startswith("torchdata.")
+
+
+def _is_sampled(source: object) -> bool:
+    """Whether an indexed dataset is read by PyTorch's samplers. Those of the program's own may find their place."""
+    if isinstance(source, DataLoader):
+        samplers = filter(lambda each: each is not None, (source.sampler, source.batch_sampler))
+        are_stock = all(type(each).__module__.startswith(("torch.", "torchdata.")) for each in samplers)
+        return are_stock and _is_indexed(source.dataset)
+    loaders = (
+        source.values() if isinstance(source, dict) else source if isinstance(source, list | tuple) else ()
+    )
+    return any(map(_is_sampled, loaders))
+
+
+def _is_indexed(dataset: object) -> bool:
+    if isinstance(dataset, ConcatDataset):
+        return any(map(_is_indexed, dataset.datasets))
+    return _is_indexed(dataset.dataset) if isinstance(dataset, Subset) else isinstance(dataset, Indexed)
 
 
 def _counts(checkpoint: dict[str, Any]) -> tuple[dict[str, Any], dict[str, Any]] | None:
@@ -195,7 +267,7 @@ def _counts(checkpoint: dict[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]
     return (epochs, steps) if epochs and steps else None
 
 
-def _recount(epochs: dict[str, Any], steps: dict[str, Any], is_between: bool, by_epochs: bool) -> None:
+def _recount(epochs: dict[str, Any], steps: dict[str, Any], is_between: bool) -> None:
     """Lightning finds its place by how many epochs and steps have begun, beyond those that have ended.
 
     Some resumes leave that off by one for good, and the next would then repeat a step, or skip or repeat an epoch.
@@ -203,17 +275,17 @@ def _recount(epochs: dict[str, Any], steps: dict[str, Any], is_between: bool, by
     current, total = steps["current"], steps["total"]
     for stage in "ready", "started", "processed":
         total[stage] = total["completed"] + current[stage] - current["completed"]
-    if by_epochs:
-        is_inside = not is_between and epochs["current"]["processed"] == epochs["current"]["completed"]
-        for count in epochs["current"], epochs["total"]:
-            count["ready"] = count["started"] = count["processed"] + is_inside
+    is_inside = not is_between and epochs["current"]["processed"] == epochs["current"]["completed"]
+    for count in epochs.values():
+        count["ready"] = count["started"] = count["processed"] + is_inside
 
 
-_fit: _Fit | None = None
+_fits: list[_Fit] = []
+"""Those under way. A callback may run one inside another."""
 
 
 def position(dataset: object) -> Position | None:
-    return _fit.position(dataset) if _fit and _fit.trainer.training else None
+    return _fits[-1].position(dataset) if _fits and _fits[-1].trainer.training else None
 
 
 class _Hooks:
@@ -222,13 +294,17 @@ class _Hooks:
     """It outlives the fit, for a checkpoint that is saved afterwards."""
 
     def setup(self, trainer: Any, module: object, stage: str) -> None:
-        global _fit
         if stage == "fit":
-            _fit = self._own = _Fit(trainer)
+            self._own = _Fit(trainer)
+            _fits.append(self._own)
 
     def on_load_checkpoint(self, trainer: Any, module: object, checkpoint: dict[str, Any]) -> None:
-        if self._own and self._own is _fit:
+        if self._own and self._own in _fits:
             self._own.load(checkpoint)
+
+    def on_train_start(self, trainer: Any, module: object) -> None:
+        if self._own:
+            self._own.enter()
 
     def on_train_batch_start(self, trainer: Any, module: object, batch: object, batch_idx: int) -> None:
         if self._own:
@@ -243,9 +319,8 @@ class _Hooks:
             self._own.save(checkpoint)
 
     def teardown(self, trainer: Any, module: object, stage: object) -> None:
-        global _fit
-        if self._own and self._own is _fit:
-            _fit = None
+        if self._own and self._own in _fits:
+            _fits.remove(self._own)
 
     def on_exception(self, trainer: Any, module: object, exception: BaseException) -> None:
         self.teardown(trainer, module, None)

@@ -1,5 +1,6 @@
 """What the iterable datasets share: where the next pass starts, and who takes part in it."""
 
+import zlib
 from abc import abstractmethod
 from collections.abc import Iterator
 from typing import Any
@@ -94,8 +95,15 @@ class Resumable(torch.utils.data.IterableDataset):  # type: ignore[misc]
             self._cursor.layout = position.resumed.ranks, position.resumed.workers
         ranks = int(self._shard[1]) if self._shard else found.ranks
         stride = found.loader.batch_size * (ranks if self._counts_all_ranks else 1)
-        self._cursor.trained = Pass(epoch, start, ranks, found.loader.workers, position.is_direct, stride)
+        sequence = zlib.crc32(repr(self._sequence()).encode())
+        self._cursor.trained = Pass(
+            epoch, start, ranks, found.loader.workers, position.is_direct, sequence, stride
+        )
         return epoch, start
+
+    @abstractmethod
+    def _sequence(self) -> object:
+        """The plain values that decide an epoch's items. Rows count by their number, so that a pin's copy will do."""
 
     @abstractmethod
     def _read(self, caller: Caller, worker: int, epoch: int, start: int) -> Iterator[Any]:
