@@ -260,3 +260,14 @@ def test_a_commit_that_came_twice_is_built_on_by_the_way_that_kept_its_samples(l
         lab.merge(name, "main")
     correct(lab.branch("main"))
     assert merge_from(lab, "main", laptop, "work") == CORRECTED
+
+
+def test_a_restore_that_a_filter_kept_from_the_pin_is_not_withdrawn_again(lab, connect):
+    laptop = connect("laptop")
+    lab.copy(lab.pin("main", "run") and "run", laptop)
+    lab.branch("main").remove(["a"])
+    lab.copy(lab.pin("main", "without") and "without", laptop)
+    laptop.create_branch("work", "without").import_rows({"id": ["a"]}, restore=True)
+    laptop.copy(laptop.pin("work", "restored") and "restored", lab)
+    lab.merge(lab.pin("restored", "part", where="id != 'a'").id, "main")
+    assert "a" in merge_from(lab, "main", laptop, "work")

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from hedgerow.api.column_names import key_column
 from hedgerow.client.admin.copying import pasts
-from hedgerow.client.admin.copying.ids import NONE, Ids, kept_out, removed, withdrawn
+from hedgerow.client.admin.copying.ids import NONE, Ids, kept_out, removed, revised, withdrawn
 from hedgerow.client.snapshot import Snapshot
 from hedgerow.client.store import Store
 
@@ -68,7 +68,8 @@ class Base(NamedTuple):
         dropped = pasts.rejected(source, ours.id, pin.id, changes.earlier | returning | (there & here))
         # The pin may have such a sample's removal by another way, and then a merge of it does take the sample.
         gone = dropped & changes.lost & removed(pin) if dropped else NONE
-        dropped -= withdrawn(pin, gone) | kept_out(pin, ours, gone)
+        gone = withdrawn(pin, gone) | kept_out(pin, ours, gone)
+        dropped -= gone - pasts.restored(source, ours.id, pin.id, revised(ours, gone))
 
         # To build on a removal that the sender has not seen would end it. Such a sample arrives as a new one.
         dropped |= (returning - here) | (withdrawn(theirs, returning) - withdrawn(ours, returning))

@@ -87,6 +87,11 @@ def withdrawn(snapshot: Snapshot, ids: Ids) -> Ids:
     return Ids.of(_answers(snapshot, ListRemoved(snapshot.id, withdrawn=True), ids))
 
 
+def revised(snapshot: Snapshot, ids: Ids) -> Ids:
+    """Those whose rows were ever removed or replaced."""
+    return Ids.of(_answers(snapshot, KeptOut(snapshot.id), ids))
+
+
 def kept_out(keeper: Snapshot, pin: Snapshot, ids: Ids, column: str = "") -> Ids:
     """Those whose row in the pin, or whose value of a key, is kept out by a removal in another commit."""
     request = KeptOut(keeper.id, *_owner(column))

@@ -3,6 +3,8 @@
 from collections.abc import Collection, Iterator
 from datetime import datetime
 
+import pyarrow as pa
+
 from hedgerow.api.outcomes import Commit
 from hedgerow.client.admin.copying.ids import NONE, Ids, known
 from hedgerow.client.admin.copying.twins import Twin
@@ -78,3 +80,14 @@ def rejected(store: Store, base: str, pin: str, ids: Ids) -> Ids:
             if other is not here and len(other) < len(ids):
                 passing[parent] = here if len(here) == len(ids) else other | here
     return left
+
+
+def restored(store: Store, base: str, pin: str, ids: Ids) -> Ids:
+    """Of rows that a base shows and the pin has removed: those for which the base has seen each such removal."""
+
+    def removals(ref: str, id: str) -> set[str]:
+        own = (each for each in store.history(ref, id) if each.state != "left out")
+        return {each.commit.id for each in own if each.is_removal and not each.producer}
+
+    is_seen = [removals(pin, id) <= removals(base, id) for id in ids.array.to_pylist()]
+    return Ids(ids.array.filter(pa.array(is_seen, pa.bool_())))
