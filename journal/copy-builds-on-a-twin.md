@@ -43,3 +43,5 @@ both sides for their digests. Memory includes both embedded stores' caches, of u
 | 10.2M | 37.7 | 1.5 GB | 9.7 | 1.2 / 0.06 s |
 
 The first diff is dearer in the larger store, most likely because a scattered attach needs ids from most pages.
+
+**Replaced in 0.7.0** by [a copy that carries content](copy-carries-content.md). Twins stay, and the replay is gone.

@@ -24,3 +24,5 @@ Doing so for plain imports too took 36 s of CPU in place of 1 s, for 5,000 rows 
 
 One seeded history of `tests/model` met the refusal: a column had changed its type, and the copy that the test demanded sent a replaced payload.
 The model now accepts the refusal only if it finds, by scans of its own, that neither the pin nor any commit of the receiver shows that payload. It then sends the named commit, and demands that the copy succeed.
+
+**Replaced in 0.7.0** by [a copy that carries content](copy-carries-content.md). It needs no such payload.

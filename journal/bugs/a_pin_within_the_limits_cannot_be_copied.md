@@ -9,3 +9,5 @@
 **Fix.** The branch's name is shortened, so a token's `copy/NAME/*` does not match it at such lengths. Keys go in groups. Wide rows go without their null columns, in halves until they fit.
 
 **Test.** `test_a_long_name_and_more_columns_than_one_write_takes` in `tests/client/admin/test_copy_as_one_store.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

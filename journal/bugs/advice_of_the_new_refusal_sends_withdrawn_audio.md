@@ -9,3 +9,5 @@
 **Fix.** The error and the guide no longer advise it. A new store gets nothing but the pin. Advising a subset of that commit was not tried: it would still send the rows' old columns.
 
 **Test.** `test_a_pin_that_needs_audio_from_before_the_first_is_refused` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -11,3 +11,5 @@
 **Way round.** Copy the pin to a new store, and hand that over.
 
 **Test.** The expected failure `test_no_audio_travels_that_the_pin_lacks` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -12,3 +12,5 @@ The first guess was that writes are dated at their copy. That only explains anot
 **Cost.** For a cell that one store detached and the other wrote later, it reads two more histories, and the payload of each standing write.
 
 **Test.** `test_a_detach_takes_no_later_work_though_the_value_is_hidden`, and the one after it, in `tests/client/admin/test_copy_keeps_pasts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

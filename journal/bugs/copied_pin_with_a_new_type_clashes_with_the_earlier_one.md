@@ -9,3 +9,5 @@
 **Way round.** Branch from the new pin. No fix was tried.
 
 **Test.** The expected failure `test_the_laptop_is_right[a_columns_new_type]` in `tests/client/admin/test_copy_differs_from_one_store.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

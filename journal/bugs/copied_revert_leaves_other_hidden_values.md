@@ -15,3 +15,5 @@ A refusal was weighed. The revert stays in the history, so it would stop every l
 **Still open.** [A value that came hidden](copied_revert_misses_a_value_that_came_hidden.md).
 
 **Test.** `tests/client/admin/test_copy_of_reverts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

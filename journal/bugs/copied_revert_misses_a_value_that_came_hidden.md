@@ -9,3 +9,5 @@
 **Why it is open.** The fix that was tried covers all that a diff can list. The rest needs a diff of hidden values, with their payloads, from the engine. A refusal was [undone](refusals_of_copies_stopped_ordinary_work.md), since it stopped pins whose merges were right. The copy compares the standing values of those samples in both stores, and the command ends with status 1 if they differ.
 
 **Test.** The first expected failure in `tests/client/admin/test_copy_of_reverts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

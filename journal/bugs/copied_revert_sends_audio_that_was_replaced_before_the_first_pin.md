@@ -11,3 +11,5 @@
 **Cost.** For each sample with such a hidden value, the copy reads its history in the target, and its payloads in both stores.
 
 **Test.** `test_a_revert_sends_no_payload_that_was_replaced_before_the_first_pin` in `tests/client/admin/test_copy_of_reverts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** The twin keeps only the ids that pass every subset on some way to the pin. A row that was left out and imported again is new there, as in one store. It costs a scan of each subset's ids. Mending `history` alone would not do: a value that was really replaced before the subset would mislead the copy too.
 
 **Test.** `test_a_row_that_was_left_out_and_imported_again_keeps_its_keys` in `tests/client/admin/test_copy_loses_nothing.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** See [the keys that were detached](copied_subset_detaches_the_keys_of_rows_imported_again.md).
 
 **Test.** `test_another_row_under_an_id_that_was_left_out_is_a_rival` in `tests/client/admin/test_copy_loses_nothing.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

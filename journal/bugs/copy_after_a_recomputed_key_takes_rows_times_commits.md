@@ -9,3 +9,5 @@
 **Fix.** A long list is hashed once, and shared (`Among`). It is held in memory as a Python set. The commits are still repeated, so the copy is slower than 0.5.0's, which sent only the net difference in under a second. On a busy machine, the two sizes now take 7 and 30 s of CPU.
 
 **Test.** `test_a_recomputed_key_does_not_cost_all_its_ids_for_each_commit` in `tests/client/admin/test_copy_costs.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Considered, not tried.** Keeping only the rows in the job's diffs could miss a hidden value, which no diff lists. Skipping such reverts again would drop the check. Either might turn a report of what stayed behind into silence, which is worse than a wait.
 
 **Test.** The expected failure `test_the_revert_of_a_merge_reads_no_history_of_rows_that_it_never_touched` in `tests/client/admin/test_copy_costs.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

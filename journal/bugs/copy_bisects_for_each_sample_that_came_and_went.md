@@ -9,3 +9,5 @@
 **Fix.** It looks the ids up first, which stores nothing. So does the removal of a row that no copy had. That costs up to three more requests for each such write.
 
 **Test.** `test_withdrawn_samples_whose_key_was_then_detached_leave_no_trace` in `tests/client/admin/test_copy_costs.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -23,3 +23,5 @@ A search against one store then found that a detach before a removal was lost, a
 So the second mends this bug without the audio, but gives a new wrong answer. It was not kept. It needs that restore to be refused, a request that reads a row's content name, and a `Remove` that takes one.
 
 **Test.** `tests/client/admin/test_copy_keeps_pasts.py`, and `test_a_change_that_was_changed_back_on_a_merged_branch` in `test_copy_as_one_store.py` beside it.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

@@ -13,3 +13,5 @@ And if one pin had brought a removal, which the laptop then undid, the next pin 
 A time is a place in the store's log, so no client can give one.
 
 **Tests.** `test_a_later_pin_adds_no_revision_that_the_lab_lacks` in `tests/client/admin/test_copy_keeps_pasts.py`, the test after it, and the expected failure before it.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

@@ -9,3 +9,5 @@
 **Fix.** It looks the ids up in each head, and in both pins. That still costs two requests for each head.
 
 **Test.** `test_a_withdrawn_sample_is_looked_up_in_the_targets_branches` in `tests/client/admin/test_copy_costs.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

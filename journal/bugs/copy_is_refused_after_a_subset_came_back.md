@@ -9,3 +9,5 @@
 **Fix.** It is taken from the twin with the most rows. If the pin only merged that one, and it refuses a write, the copy starts again on an empty branch that has merged it.
 
 **Test.** `test_a_row_that_a_returned_subset_had_lost_is_sent_again` in `tests/client/admin/test_copy_of_subsets.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

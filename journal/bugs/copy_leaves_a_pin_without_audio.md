@@ -9,3 +9,5 @@
 **Fix.** [Rows by name were undone](../copy-sends-names-of-payloads.md).
 
 **Test.** `test_the_pins_that_a_relayed_subset_leaves_have_their_audio` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

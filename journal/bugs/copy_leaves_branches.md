@@ -8,3 +8,5 @@
 The search now demands that a refusal gives one of the manual's reasons, and leaves all other refs as they were.
 
 **Test.** `test_merged_jobs_leave_no_branches` in `tests/client/admin/test_copy_as_one_store.py`, and `tests/client/admin/two_stores.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

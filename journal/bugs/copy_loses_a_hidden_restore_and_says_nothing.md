@@ -11,3 +11,5 @@
 **Cost.** A few more diffs for each revert since the last copy. The revert of a merge can cost [much more](copy_after_a_small_revert_reads_every_removed_rows_history.md).
 
 **Test.** `test_the_revert_of_copied_work_reaches_a_hidden_value`, in `tests/client/admin/test_copy_reports_that_are_wrong.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

@@ -15,3 +15,5 @@ Reusing the first copy's commits was weighed. It fails where a twin stands in fo
 **Cost.** A later pin takes a write for each commit that removed something. A repeated detach stores its cells, not just links. A removal that an earlier release copied has a random name.
 
 **Tests.** `test_a_removal_that_two_branches_share_is_made_once`, `test_what_came_with_another_pin_is_not_the_laptops_later_work` and `test_a_removal_that_went_with_a_subset_is_undone_by_a_later_pin` in `tests/client/admin/test_copy_keeps_pasts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

@@ -21,3 +21,5 @@ With every repeat on a twin made to fail, 60 random histories gave no wrong answ
 
 **Tests.** `tests/model/test_subsets_against_model.py`, seeds 1 and 2 with large masks, and the last three of `test_undoing_against_model.py`.
 `test_pasts_are_carried_though_a_column_took_another_type` and `test_a_failed_replay_lets_no_removed_row_back_in` in `tests/client/admin/test_copy_as_one_store.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

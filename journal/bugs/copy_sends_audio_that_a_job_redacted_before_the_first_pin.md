@@ -9,3 +9,5 @@
 **No fix was tried.** Only clocks tell this case from that one, whose two fixes were undone: one refused ordinary work, and one lost imports.
 
 **Test.** The expected failure `test_no_audio_travels_that_the_pin_lacks`, with "an older job merged later", in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -10,3 +10,5 @@ Once the laptop's next whole pin is merged, merging the trunk into the job takes
 **Why it is open.** The history was shortened, and no fix was tried. It may need [writes that carry their dates](preferring_a_copy_brings_back_a_removed_row.md).
 
 **Test.** The expected failure `test_a_detach_that_comes_home_after_a_subset_conflicts_with_later_work` in `tests/client/admin/test_copy_keeps_pasts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

@@ -11,3 +11,5 @@
 **Cost.** A copy [sends withdrawn audio](later_pin_sends_withdrawn_audio.md) again.
 
 **Test.** `test_a_fork_from_before_a_copied_removal_keeps_an_import` in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -14,3 +14,5 @@ Worse, a clip that the lab had named in a `remove` after the revert came back in
 **What another try needs.** A request that lists the ids which a commit removed again, so that a copy can carry those first.
 
 **Test.** An expected failure in `tests/corpus/test_corpus_after_a_copy.py`. `test_a_withdrawn_clip_stays_out_beside_reverts` there shows what a fix must keep.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** The search goes on through the subsets above. It costs a read of the log for each.
 
 **Test.** `test_a_later_pin_corrects_a_subset_of_a_subset` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -29,3 +29,5 @@ Work that goes back cannot be told from a release to the partner who made the fi
 That is the expected failure `test_a_store_that_merged_a_partners_pin_sends_it_no_withdrawn_sample`.
 
 **Tests.** `test_only_work_that_returns_takes_its_withdrawn_samples_along` in `tests/client/admin/test_copy_finds_twins.py`, and the expected failures in `test_copy_sends_no_withdrawn_audio.py` beside it.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** The least nested subset goes first, and among those the latest.
 
 **Test.** `test_a_nested_subset_does_not_take_the_place_of_the_one_around_it` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

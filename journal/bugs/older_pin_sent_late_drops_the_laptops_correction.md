@@ -9,3 +9,5 @@
 **Fix.** That fix is undone.
 
 **Test.** `test_an_older_pin_that_was_sent_second_leaves_work_on_the_newer_one_alone` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

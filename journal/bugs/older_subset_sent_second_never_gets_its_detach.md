@@ -12,3 +12,5 @@ Work on the newer pin [conflicted](older_pin_sent_late_makes_the_next_conflict.m
 A refusal was [undone](refusals_of_copies_stopped_ordinary_work.md) too. The command now ends with status 1 for such a pin, and for a fork that goes whole.
 
 **Test.** The expected failure `test_a_later_pin_corrects_an_older_one_that_was_sent_second` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

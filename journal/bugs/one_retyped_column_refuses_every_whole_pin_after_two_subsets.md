@@ -9,3 +9,5 @@
 **Fix.** That branch declares nothing and leaves out null columns, since the copy that it is merged into has them all. If a corrected row has a value of the new type, the corrected samples' whole histories are repeated on an empty branch, which reads the whole log.
 
 **Test.** `test_a_subset_is_corrected_though_a_column_took_another_type` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -11,3 +11,5 @@
 **Still open.** [Its merge into a branch of the subset that lacked it](restored_sample_conflicts_on_a_copied_subsets_branch.md).
 
 **Test.** `test_a_sample_with_keys_is_restored_after_its_removal_was_copied` in `tests/client/admin/test_copy_of_subsets.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -12,3 +12,5 @@ With two subsets at first, seed 82 of the search also ends otherwise after a who
 
 **Tests.** The expected failures `test_preferring_a_pin_that_restored_a_row_brings_back_no_other` in `tests/client/admin/test_copy_of_reverts.py`, and `test_a_whole_pin_merges_as_in_one_store_after_subsets_went_both_ways` in `test_copy_keeps_pasts.py`.
 With the subsets in the other order, that seed shows [a known bug](undo_on_a_subset_misses_what_it_left_out.md).
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -18,3 +18,5 @@
 A copy that builds on nothing reads the logs of the pin and of those that were sent.
 
 **Tests.** `tests/client/admin/test_copy_leaves_behind.py`. The last six are these cases.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

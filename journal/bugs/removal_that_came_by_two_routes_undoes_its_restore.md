@@ -9,3 +9,5 @@
 **Fix.** A repeat's message names the commit that first made the removal, and every further copy takes the name from that. It costs nothing.
 
 **Test.** `test_a_removal_that_comes_by_two_routes_is_made_once` in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Its rules define this outcome, so it is no longer held to one store's.

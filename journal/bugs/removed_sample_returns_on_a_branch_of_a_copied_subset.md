@@ -14,3 +14,5 @@ Putting the removals before each repeated subset was rejected, since the repeate
 **Limit.** Only the twin's rows are covered, as for [any withdrawn sample](copy_carries_only_the_net_effect.md). If that last merge conflicts or changes the content, the copy is pinned without it. No such case is known.
 
 **Test.** `test_a_branch_of_a_copied_subset_keeps_out_what_was_removed_before_it` in `tests/client/admin/test_copy_of_subsets.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Tried.** A refusal was [undone](refusals_of_copies_stopped_ordinary_work.md). The command ends with status 1 instead, and names the sample.
 
 **Test.** The expected failure `test_a_restored_value_arrives_after_subsets_went_both_ways` in `tests/client/admin/test_copy_keeps_pasts.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Not tried.** It could end a removal that an earlier release's copy made.
 
 **Test.** The expected failure `test_the_revert_of_a_new_payload_is_copied_though_an_earlier_copy_detached_its_value` in `tests/client/admin/test_copy_of_reverts.py`. It makes the earlier copy's detach itself.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

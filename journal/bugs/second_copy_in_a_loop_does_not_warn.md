@@ -7,3 +7,5 @@
 **Fix.** It names the receiving store too.
 
 **Test.** `test_a_loop_is_warned_of_each_store_by_name` in `tests/client/admin/test_copy_leaves_behind.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** Every pin's note counts. A whole copy no longer stands in for work that corrects or removes: see [the design](../copy-builds-on-a-twin.md), which gives the costs.
 
 **Test.** `test_other_pins_of_the_twin_change_nothing` and `test_rows_in_another_order_lose_no_correction` in `tests/client/admin/test_copy_as_one_store.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -13,3 +13,5 @@ Rows that the target got only with another subset were still sent as new. That s
 That costs a look-up of the ids of each subset, or of the pin's if it is a subset too, and the log, a merge and a digest for each subset that alone brought some row.
 
 **Test.** `test_a_later_pin_corrects_the_copy_of_an_earlier_subset` and `test_a_later_pin_corrects_the_copies_of_two_subsets` in `tests/client/admin/test_copy_of_subsets.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

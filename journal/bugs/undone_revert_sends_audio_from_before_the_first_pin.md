@@ -13,3 +13,5 @@
 **Open.** The row's other columns still travel. That is the expected failure `test_no_column_travels_from_before_the_first_pin`.
 
 **Test.** `test_a_pin_that_needs_audio_from_before_the_first_is_refused`, in `tests/client/admin/test_copy_sends_no_withdrawn_audio.py` like that one.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** The row counts as one that only the first subset brought, so its commits are [repeated on that](second_subset_is_copied_without_its_corrections.md).
 
 **Test.** `test_a_whole_pin_brings_a_removal_made_between_two_subsets` in `tests/client/admin/test_copy_of_subsets.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.

@@ -9,3 +9,5 @@
 **Fix.** All are read, and a direct twin goes first. The message keeps the first store's commit and the last three, however long the user's text is. The note that a copy lacks corrections names them too.
 
 **Test.** `test_a_copy_of_a_copy_is_a_twin_of_the_original` and the two after it, in `tests/client/admin/test_copy_finds_twins.py`.
+
+**Since 0.7.0** [a copy carries content, not history](../copy-carries-content.md), and the replay and some tests named here are gone. Nothing above is open.
