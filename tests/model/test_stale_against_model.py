@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 import hedgerow
-from hedgerow import Conflict, InvalidInput, NotFound
+from hedgerow import Conflict, HedgerowError, InvalidInput, NotFound
 from hedgerow.engine.reading import stale
 
 SEEDS = int(os.environ.get("HEDGEROW_MODEL_SEEDS", 8))
@@ -116,7 +116,14 @@ class History:
                 return {"id": table["id"], "k": list(map(is_late, given))}
             return {"id": table["id"], "k": [model.computed(row, producer, salt) for row in given]}
 
-        report = self.store.enrich(name, producer, ["k"], fn, columns, batch_size=self.random.choice([2, 9]))
+        if set(columns) - set(before.schema.names):
+            return None
+        try:
+            report = self.store.enrich(
+                name, producer, ["k"], fn, columns, batch_size=self.random.choice([2, 9])
+            )
+        except HedgerowError as error:  # Other steps may be refused.
+            raise AssertionError("a run failed") from error
         assert sorted(seen) == due
         assert report.computed == report.committed == len(due)
         after = self.store.snapshot(name)
