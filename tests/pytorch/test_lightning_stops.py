@@ -109,6 +109,20 @@ def test_a_run_that_stops_twice_takes_the_steps_of_one_that_does_not(pin, tmp_pa
     assert seen == by_hand(dataset(pin), loader, limit), (stops, options)
 
 
+@pytest.mark.parametrize("steps", [4, 6])
+def test_a_limit_on_steps_may_come_or_go(pin, tmp_path, steps):  # noqa: F811
+    def make():
+        return DataLoader(DATASETS["by size"](pin), None)
+
+    whole, one, other = (
+        by_hand(DATASETS["by size"](pin), LOADERS["plain"]),
+        tmp_path / "a.ckpt",
+        tmp_path / "b.ckpt",
+    )
+    assert run(make, one, "stop", steps) + run(make, one, max_steps=100) == whole
+    assert run(make, other, "stop", 100, max_steps=steps) + run(make, other) == whole
+
+
 @pytest.mark.parametrize(
     ("before", "after"),
     [

@@ -102,19 +102,21 @@ class _Fit:
         """Lightning goes on with its count of steps if the epoch had not ended, or if it has `max_steps`."""
         if not (counts := _counts(checkpoint)):
             return
+        saved = checkpoint.get(_KEY)
+        if saved and saved["is_counted"] and self.trainer.max_steps != -1:
+            _reopen(counts[0])  # Lightning goes back into that epoch, and would count it twice.
         epochs, progress = counts[0]["current"], counts[1]
         steps, total = progress["current"], progress["total"]
         is_last = progress["is_last_batch"] and steps["ready"] == steps["processed"]
         is_open = epochs["started"] > epochs["processed"]
-        goes_on = {epochs["ready"], epochs["started"]} != {
-            epochs["processed"]
-        } or self.trainer.max_steps != -1
+        has_ended = epochs["ready"] == epochs["started"] == epochs["processed"]
+        goes_on = not has_ended or self.trainer.max_steps != -1
         is_at_a_steps_end = total["ready"] == total["started"] == total["processed"] > total["completed"]
         is_spent = goes_on and is_last and not is_at_a_steps_end
         step = steps["processed"] if goes_on and not is_last else 0
         epoch = epochs["processed"] + (is_open and is_last) - is_spent
         self._is_restored = _STATE in checkpoint["loops"]["fit_loop"].get("state_dict", ())
-        if saved := checkpoint.get(_KEY):
+        if saved:
             self.latest = _Epoch(saved["step"], saved["steps"], Pass(**saved["began"]))
             epoch = self.latest.began.epoch
             if not (step or is_spent):
@@ -133,24 +135,23 @@ class _Fit:
             # Its count includes a batch that Lightning has read ahead, and is 0 once the fit is over.
             checkpoint["loops"]["fit_loop"]["state_dict"].pop(_STATE, None)
         epochs, steps = counts
-        if is_open := epochs["current"]["processed"] > self._entered and self._goes_back(steps):
-            checkpoint["epoch"] = epoch = epochs["current"]["processed"] - 1
-            for count in epochs.values():
-                count.update(ready=epoch + 1, started=epoch + 1, processed=epoch, completed=epoch)
+        has_ended = epochs["current"]["processed"] > self._entered and steps["current"]["ready"] > 0
+        if is_cut := has_ended and self._has_stopped_inside(steps):
+            checkpoint["epoch"] = _reopen(epochs)
         if latest:
-            is_between = not (is_open or self._stepped_at or self._step or self._is_spent)
-            next_epoch = int(self._shared[0]) if is_between else None
-            checkpoint[_KEY] = latest._asdict() | {"began": latest.began._asdict(), "next_epoch": next_epoch}
+            is_between = not (is_cut or self._stepped_at or self._step or self._is_spent)
+            checkpoint[_KEY] = latest._asdict() | {
+                "began": latest.began._asdict(),
+                "next_epoch": int(self._shared[0]) if is_between else None,
+                "is_counted": has_ended and not is_cut,
+            }
             _recount(epochs, steps, is_between)
 
-    def _goes_back(self, steps: dict[str, Any]) -> bool:
-        """Whether a resume belongs in the epoch that Lightning has counted as done.
-
-        It does if that was cut short, as by `max_time`. With `max_steps` Lightning goes back, and would count it twice.
-        """
-        trainer, taken = self.trainer, steps["current"]["ready"]
-        has_more = not steps["is_last_batch"] and taken < trainer.num_training_batches
-        return bool(taken and (trainer.max_steps != -1 or (has_more and trainer.should_stop)))
+    def _has_stopped_inside(self, steps: dict[str, Any]) -> bool:
+        """Lightning counts an epoch as done even if it left it only to stop, as for `max_time`."""
+        trainer = self.trainer
+        has_more = not steps["is_last_batch"] and steps["current"]["ready"] < trainer.num_training_batches
+        return bool(has_more and (trainer.should_stop or trainer.global_step == trainer.max_steps))
 
     def position(self, dataset: object) -> Position:
         if self._stepped_at:
@@ -265,6 +266,14 @@ def _counts(checkpoint: dict[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]
     loop = checkpoint.get("loops", {}).get("fit_loop", {})
     epochs, steps = loop.get("epoch_progress"), loop.get("epoch_loop.batch_progress")
     return (epochs, steps) if epochs and steps else None
+
+
+def _reopen(epochs: dict[str, Any]) -> int:
+    """Count the last epoch as under way, and return its number."""
+    epoch: int = epochs["current"]["processed"] - 1
+    for count in epochs.values():
+        count.update(ready=epoch + 1, started=epoch + 1, processed=epoch, completed=epoch)
+    return epoch
 
 
 def _recount(epochs: dict[str, Any], steps: dict[str, Any], is_between: bool) -> None:
