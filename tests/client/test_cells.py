@@ -16,7 +16,7 @@ import pytest
 
 import hedgerow
 from hedgerow.client import cells
-from hedgerow.client.tables import as_table
+from hedgerow.client.tables import as_table, id_table
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 PARIS, TOKYO = ZoneInfo("Europe/Paris"), timezone(timedelta(hours=9))
@@ -102,9 +102,9 @@ def meaning(cell, is_pandas=False):
     if cell is None or cell is pd.NaT or cell is pd.NA or cell is np.ma.masked:
         return None
     if isinstance(cell, dict):  # A field that is absent reads as None.
-        return {name: said for name, each in cell.items() if (said := meaning(each, is_pandas)) is not None}
+        return {name: said for name, each in cell.items() if (said := meaning(each)) is not None}
     if isinstance(cell, list | tuple | np.ndarray):
-        return [meaning(each, is_pandas) for each in cell]
+        return [meaning(each) for each in cell]
     if isinstance(cell, np.datetime64 | np.timedelta64):
         if np.isnat(cell):
             return None
@@ -141,7 +141,8 @@ def test_a_column_reads_back_as_it_was_given_or_is_refused(tmp_path, seed):
         except hedgerow.InvalidInput:
             refused += 1
             continue
-        assert meaning(made.to_pylist(), is_pandas) == meaning(column, is_pandas), (form, column, made)
+        read, given = ([meaning(cell, is_pandas) for cell in each] for each in (made.to_pylist(), column))
+        assert read == given, (form, column, made)
         if case % 10 == 0:
             written[f"k{case}"] = made
     store.create_branch("main").import_rows({"id": ids} | written)
@@ -158,6 +159,7 @@ def test_a_column_reads_back_as_it_was_given_or_is_refused(tmp_path, seed):
         [date(2024, 1, 31), NOON],
         [NOON, NOON.replace(tzinfo=TOKYO)],
         [NOON.replace(tzinfo=UTC), NOON.replace(tzinfo=TOKYO)],
+        [datetime(2024, 3, 31, 2, 30, tzinfo=PARIS), None],
         [pd.Timedelta(0), pd.Timedelta(62_500, "ns")],
         [{"a": [0.5]}, {"a": [True]}],
         [{np.float16(0.75), 0}, None],
@@ -175,6 +177,19 @@ def test_what_would_crash_arrow_is_refused():
     for column in [np.datetime64(1, "s"), np.int8(1)], [np.array([], "M8[D]"), np.ones(1)], [endless]:
         with pytest.raises(hedgerow.InvalidInput, match="the column 'k'"):
             as_table({"k": column})
+        with pytest.raises(hedgerow.InvalidInput, match="the column 'id'"):
+            id_table(column)
+
+
+@pytest.mark.parametrize("form", ["series", "frame", "index"])
+@pytest.mark.parametrize(
+    "cell", [np.array([1, np.nan], np.float32), [1, math.nan], {"a": [math.nan, None]}], ids=str
+)
+def test_a_nan_inside_a_cell_of_pandas_stays_one(form, cell):
+    made = as_table(FORMS[form](["a", "b"], [cell, math.nan]))["k"]
+    assert meaning(made.to_pylist()) == [meaning(cell), None] and made.type == pa.array([cell]).type
+    with pytest.raises(hedgerow.InvalidInput, match="'k' has a NaN inside"):
+        as_table(FORMS[form](["a"], [["text", math.nan]]))
 
 
 PLAIN = [1, 0.5, True, "a", b"a", np.float16(1), np.uint8(1), NOON, NOON.date(), NOON.time(), timedelta(1)]
@@ -182,7 +197,7 @@ PLAIN = [1, 0.5, True, "a", b"a", np.float16(1), np.uint8(1), NOON, NOON.date(),
 
 @pytest.mark.parametrize("nest", [lambda it: it, lambda it: [it, None], lambda it: {"a": (it,)}])
 @pytest.mark.parametrize(
-    "cell", [*PLAIN, NOON.replace(tzinfo=PARIS), np.ones(2, np.float32), [1, 0.5]], ids=repr
+    "cell", [*PLAIN, NOON.replace(tzinfo=UTC), np.ones(2, np.float32), [1, 0.5]], ids=repr
 )
 def test_cells_of_one_class_are_not_compared_one_by_one(monkeypatch, cell, nest):
     monkeypatch.delattr(cells.Cells, "_is_same")
@@ -203,7 +218,8 @@ def test_cells_of_one_class_are_not_compared_one_by_one(monkeypatch, cell, nest)
         [pa.scalar(1, pa.int8()), None],
         [np.array(["a", "b"]), np.array(["c"])],
         np.ma.array(np.array([1, 2], "datetime64[D]"), mask=[True, False]),
-        pd.Series([[1.5, math.nan], math.nan]),
+        pd.Series([[1.5, None, pd.NA], math.nan]),
+        [NOON.replace(tzinfo=PARIS), datetime(2024, 10, 27, 2, 30, fold=1, tzinfo=PARIS)],
         pd.Series([{"a": 1}, pd.NA]),
     ],
 )

@@ -4,9 +4,10 @@ Arrow infers one type for a column of Python objects, and silently changes the c
 is trusted only if each of its levels has one plain class. Any other is read back, and compared cell by cell.
 """
 
+import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from datetime import date, datetime, time, timedelta
+from datetime import date, datetime, time, timedelta, timezone
 from itertools import chain, repeat
 from operator import attrgetter
 from types import NoneType
@@ -28,7 +29,7 @@ _REMEDY = "give its cells one class, unit and zone, and None for a missing one, 
 
 
 class Cells:
-    """A column whose type Arrow will infer. Make it first, since Arrow crashes on some. To pandas, NaN is a null."""
+    """A column whose type Arrow infers. Make it first, since Arrow crashes on some. To pandas, a NaN cell is null."""
 
     def __init__(self, name: object, cells: Iterable[Any], is_pandas: bool) -> None:
         self._name, self._cells, self._is_pandas = name, cells, is_pandas
@@ -38,8 +39,18 @@ class Cells:
     def kept(self, made: pa.ChunkedArray) -> pa.ChunkedArray:
         """What Arrow made of them, but with each set in order. That of its hashes differs between processes."""
         cells = self._cells
+        if self._is_pandas and any(
+            map(_has_inner_nulls, made.chunks)
+        ):  # Arrow takes a NaN inside a cell for one too.
+            nulls = made.is_null().to_pylist()
+            cells = [None if is_null else _settled(cell) for cell, is_null in zip(cells, nulls, strict=True)]
+            plain = Cells(self._name, cells, is_pandas=False)
+            try:
+                return plain.kept(pa.chunked_array([pa.array(cells)]))
+            except (pa.ArrowInvalid, pa.ArrowTypeError):
+                self._refuse(f"has a NaN inside a cell, among values that are no floats: {_REMEDY}")
         if self._has_sets:
-            cells = list(map(_sorted, cells))
+            cells = list(map(_settled, cells))
             made = pa.chunked_array([pa.array(cells, made.type, from_pandas=self._is_pandas)])
         if not self._is_plain:
             for cell, read in zip(cells, values.as_objects(made), strict=True):
@@ -109,15 +120,12 @@ class Cells:
             return is_dict and all(map(self._is_same, map(cell.get, read), read.values()))
         if isinstance(read, list):
             return isinstance(cell, _LISTS) and len(cell) == len(read) and all(map(self._is_same, cell, read))
-        cell = (
-            cell.item() if isinstance(cell, np.generic) else cell
-        )  # NumPy would compare in the narrower type.
-        if isinstance(cell, datetime) and isinstance(
-            read, datetime
-        ):  # One in a fold equals none of another zone.
-            return cell.utcoffset() == read.utcoffset() and cell.replace(tzinfo=None) == read.replace(
-                tzinfo=None
-            )
+        if isinstance(cell, np.generic):
+            cell = cell.item()  # NumPy would compare in the narrower type.
+        if isinstance(cell, datetime) and isinstance(read, datetime):
+            # One in a fold equals none of another zone.
+            is_same_clock = cell.replace(tzinfo=None) == read.replace(tzinfo=None)
+            return is_same_clock and cell.utcoffset() == read.utcoffset()
         if isinstance(cell, np.ndarray) or isinstance(cell, bool) != isinstance(read, bool):
             return False
         return bool(cell == read or (cell != cell and read != read))
@@ -142,8 +150,10 @@ def _is_typed(cell: object) -> bool:
 
 def _are_plain(kinds: set[type[Any]], cells: Iterable[Any]) -> bool:
     if kinds in ({datetime}, {time}):
-        zones = set(map(id, map(attrgetter("tzinfo"), filter(None, cells))))
-        return zones == {id(None)} or (len(zones) == 1 and kinds == {datetime})
+        zones = {id(cell.tzinfo): cell.tzinfo for cell in filter(None, cells)}.values()
+        # A zone whose offset changes has times that its clocks skip.
+        fixed = (NoneType, timezone) if kinds == {datetime} else NoneType
+        return len(zones) == 1 and isinstance(next(iter(zones)), fixed)
     if kinds == {timedelta}:
         return max(map(abs, filter(None, cells)), default=_LONGEST) <= _LONGEST
     # Arrow refuses an integer that a double would round.
@@ -162,12 +172,24 @@ def _is_same_time(cell: Any, read: Any) -> bool:
     return bool(getattr(read, "asm8", read) == cell)  # That of pandas' classes has their nanoseconds.
 
 
-def _sorted(cell: Any) -> Any:
+def _has_inner_nulls(array: pa.Array) -> bool:
+    if pa.types.is_struct(array.type):
+        members = array.drop_null().flatten()
+    else:
+        members = [array.flatten()] if pa.types.is_list(array.type) else []
+    return any(member.null_count or _has_inner_nulls(member) for member in members)
+
+
+def _settled(cell: Any) -> Any:
+    """With each set in order, and None for pandas' own marks of a missing value."""
     if isinstance(cell, set):
         members = sorted(cell, key=repr)  # which also settles those that cannot be compared
         with suppress(TypeError):
-            return sorted(members)
-        return members
+            members = sorted(members)
+        cell = members
     if isinstance(cell, dict):
-        return {name: _sorted(value) for name, value in cell.items()}
-    return list(map(_sorted, cell)) if isinstance(cell, _LISTS) and not _is_typed(cell) else cell
+        return {name: _settled(value) for name, value in cell.items()}
+    if isinstance(cell, _LISTS) and not (_is_typed(cell) or isinstance(cell, pa.MonthDayNano)):
+        return list(map(_settled, cell))
+    pandas = sys.modules.get("pandas")
+    return None if cell is getattr(pandas, "NA", None) or cell is getattr(pandas, "NaT", None) else cell

@@ -77,9 +77,8 @@ def require_one_order(columns: Mapping[str, Any], table: pa.Table) -> None:
         if isinstance(column, series):
             index, ids = column.index, columns["id"]
             own = ids.index if isinstance(ids, series) else loaded("pandas", "RangeIndex")(len(table))
-            if (index.names != own.names or not index.equals(own)) and index.tolist() != table[
-                "id"
-            ].to_pylist():
+            is_own = index.names == own.names and index.equals(own)
+            if not is_own and index.tolist() != table["id"].to_pylist():
                 raise InvalidInput(
                     f"the index of {name!r} is neither the ids nor that of the ids' column; to pair the values by"
                     " position, use .to_numpy(), and by index, make one DataFrame of them"
@@ -94,7 +93,8 @@ def with_kept_cells(make: Callable[[], pa.Table], columns: Iterable[tuple[object
         if cells and pa.types.is_dictionary(table.field(at).type):
             cells.kept(pa.chunked_array([table.column(at).chunk(0).dictionary]))
         elif cells:
-            table = table.set_column(at, table.field(at), cells.kept(table.column(at)))
+            kept = cells.kept(table.column(at))
+            table = table.set_column(at, table.field(at).with_type(kept.type), kept)
     return table
 
 

@@ -68,7 +68,8 @@ def id_table(ids: Any) -> pa.Table:
         raise InvalidInput(f"ids must be a list of text, not the single value {ids!r:.80}")
     try:
         ids = as_column(ids)
-        table = pa.table({"id": ids if isinstance(ids, pa.Array | pa.ChunkedArray) else pa.array(ids)})
+        is_arrow = isinstance(ids, pa.Array | pa.ChunkedArray)
+        table = with_kept_cells(lambda: pa.table({"id": ids if is_arrow else pa.array(ids)}), [("id", ids)])
     except _NOT_ARROW as error:
         raise InvalidInput(f"ids must be a list of text: {error}") from None
     return _decoded(_joined(table))
