@@ -61,6 +61,7 @@ def test_json_has_it_as_text_and_the_rest_as_ever(value, tmp_path):
         (f"(1, {2**127})", "tuple(int, uhugeint)", {"element1": 1, "element2": 2**127}),
         ("word", "variant", "word"),
         (10**50, "bignum", 10**50),
+        pytest.param("9" * 5000, "bignum", "9" * 5000, id="5000 digits"),
         (-(2**127), "hugeint", -(2**127)),
         ("{1=[2, NULL], 3=NULL}", "map(hugeint, hugeint[])", [[1, [2, None]], [3, None]]),
         ("2666666 hours", "interval", "2666666:00:00"),

@@ -16,6 +16,8 @@ _AS_THEY_ARE = {
     *('"null"', "null", "boolean", "float", "double", "decimal", "varchar", "enum", "blob"),
 }
 _WIDE_INTEGERS = {"hugeint", "uhugeint", "bignum"}
+_MOST_DIGITS = 4300
+"""Python prints no longer integer."""
 _TIMESTAMP = re.compile(r"(\d{4}-\d\d-\d\d) ([\d:.]+)([+-]\d\d)?(:[\d:]+)?")
 
 
@@ -37,7 +39,7 @@ def from_text(cells: list[Any], kind: DuckDBPyType) -> list[Any]:
         return cells
     present, members = [cell for cell in cells if cell is not None], _members(kind)
     if kind.id in _WIDE_INTEGERS:
-        present = list(map(int, present))
+        present = [int(text) if len(text) <= _MOST_DIGITS else text for text in present]
     elif kind.id.startswith("timestamp"):
         present = list(map(_iso, present))
     elif kind.id in ("list", "array"):
