@@ -7,12 +7,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from lab import scan
-from msgspec.structs import replace
 
 import hedgerow
 from hedgerow.api import limits
 from hedgerow.client.session import Session
-from hedgerow.engine.graph import commits
 
 
 @pytest.mark.parametrize("index", [range(7, 10), range(9, 6, -1), range(3), [7, 8, 11]], ids=str)
@@ -285,13 +283,12 @@ def test_an_op_id_that_stored_no_index_is_not_answered_as_if_it_had(store, n):
         main.import_rows(pd.DataFrame({"id": ["a"]}, pd.RangeIndex(1, name="row")), op_id=n.op)
 
 
-def test_a_frame_whose_index_an_earlier_release_dropped_is_replayed(tmp_path, monkeypatch):
-    main, describe = hedgerow.connect(tmp_path).create_branch("main"), commits._describe
-    frame = pd.DataFrame({"id": ["a"]}, pd.RangeIndex(1, name="row"))
-    with monkeypatch.context() as before_format_4:
-        before_format_4.setattr(commits, "_describe", lambda *given: replace(describe(*given), reverted=None))
-        first = main.import_rows(pa.table(frame), op_id="op")
-    assert main.import_rows(frame, op_id="op") == first
+def test_a_frame_whose_index_an_earlier_release_dropped_is_not_written_twice(tmp_path):
+    store, frame = hedgerow.connect(tmp_path), pd.DataFrame({"id": ["a"]}, pd.RangeIndex(1, name="row"))
+    first = store.create_branch("main").import_rows(pa.table(frame), op_id="op")
+    with pytest.raises(hedgerow.OpIdReused):
+        store.branch("main").import_rows(frame, op_id="op")
+    assert store.result("op") == first == next(store.log("main"))
 
 
 @pytest.mark.parametrize("name", ["row", "k"])

@@ -22,9 +22,9 @@ from hedgerow.client.reading import changes
 from hedgerow.client.reading import history as logs
 from hedgerow.client.session import SCHEME, Session
 from hedgerow.client.snapshot import Snapshot
-from hedgerow.client.tables import as_table, id_table, in_order, index_names
+from hedgerow.client.tables import as_table, id_table, in_order
 from hedgerow.enrich.protocol import ListRuns, RunInfo
-from hedgerow.errors import HedgerowError, InvalidInput, NotFound, OpIdReused
+from hedgerow.errors import HedgerowError, InvalidInput, NotFound
 from hedgerow.filters import Where, parse
 from hedgerow.service import messages
 
@@ -408,15 +408,7 @@ class Branch:
         table = as_table(data)
         if table.get_total_buffer_size() > limits.MAX_WRITE_BYTES < table.nbytes:
             raise InvalidInput(f"a write may have {limits.MAX_WRITE_BYTES:,} bytes, not {table.nbytes:,}")
-        try:
-            commit: Commit = self.store.session.operate(request, table)
-        except OpIdReused:
-            if not index_names(data):
-                raise
-            # Releases before format 4 sent no index that was a range. The op id is taken, so this writes nothing.
-            commit = self.store.session.operate(request, as_table(pa.table(data)))
-            if commit.reverted is not None:
-                raise
+        commit: Commit = self.store.session.operate(request, table)
         return commit
 
 

@@ -25,11 +25,6 @@ _LARGE_BUFFER_BYTES = 128 << 10
 _MALFORMED = msgspec.DecodeError, pa.ArrowException, OSError, ValueError, RecursionError, struct.error
 
 
-def no_such_request(path: str) -> InvalidInput:
-    """Clients know an earlier release by this whole answer, so its words never change."""
-    return InvalidInput(f"{path!r:.80} is not a request, or came without its length")
-
-
 def encode(message: Any, table: pa.Table | None) -> bytes | memoryview:
     return _with_table(_counted(msgspec.msgpack.encode(message)), table)
 

@@ -10,10 +10,10 @@ from hedgerow.cluster.calls import frames
 from hedgerow.cluster.calls.peers import Peers
 from hedgerow.cluster.journal import ask_status
 from hedgerow.cluster.settings import config
-from hedgerow.service import messages, wire
+from hedgerow.service import wire
 
 
-@pytest.mark.parametrize("path", ["/v1/", "/v99/"])
+@pytest.mark.parametrize("path", ["/v1/", "/v4/", "/v99/"])
 def test_a_client_of_another_release_is_told_to_install_the_same(shared_cluster, monkeypatch, n, path):
     store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
     with monkeypatch.context() as patch:
@@ -22,15 +22,6 @@ def test_a_client_of_another_release_is_told_to_install_the_same(shared_cluster,
             with pytest.raises(hedgerow.InvalidInput, match="does not serve this client's release"):
                 call()
     assert not n.among(store.branches())
-
-
-def test_a_node_that_knows_no_such_request_is_of_an_earlier_release(shared_cluster, monkeypatch):
-    class FromTheFuture(messages.Status):
-        pass
-
-    monkeypatch.setattr(messages, "Status", FromTheFuture)
-    with pytest.raises(hedgerow.InvalidInput, match="upgrade the nodes"):
-        hedgerow.connect(shared_cluster["url"], shared_cluster["token"]).status()
 
 
 def test_a_node_of_another_release_gets_no_answer(shared_cluster, monkeypatch):
@@ -47,14 +38,3 @@ def test_a_node_of_another_release_gets_no_answer(shared_cluster, monkeypatch):
     monkeypatch.setattr(frames, "PROTOCOL", 1)
     with pytest.raises(hedgerow.Unavailable):
         asyncio.run(ask())
-
-
-def test_a_user_s_text_is_not_taken_for_that_answer(shared_cluster, n):
-    store = hedgerow.connect(shared_cluster["url"], shared_cluster["token"])
-    store.create_branch(n.main).import_rows({"id": ["a"]})
-    for request in "Get", "Describe":
-        text = str(wire.no_such_request(wire.PATH + request))
-        with pytest.raises(hedgerow.NotFound):
-            store.snapshot(n.main).get([text])
-        with pytest.raises(hedgerow.NotFound):
-            store.snapshot(text)

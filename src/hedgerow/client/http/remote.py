@@ -99,10 +99,6 @@ class Remote:
         if status == HTTPStatus.OK and not is_read:
             nodes.note_time(node, type(request), time.monotonic() - began)
         if status != HTTPStatus.OK:
-            if decoded[0] == Failure.of(wire.no_such_request(path)):
-                raise InvalidInput(
-                    f"{host}:{port} runs an earlier release of hedgerow than this client: upgrade the nodes"
-                )
             raise decoded[0].exception()
         return decoded
 

@@ -239,7 +239,7 @@ class Front:
             return [wire.encode(await self._status() | {"kept": self._kept()}, None)]
         kind = REQUESTS.get(visit.name)
         if kind is None or size is None:
-            raise wire.no_such_request(path)
+            raise InvalidInput(f"{path!r:.80} is not a request, or came without its length")
         if is_operation := issubclass(kind, messages.Operation):
             caller.require("write")  # Before an upload is read.
         if size > kind.cost.most_bytes:
