@@ -41,5 +41,5 @@ the producers whose cells it changes, and those of which it supersedes something
 
 - The usual merge reuses a stored plan, which has only that flag. It does so if the write's own segments show that it is allowed, and otherwise plans in full. So every refusal comes from one call, in `Draft.finish`.
 - `import` is no team's. Any token may write under it, and replacing there takes `--can-replace`.
-- To hide or show another producer's values counts as changing them, so `--can-replace` does not let such a token remove a row that has any.
+- To hide or show another producer's values counts as changing them, so `--can-replace` does not let such a token remove a row that has any. The [rerun of a reverted import](bugs/team_is_refused_its_own_rerun_and_revert.md) is spared.
 - An administrator cannot have `--producers`, since it could unprotect the branch or make another token.
