@@ -2,6 +2,7 @@
 
 import random
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
 
@@ -161,7 +162,9 @@ def test_a_loader_that_keeps_its_samplers_place_resumes(pin, tmp_path):  # noqa:
     )
 
 
-def test_other_data_is_left_as_lightning_has_it(tmp_path):
+def test_other_data_is_left_as_lightning_has_it_and_needs_no_shared_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch.Tensor, "share_memory_", Mock(side_effect=RuntimeError("no /dev/shm")))
+
     def make():
         return DataLoader([{"n": n} for n in range(4)])
 

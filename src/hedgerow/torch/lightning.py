@@ -7,6 +7,7 @@ Lightning's own count before the first step, and saves it in checkpoints. See `j
 
 import math
 import time
+from contextlib import suppress
 from importlib import import_module
 from inspect import signature
 from typing import Any, NamedTuple
@@ -87,7 +88,11 @@ class _Fit:
         """Whether a checkpoint has been loaded, and is yet to be checked."""
         self._is_late = False
         """Whether a pass began before the checkpoint was loaded."""
-        self._shared = torch.tensor([0, _NEVER]).share_memory_()
+        self._shared = torch.tensor([0, _NEVER], device="cpu")
+        with suppress(
+            RuntimeError
+        ):  # The datasets need shared memory, but a trainer of other data may have none.
+            self._shared.share_memory_()
         self._begin_epoch(trainer.current_epoch)
 
     def _begin_epoch(self, epoch: int, step: int = 0, is_spent: bool = False) -> None:
