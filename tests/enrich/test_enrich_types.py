@@ -27,6 +27,15 @@ def test_a_batch_of_integers_becomes_the_keys_floats(store, n, shape):
     assert stored(store, n.main, 6).equals(pa.chunked_array([cells]))
 
 
+@pytest.mark.parametrize(("first", "large"), [(0.5, 2**60), (pa.scalar(0.5, pa.float32()), 20_000_000)])
+def test_so_does_a_large_integer_that_they_hold(embedded, n, first, large):
+    load(embedded, n.main, 2)
+
+    embedded.enrich(n.main, "p", ["y"], giving([first, large]), batch_size=1)
+
+    assert stored(embedded, n.main, 2).to_pylist() == [0.5, large]
+
+
 def test_also_if_the_floats_land_while_it_is_computed(embedded, n):
     load(embedded, n.main, 2)
 
@@ -39,7 +48,9 @@ def test_also_if_the_floats_land_while_it_is_computed(embedded, n):
     assert stored(embedded, n.main, 2).equals(pa.chunked_array([[0.5, 3]], pa.float32()))
 
 
-@pytest.mark.parametrize("cells", [[0, 0.5], [0.5, 2**53 + 1], [0.5, True], [1, "a"], [{"a": 1}, {"b": 1}]])
+@pytest.mark.parametrize(
+    "cells", [[0, 0.5], [0.5, 2**53 + 1], [0.5, 2**63 - 1], [0.5, True], [1, "a"], [{"a": 1}, {"b": 1}]]
+)
 def test_any_other_clash_names_types(embedded, n, cells):
     load(embedded, n.main, 2)
 

@@ -22,7 +22,7 @@ def converted(column: pa.ChunkedArray, type: pa.DataType) -> pa.Array:
     """The same values in a logical type. A float is rounded to a narrower float; any other change is refused."""
     try:
         _require_room(array := canonical(column), type)
-        return array.cast(type)
+        return array.cast(type, safe=False)  # The safe cast refuses large integers that a float does hold.
     except pa.ArrowException as error:
         raise InvalidInput(str(error)) from None
 
@@ -47,7 +47,8 @@ def _require_room(array: pa.Array, type: pa.DataType) -> None:
             changed = pc.not_equal(*(pc.is_inf(it.cast(pa.float64())) for it in (array, array.cast(type))))
         else:
             array = array.cast(pa.float64()) if types.is_floating(own) else array
-            changed = pc.not_equal(array, array.cast(type).cast(array.type))
+            is_safe = not (types.is_integer(own) and types.is_floating(type))
+            changed = pc.not_equal(array, array.cast(type, safe=is_safe).cast(array.type))
         if len(unfit := array.filter(changed)):
             raise InvalidInput(f"{type} cannot hold {unfit[0]}")
 
