@@ -22,7 +22,8 @@ Milliseconds of CPU to make the table, the best of three on a busy machine:
 
 A whole import of the flat lists takes 50 to 110 ms either way. The last column also has cheaper Python for arrays and dicts. Lists of `Decimal` or `pd.Timestamp` are compared, at 3 and 6 µs a cell.
 
-Three changes are kept, since programs rest on them: a set becomes a sorted list, a field that a dict lacks is null, and NaN in pandas data is null.
+Three changes are kept, since programs rest on them: a set becomes a sorted list, a field that a dict lacks is null, and a cell of NaN in pandas data is null.
+At first so was a NaN inside a cell. That [changed pitch tracks](bugs/cells_that_were_trusted_still_changed.md), so such a column is now converted again without pandas' rule.
 Times with different offsets are refused, though their instants would survive, since the local time would not.
 
 ## Series

@@ -31,6 +31,10 @@ Lightning ends an epoch when its restored count reaches the length, and keeps th
 
 Two real ranks resumed exactly under `ddp` and `ddp_spawn`, one run each. Only Lightning 2.6 was tried.
 
+## What a second test found
+
+A model that had not written this let fits stop by themselves, and 76 of 120 runs went wrong: [Lightning counts an epoch that it left](bugs/lightning_counts_an_epoch_that_it_left.md).
+
 ## What stays
 
 [The search for the calling `DataLoader`](loaders.md) reads no frame of Lightning's. Without it, `len` cannot allow for each worker's last batch, and Accelerate's second division of the rows would be silent again.

@@ -4,7 +4,6 @@ Arrow infers one type for a column of Python objects, and silently changes the c
 is trusted only if each of its levels has one plain class. Any other is read back, and compared cell by cell.
 """
 
-import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta, timezone
@@ -33,25 +32,24 @@ class Cells:
 
     def __init__(self, name: object, cells: Iterable[Any], is_pandas: bool) -> None:
         self._name, self._cells, self._is_pandas = name, cells, is_pandas
-        self._has_sets = False
+        self._is_settled = True
         self._is_plain = self._survey(_Members([cells]), 0)
 
     def kept(self, made: pa.ChunkedArray) -> pa.ChunkedArray:
         """What Arrow made of them, but with each set in order. That of its hashes differs between processes."""
         cells = self._cells
-        if self._is_pandas and any(
-            map(_has_inner_nulls, made.chunks)
-        ):  # Arrow takes a NaN inside a cell for one too.
+        if not self._is_settled:
+            cells = list(map(_settled, cells))
+            made = pa.chunked_array([pa.array(cells, made.type, from_pandas=self._is_pandas)])
+        if self._is_pandas and any(map(_has_inner_nulls, made.chunks)):
+            # Arrow takes a NaN inside a cell for a null too.
             nulls = made.is_null().to_pylist()
-            cells = [None if is_null else _settled(cell) for cell, is_null in zip(cells, nulls, strict=True)]
+            cells = [None if is_null else cell for cell, is_null in zip(cells, nulls, strict=True)]
             plain = Cells(self._name, cells, is_pandas=False)
             try:
                 return plain.kept(pa.chunked_array([pa.array(cells)]))
             except (pa.ArrowInvalid, pa.ArrowTypeError):
                 self._refuse(f"has a NaN inside a cell, among values that are no floats: {_REMEDY}")
-        if self._has_sets:
-            cells = list(map(_settled, cells))
-            made = pa.chunked_array([pa.array(cells, made.type, from_pandas=self._is_pandas)])
         if not self._is_plain:
             for cell, read in zip(cells, values.as_objects(made), strict=True):
                 if not self._is_same(cell, read):
@@ -68,6 +66,8 @@ class Cells:
         if self._is_pandas and float in kinds and not kinds <= {float, int, NoneType}:
             level = _Members([[cell for cell in level if type(cell) is not float or cell == cell]])
             kinds = level.kinds()
+        if any(issubclass(kind, set) or (depth and self._is_pandas and _is_mark(kind)) for kind in kinds):
+            self._is_settled = False
         lists = {kind for kind in kinds if issubclass(kind, _LISTS)}
         dicts = {kind for kind in kinds if issubclass(kind, dict)}
         leaves = (kinds - lists - dicts - {NoneType}) | {dtype.type for dtype in dtypes}
@@ -85,7 +85,6 @@ class Cells:
         return is_plain
 
     def _survey_lists(self, rows: list[Any], kinds: set[type[Any]], depth: int) -> bool:
-        self._has_sets |= any(issubclass(kind, set) for kind in kinds)
         dtypes = set[np.dtype[Any]]()
         if kinds == {np.ndarray} and np.dtype(object) not in (own := set(map(attrgetter("dtype"), rows))):
             rows, dtypes = [], own
@@ -191,5 +190,8 @@ def _settled(cell: Any) -> Any:
         return {name: _settled(value) for name, value in cell.items()}
     if isinstance(cell, _LISTS) and not (_is_typed(cell) or isinstance(cell, pa.MonthDayNano)):
         return list(map(_settled, cell))
-    pandas = sys.modules.get("pandas")
-    return None if cell is getattr(pandas, "NA", None) or cell is getattr(pandas, "NaT", None) else cell
+    return None if _is_mark(type(cell)) else cell
+
+
+def _is_mark(kind: type[Any]) -> bool:
+    return kind.__name__ in ("NAType", "NaTType")
