@@ -52,7 +52,9 @@ The prototype's four broken histories were recorded only by kind: a clash of typ
 One is an unseen removal, one a reverted merge, and the third does not show on today's code, where an equal row gives way to a copy without a freed column.
 The test allows these four kinds, by what the two stores' histories show. An unseen removal explained 65 of its 5,362 merges.
 
-**One needless conflict stays.** If an older pin is sent after a newer one, the two have no past in common, and the next copy settles their rivals with a new revision. A correction made meanwhile on the newer pin's branch conflicts with that.
+A still later seed found a clash of types: a column's new type came with nulls alone, in a subset. A column with only nulls now gives way in a merge. Another found [a needless conflict that is open](bugs/copy_builds_on_too_little_or_too_much.md).
+
+**A second needless conflict stays.** If an older pin is sent after a newer one, the two have no past in common, and the next copy settles their rivals with a new revision. A correction made meanwhile on the newer pin's branch conflicts with that.
 Removing the older value instead would avoid it, but would keep that value out for ever.
 
 **Cost.** Seconds between two folders on three shared cores, as the median and the worst of three alternating runs. Each line is the next copy of one story. The rows have two keys.

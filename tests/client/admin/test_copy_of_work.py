@@ -278,3 +278,16 @@ def test_a_columns_new_type_merges_into_a_branch_of_the_earlier_pin(lab, tmp_pat
     lab.copy(lab.pin("main", "next") and "next", laptop)
     laptop.merge("next", laptop.create_branch("work", "first").name)
     assert laptop.snapshot("work").get(["a", "new"])["note"].to_pylist() == [None, "one"]
+
+
+def test_a_new_type_that_no_row_of_a_subset_uses_clashes_with_nothing(lab, tmp_path):
+    main, laptop = lab.branch("main"), hedgerow.connect(tmp_path / "other")
+    main.import_rows({"id": ["old"], "note": [1]})
+    lab.copy(lab.pin("main", "first") and "first", laptop)
+    main.remove(["old"])
+    main.import_rows({"id": ["plain"]})
+    main.import_rows({"id": ["new"], "note": ["one"]})
+    pin = lab.pin("main", "next", where="id == 'plain'")
+    assert_same(copy_with_stops(lab, "next", laptop), pin)
+    laptop.merge("next", laptop.create_branch("work", "first").name)
+    assert list(labels(laptop, "work")) == ["a", "b", "c", "plain"]
