@@ -30,7 +30,7 @@ def webm(is_live):
 
 
 MOVIE = box(b"moov", box(b"mvhd", struct.pack(">12xII", 1000, 3000)))
-KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64")
+KINDS = ("WAV", "WAV IMA_ADPCM", "FLAC", "MP3", "AIFF", "AU", "CAF", "NIST", "RF64", "W64")
 CLIPS = {kind: encode(NOISE, *kind.split()) for kind in KINDS} | {
     "M4A": box(b"ftyp", b"M4A ") + MOVIE + box(b"mdat", bytes(3000)),
     "WebM": webm(is_live=False),
@@ -95,5 +95,6 @@ def test_the_other_kinds_of_audio_are_measured(lab):
         "a.amr": b"#!AMR\n" + (b"\x3c" + bytes(31)) * 150,
         "a.wma": bytes.fromhex("3026b275") + bytes(26) + properties,
     }
+    files["short.wma"] = files["a.wma"][:70] + struct.pack("<Q", 9000) + files["a.wma"][78:]
     seconds = [row["import/duration"] for row in lab.load(files).values()]
     assert seconds == pytest.approx([3.072, 3, 3, 3])

@@ -133,7 +133,7 @@ def test_an_export_that_has_not_finished_is_refused(lab, path):
 
 
 def test_a_duration_that_the_named_times_overrule_is_not_left_to_describe_the_part(lab):
-    files = {"t.csv": "id,wav,start,end,duration\na,r.wav,1.0,2,3\nb,r.wav,2,3,1\n", "r.wav": wav(0, 4)}
+    files = {"t.csv": "id,wav,start,end,duration\na,r.wav,0.5,1.5,3\nb,r.wav,2,3,1\n", "r.wav": wav(0, 4)}
     rows = lab.load(files, time_columns=["start", "end"], whole_recordings=True)
     assert [row["payload_duration"] for row in rows.values()] == [1, None]
 

@@ -107,7 +107,7 @@ def test_a_zero_before_a_number_is_dropped_but_not_one_before_a_name(lab):
 
 @pytest.mark.parametrize(
     ("name", "table"),
-    [("duration", "start,end\na,r.wav,1.0,2"), ("end", "offset\na,r.wav,1.0"), ("start", "end\na,r.wav,4")],
+    [("duration", "start,end\na,r.wav,0.5,2"), ("end", "offset\na,r.wav,0.5"), ("start", "end\na,r.wav,4")],
 )
 def test_a_time_in_a_folder_that_would_not_place_its_rows_is_refused(lab, name, table):
     files = {f"{name}=3/t.csv": f"id,path,{table}\n", f"{name}=3/r.wav": wav(0, 4)}
@@ -116,7 +116,7 @@ def test_a_time_in_a_folder_that_would_not_place_its_rows_is_refused(lab, name, 
     assert name not in lab.load({}, whole_recordings=True, types={name: "skip"})["a"]
 
 
-@pytest.mark.parametrize("table", ["start,end\na,r.wav,1.0,4", "text\na,r.wav,x"])
+@pytest.mark.parametrize("table", ["start,end\na,r.wav,0.5,3.5", "text\na,r.wav,x"])
 def test_a_duration_that_contradicts_no_times_is_a_column(lab, table):
     files = {"duration=3/t.csv": f"id,path,{table}\n", "duration=3/r.wav": wav(0, 4)}
     assert lab.load(files)["a"]["duration"] == 3

@@ -58,7 +58,7 @@ def test_a_table_without_audio_moves_no_row(lab, whole, columns, cells, options,
 @BOTH
 @pytest.mark.parametrize(
     ("columns", "cells", "options"),
-    [("start,end", "1.0,2.0", {}), ("cue_in,cue_out", "1.0,2.0", CUES), ("cue_in,cue_out", "1.0,", CUES)],
+    [("start,end", "0.5,2", {}), ("cue_in,cue_out", "0.5,2", CUES), ("cue_in,cue_out", "0.5,", CUES)],
 )
 def test_it_changes_any_other_column(lab, whole, columns, cells, options):
     before = load(lab, f"{columns},label,score,from,from_time", f"{cells},1,,en,2020-01-01", whole, **options)
@@ -108,7 +108,7 @@ def test_a_row_with_no_record_takes_no_new_number_until_its_import_is_run_again(
     assert correct(lab, "text", "6")["a"]["text"] == "6"
     for name in "cue_out", "n":
         assert correct(lab, name, "3")["a"][name] == row[name] and "run its import again" in lab.complaints()
-    load(lab, "cue_in,cue_out,n,text", "1.0,2.0,1,6", **CUES)
+    load(lab, "cue_in,cue_out,n,text", "1.0,2.0,1,6", times="seconds", **CUES)
     assert (lab.report.unchanged, lab.rows()["a"][RECORD]) == (1, "cue_in,cue_out")
     assert (correct(lab, "cue_out", "3")["a"]["cue_out"], correct(lab, "n", "3")["a"]["n"]) == (2, 3)
 
@@ -116,7 +116,7 @@ def test_a_row_with_no_record_takes_no_new_number_until_its_import_is_run_again(
 @BOTH
 @pytest.mark.parametrize("how", ["remove", "revert"])
 def test_nor_does_a_row_move_as_it_comes_back(lab, whole, how):
-    load(lab, "start,end", "1.0,2.0", whole)
+    load(lab, "start,end", "0.5,2", whole)
     if how == "remove":
         lab.store.branch("main").remove(["a"])
     else:
@@ -137,7 +137,7 @@ def test_nor_does_a_row_move_as_it_comes_back(lab, whole, how):
         ("start,end", "0.5,2.5", (0.5, 2)),
         ("start,duration", "1.5,2", (1.5, 2)),
         ("start_ms,end_ms", "250,500", (0.25, 0.25)),
-        ("start,end", "1.0,", (1, 3)),
+        ("start,end", "1.5,", (1.5, 2.5)),
     ],
 )
 def test_audio_gives_the_place_whatever_columns_stay_and_takes_the_keys(
@@ -156,11 +156,10 @@ def test_audio_gives_the_place_whatever_columns_stay_and_takes_the_keys(
 @pytest.mark.parametrize("was_part", [False, True])
 def test_the_revert_of_a_move_brings_back_the_keys(lab, was_part):
     load(lab, "start,end", "0.5,1" if was_part else ",")
-    head = lab.store.branch("main").attach("p", {"id": ["a"], "f0": [1.0]}).id
+    lab.store.branch("main").attach("p", {"id": ["a"], "f0": [1.0]})
     before = lab.rows()
     assert correct(lab, "path,start,end", "r.wav,1,3.5", whole_recordings=True)["a"][KEY] == 2.5
-    [moved] = (commit for commit in lab.store.log("main") if commit.parents == (head,))
-    lab.store.revert(moved.id, on="main")
+    lab.store.revert(lab.store.snapshot("main").id, on="main")
     assert {name: lab.rows()["a"].get(name) for name in before["a"]} == before["a"]
 
 

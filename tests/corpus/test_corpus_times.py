@@ -22,27 +22,27 @@ def spans(rows):
 @pytest.mark.parametrize(
     ("names", "cells"),
     [
-        ("start,stop", "1.0,2.0"),
-        ("Start,End", "1.0,2"),
-        ("start_time,end_time", "1.0,2.0"),
-        ("BeginTime,EndTime", "1.0,2.0"),
-        ("starttime,endtime", "1.0,2.0"),
-        ("Start (s),Duration (s)", "1,1"),
-        ("segment_start,segment_end", "1.0,2.0"),
-        ("onset,offset", "1.0,2.0"),
-        ("offset,length", "1.0,1"),
-        ("from,to", "00:00:01.000,0:02"),
-        ("start_ms,end_ms", "1000,2000"),
-        ("start_ms,end", "1000,2000"),
-        ("start_sample,duration_sec", "8000,1"),
-        ("start,end,length", "1.0,2.0,57"),
-        ("start,stop,duration", "8000,16000,4.0"),
-        ("start,stop,duration", "8000.0,16000.0,4.0"),
-        ("wav_opts,duration", "start:8000 stop:16000,1"),
+        ("start,stop", "0.5,1.5"),
+        ("Start,End", "0.5,1.5"),
+        ("start_time,end_time", "0.5,1.5"),
+        ("BeginTime,EndTime", "0.5,1.5"),
+        ("starttime,endtime", "0.5,1.5"),
+        ("Start (s),Duration (s)", "0.5,1"),
+        ("segment_start,segment_end", "0.5,1.5"),
+        ("onset,offset", "0.5,1.5"),
+        ("offset,length", "0.5,1"),
+        ("from,to", "00:00:00.500,0:01.5"),
+        ("start_ms,end_ms", "500,1500"),
+        ("start_ms,end", "500,1500"),
+        ("start_sample,duration_sec", "4000,1"),
+        ("start,end,length", "0.5,1.5,57"),
+        ("start,stop,duration", "4000,12000,4.0"),
+        ("start,stop,duration", "4000.0,12000.0,4.0"),
+        ("wav_opts,duration", "start:4000 stop:12000,1"),
     ],
 )
 def test_a_segment_is_cut_whatever_its_columns_are_called(lab, names, cells):
-    assert spans(lab.load({"t.csv": f"id,wav,{names}\nu,r.wav,{cells}\n", "r.wav": TALK})) == [(8000, 8000)]
+    assert spans(lab.load({"t.csv": f"id,wav,{names}\nu,r.wav,{cells}\n", "r.wav": TALK})) == [(4000, 8000)]
 
 
 @pytest.mark.parametrize("name", ["t.jsonl", "t.parquet"])
@@ -65,6 +65,7 @@ def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
         ("start,end", "1000,2000", "ms or samples", {"times": "ms"}, (8000, 8000)),
         ("start,end", "1000,2000", "ms or samples", {"times": "samples"}, (1000, 1000)),
         ("start,end", "1,2", "--times", {"times": "seconds"}, (8000, 8000)),
+        ("start,end", "1.0,3.0", "--times", {"times": "ignore"}, (0, 32000)),
         ("start,end", "0,2", "--times", {"times": "ignore"}, (0, 32000)),
         ("start,end", "8000,16000", "--times", {"times": "samples"}, (8000, 8000)),
         ("start,end", "1000.0,2000.0", "--times", {"times": "ms"}, (8000, 8000)),
@@ -73,16 +74,16 @@ def test_nemos_header_says_that_whole_numbers_are_seconds(lab):
         ("start,end,duration", "1000,2000,1.0", "--times", {"times": "ms"}, (8000, 8000)),
         ("start,end,duration", "8000,16000,8000", "--times", {"times": "samples"}, (8000, 8000)),
         ("start_frame,end_frame", "8000,16000", "frames", {"times": "samples"}, (8000, 8000)),
-        ("start,upto", "1.0,2.0", "no end", {"time_columns": ["start", "upto"]}, (8000, 8000)),
+        ("start,upto", "0.5,1.5", "no end", {"time_columns": ["start", "upto"]}, (4000, 8000)),
         ("start,stop,duration", "1,2,1", "--times", {"times": "seconds"}, (8000, 8000)),
         ("start,stop,duration", "1000,2000,1000", "--times", {"times": "ms"}, (8000, 8000)),
-        ("start", "1.0", "no end", {"times": "seconds"}, (8000, 24000)),
+        ("start", "0.5", "no end", {"times": "seconds"}, (4000, 28000)),
         (
             "start,end,duration",
-            "1.0,2.0,3",
+            "0.5,1.5,3",
             "its duration is 3",
             {"time_columns": ["start", "end"]},
-            (8000, 8000),
+            (4000, 8000),
         ),
         ("start_frame,end_frame", "1,2", "frames", {"times": "seconds"}, (8000, 8000)),
         ("start,end", "100,200", "whole numbers", {"times": "ignore"}, (0, 32000)),
@@ -94,11 +95,16 @@ def test_ambiguous_times_are_reported_and_an_option_settles_them(lab, names, cel
     assert spans(lab.load({}, **option)) == [span]
 
 
+def test_a_row_with_no_end_may_start_at_a_whole_second(lab):
+    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0.5,1\nb,r.wav,3,\n", "r.wav": TALK})
+    assert spans(rows) == [(4000, 4000), (24000, 8000)]
+
+
 def test_one_wild_row_does_not_change_the_unit(lab):
     rows = lab.load(
-        {"t.csv": "id,wav,start,end\na,r.wav,0,1.0\nb,r.wav,1,2\nc,r.wav,8000,16000\n", "r.wav": TALK}
+        {"t.csv": "id,wav,start,end\na,r.wav,0,0.5\nb,r.wav,1,2\nc,r.wav,8000,16000\n", "r.wav": TALK}
     )
-    assert (spans(rows), lab.left_out()) == ([(0, 8000), (8000, 8000)], [("t.csv", 4)])
+    assert (spans(rows), lab.left_out()) == ([(0, 4000), (8000, 8000)], [("t.csv", 4)])
 
 
 @pytest.mark.parametrize(
@@ -131,15 +137,15 @@ def test_among_clips_that_are_cut_one_may_be_padded(lab):
 
 
 def test_times_that_nemo_would_ignore_are_not_passed_over(lab):
-    line = {"audio_filepath": "r.wav", "start_time": 1.0, "end_time": 2.0}
-    assert spans(lab.load({"m.json": jsonl(line), "r.wav": TALK}, into="table")) == [(8000, 8000)]
+    line = {"audio_filepath": "r.wav", "start_time": 0.5, "end_time": 1.5}
+    assert spans(lab.load({"m.json": jsonl(line), "r.wav": TALK}, into="table")) == [(4000, 8000)]
     assert lab.load({"m.json": jsonl(line | {"duration": 1})}) == {}
     assert "--format jsonl" in lab.complaints()
-    assert spans(lab.load({}, format="jsonl")) == [(8000, 8000)]
+    assert spans(lab.load({}, format="jsonl")) == [(4000, 8000)]
 
 
 def test_a_recording_of_several_segments_is_never_taken_for_one(lab):
-    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,1.0\nb,r.wav,5,9\n", "r.wav": TALK})
+    rows = lab.load({"t.csv": "id,wav,start,end\na,r.wav,0,0.5\nb,r.wav,5,9\n", "r.wav": TALK})
     assert (list(rows), lab.left_out()) == (["a"], [("t.csv", 3)])
 
 

@@ -26,16 +26,16 @@ def supervisions(recording):
         ({"wav.scp": "a a.wav\nb b.wav\n", "text": "a hi\nb ho\n", "a.wav": wav(1), "b.wav": wav(2)}, "text"),
         ({"x/a.wav": wav(1), "y/b.wav": wav(2)}, "label"),
         (supervisions("r"), "recording_id"),
-        (supervisions(""), "recording_id"),
     ],
 )
-def test_an_id_column_that_was_ignored_adds_nothing_on_a_rerun(lab, files, column, prefix):
+def test_an_id_column_gives_no_second_id_to_a_clip_of_the_branch(lab, files, column, prefix):
     options = {"id_prefix": prefix, "audio": "s.jsonl" not in files}
-    kept, lost = before = lab.load(files, **options)
-    assert lab.load({}, id_column=column, **options) == before
-    assert lab.report.unchanged == 2
-    lab.store.branch("main").remove([lost])
-    assert list(lab.load({}, id_column=column, **options)) == [kept]
+    for sample in [*lab.load(files, **options), None]:
+        before = lab.rows()
+        with pytest.raises(InvalidInput, match="leave out --id-column"):
+            lab.load({}, id_column=column, **options)
+        assert lab.rows() == before
+        lab.store.branch("main").remove([sample] if sample else [])
     for _ in range(2):
         lab.load({}, into="new", id_column=column, **options)
     assert lab.report.unchanged == 2
@@ -96,28 +96,6 @@ def test_a_supervision_with_no_channel_has_the_first_on_a_rerun(lab):
     assert lab.load({}, audio=False, replace=True) == before
 
 
-def tables(**clips):
-    head = "client_id\tpath\tsentence\n"
-    files = {f"{name}.tsv": head + "".join(f"c\t{n}.wav\thi\n" for n in ids) for name, ids in clips.items()}
-    return files | {f"clips/{n}.wav": wav(ord(n)) for ids in clips.values() for n in ids}
-
-
-@pytest.mark.parametrize("order", [("test", "validated"), ("validated", "test")])
-def test_overlapping_tables_keep_the_id_of_each_clip(lab, order):
-    lab.load(tables(train="abc", test="de", validated="abcde"), "train.tsv")
-    for name in order:
-        assert set(lab.load({}, f"{name}.tsv", id_column="path")) == {"a", "b", "c", "d.wav", "e.wav"}
-        assert not lab.report.left_out
-
-
-@pytest.mark.parametrize("lost", ["de", "abcde"])
-def test_an_id_column_keeps_out_a_table_whose_rows_were_all_removed(lab, lost):
-    lab.load(tables(train="abc", test="de"))
-    lab.store.branch("main").remove(list(lost))
-    lab.load({}, id_column="path")
-    assert (lab.report.added, lab.report.left_out) == (0, len(lost))
-
-
 def test_an_id_column_sets_a_corpus_apart_from_a_removed_one(lab):
     lab.load(supervisions("r"), audio=False)
     lab.store.branch("main").remove(["a", "b"])
@@ -127,7 +105,7 @@ def test_an_id_column_sets_a_corpus_apart_from_a_removed_one(lab):
 def test_an_id_column_that_changed_beside_usual_ids_stops_the_import(lab):
     before = lab.load(supervisions("r"), audio=False)
     lines = ({"id": id, "recording_id": "ra", "start": 0.0, "duration": 0.1} for id in "ab")
-    with pytest.raises(InvalidInput, match="'b' with another"):
+    with pytest.raises(InvalidInput, match="as 'a'; leave out"):
         lab.load({"s.jsonl": jsonl(*lines)}, audio=False, id_column="recording_id")
     assert lab.rows() == before
 
@@ -203,9 +181,9 @@ def test_rows_that_a_merge_took_are_not_asked_about_one_by_one(lab, monkeypatch,
         lab.store.merge(source, target)
     asked, history = [], Store.history
     monkeypatch.setattr(Store, "history", lambda *args: asked.append(1) or history(*args))
-    rows = lab.load({}, audio=False, id_column="recording_id")
-    assert set(rows) == {f"r{id}" for id in ids if how == "reverted"}
+    assert Held(lab.store, "main").last_seen(ids, ["recording_id"]).keys() == set(ids)
     assert not asked or how == "restored and reverted"
+    assert set(lab.load({}, audio=False, replace=True)) == set(ids if how == "reverted" else ())
 
 
 def many_clips(lab):
@@ -225,7 +203,7 @@ def test_a_removal_that_is_merged_after_a_revert_keeps_its_row_out(lab, reverted
     lab.store.merge("job", through)
     lab.store.merge("team", "main")
     assert list(Held(lab.store, "main").removed_payloads(map(str, range(20)))) == ["3"]
-    assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n != 3}
+    assert set(lab.load({}, replace=True)) == {str(n) for n in range(20) if n != 3}
     assert [problem.id for problem in lab.report.problems] == ["3"]
 
 
@@ -244,7 +222,7 @@ def test_a_row_that_is_removed_after_its_revert_stays_out(lab, monkeypatch, wher
         lab.store.delete_branch("job")
     assert lab.store.check().findings == []
     out = () if where == "unmerged job" else (3, 5)
-    assert set(lab.load({}, id_column="sentence")) == {f"say {n}" for n in range(20) if n not in out}
+    assert set(lab.load({}, replace=True)) == {str(n) for n in range(20) if n not in out}
 
 
 @pytest.mark.parametrize("where", ["main", "merge", "job", "subset"])
@@ -266,8 +244,8 @@ def test_the_removal_of_a_reverted_row_lasts_while_it_stands(lab, where):
             store.merge("job", "main")
         withdrawn = Held(store, "job" if where == "subset" else "main").withdrawn(["3", "4", "5"])
         assert set(withdrawn) == ({"3", "5"} if stands else {"5"})
-    rows = lab.load({}, into="job" if where == "subset" else "main", id_column="sentence")
-    assert "say 3" in rows and "say 5" not in rows
+    rows = lab.load({}, into="job" if where == "subset" else "main", replace=True)
+    assert "3" in rows and "5" not in rows
 
 
 @pytest.mark.parametrize("depth", [1, 2])
@@ -286,27 +264,5 @@ def test_a_clip_that_was_withdrawn_before_a_subset_stays_out_of_its_branches(lab
         listed = [sorted(chain(*Held(store, each).all_removed())) for each in ("team", "whole")]
         assert "3" in listed[0] and listed[0] == listed[1]
     else:
-        rows = [set(lab.load({}, into=each, id_column="sentence")) for each in ("team", "whole")]
-        assert rows[0] == rows[1] and len(rows[0]) == 20 and not rows[0] & {"3", "say 3"}
-
-
-@pytest.mark.parametrize("replace", [False, True])
-def test_a_row_with_no_value_keeps_its_usual_id_beside_rows_that_do(lab, replace):
-    said = {"recording_id": "r", "duration": 0.1}
-    lines = jsonl(said | {"id": "a", "start": 0.0, "speaker": "ann"}, said | {"id": "b", "start": 1.0})
-    before = lab.load({"s.jsonl": lines}, audio=False)
-    assert lab.load({}, audio=False, id_column="speaker", replace=replace) == before
-    assert (lab.report.unchanged, lab.report.left_out) == (2, 0)
-    lab.store.create_branch("other").import_rows({"id": ["b"], "n": [1]})
-    rows = lab.load({}, into="other", audio=False, id_column="speaker", replace=replace)
-    assert set(rows) == {"ann", "b"} and rows["b"]["start"] is None
-    assert "it has no id" in lab.complaints()
-
-
-def test_a_removed_row_whose_past_is_unknown_is_not_restored_on_a_guess(lab, monkeypatch):
-    lab.load(supervisions("r"), audio=False)
-    lab.store.branch("main").remove(["a", "b"])
-    monkeypatch.setattr(Store, "history", lambda *_: [])
-    with pytest.raises(InvalidInput, match="--id-prefix"):
-        lab.load(supervisions("s"), audio=False, id_column="recording_id", replace=True)
-    assert not lab.rows()
+        rows = [set(lab.load({}, into=each, replace=True)) for each in ("team", "whole")]
+        assert rows[0] == rows[1] and len(rows[0]) == 20 and "3" not in rows[0]

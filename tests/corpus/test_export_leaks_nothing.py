@@ -47,9 +47,10 @@ def test_replaced_words_are_in_no_column(lab, format, corpus, text):
     [row] = lab.load(CORPORA[corpus] | {"r.wav": wav(0, 2)}).values()
     assert exported(lab, format, "before").count("zelda") >= 2
     lab.store.branch("main").import_rows({"id": ["a"], "text": [text], "speaker": ["anon"]}, replace=True)
-    for name, columns in ("all", None), ("some", list({"supervisions", "alignment"} & row.keys())):
+    alone = {name: [name] for name in {"supervisions", "alignment", "custom"} & row.keys()}
+    for name, columns in {"all": None, **alone}.items():
         found = exported(lab, format, name, columns=columns)
-        assert "zelda" not in found and "zorro" not in found and "anon" in found
+        assert "zelda" not in found and "zorro" not in found and ("anon" in found or name != "all")
         assert "attic" in found or corpus != "cut"
 
 

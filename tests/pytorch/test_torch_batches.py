@@ -192,17 +192,25 @@ def test_a_duration_that_import_measured_comes_first(store, n):
     ]
     main.import_rows({"id": list("bd"), "duration": [5, 5000]})
     main.attach("import", {"id": ["d"], "duration": [5.0]})
-    batches = Batches(store.snapshot(n.main), ["id"], max_duration=10, duration="duration")
+    batches = Batches(store.snapshot(n.main), ["id"], max_duration=10)
     assert sorted(sorted(batch["id"]) for batch in batches) == [["a", "c"], ["b", "d"]]
 
 
-def test_a_duration_is_not_trusted_for_a_payload_that_was_not_measured(store, n):
-    main = store.create_branch(n.main)
+@pytest.mark.parametrize("where", [None, "id != ''"])
+@pytest.mark.parametrize("replaced", ["b", "ab"])
+def test_a_duration_that_is_left_over_from_other_audio_is_refused(store, n, replaced, where):
+    main, ids = store.create_branch(n.main), list(replaced)
     main.import_rows({"id": list("ab"), "payload": [b"a", b"b"], "duration": [1.0, 1.0]})
     main.attach("import", {"id": list("ab"), "duration": [1.0, 1.0]})
-    main.import_rows({"id": ["b"], "payload": [b"much longer"]}, replace=True)
-    with pytest.raises(InvalidInput, match=r"'import/duration' is None for 'b'.*duration='duration'"):
-        Batches(store.snapshot(n.main), ["id"], max_duration=10)
+    main.import_rows({"id": ["never measured"], "payload": [b"c"], "duration": [1.0]})
+    main.import_rows({"id": ["never measured"], "payload": [b"louder"]}, replace=True)
+    main.import_rows({"id": ids, "payload": [b"much longer"] * len(ids)}, replace=True)
+    pin = store.pin(n.main, f"{n.main}-pin", where=where)
+    with pytest.raises(InvalidInput, match=r"'[ab]' has had another payload.*duration='duration'"):
+        Batches(pin, ["id"], max_duration=10)
+    assert Batches(pin, ["id"], max_duration=10, duration="duration").count(0) == 1
+    main.import_rows({"id": ids, "duration": [10.0] * len(ids)}, replace=True)
+    assert Batches(store.snapshot(n.main), ["id"], max_duration=10).count(0) == 1 + len(ids)
 
 
 @pytest.mark.parametrize("bad", [None, float("nan"), -1.0, 10.5])

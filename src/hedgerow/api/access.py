@@ -11,12 +11,12 @@ from typing import Any, NamedTuple, get_args
 
 import msgspec
 
+from hedgerow.api.column_names import IMPORTER
 from hedgerow.api.request import Access, IfProtected, Request
 from hedgerow.errors import Unauthorized
 
 _RANK = {access: rank for rank, access in enumerate(get_args(Access))}
 _CALLED = {"read": "a read-only", "write": "a read-write", "admin": "an administrator's"}
-_IMPORTER = "import"
 """The producer of the keys that an import attaches. Whoever may import needs it."""
 NO_PRODUCER = ""
 """In a producer's place: rows, and all else that is no producer's."""
@@ -97,7 +97,7 @@ class Caller(msgspec.Struct, frozen=True):
 
 
 def _not_its_producer(token: str, patterns: Collection[str], producer: str | None) -> str | None:
-    if not patterns or producer is None or producer == _IMPORTER or _matches(producer, patterns):
+    if not patterns or producer is None or producer == IMPORTER or _matches(producer, patterns):
         return None
     return (
         f"the token {token!r} may change only producers that match {_either(patterns)}, not {producer!r:.600}"

@@ -4,6 +4,10 @@ from collections.abc import Iterable
 
 PLACE_COLUMNS = ("payload_start", "payload_duration", "payload_channels")
 """They say which part of its payload a row stands for."""
+IMPORTER = "import"
+"""The producer of the keys that `hedgerow import` measures. They follow from a row's payload and its place in that."""
+SUPERSEDES = " supersedes"
+"""After the name of such a key in a request, it names the flags of the values that replace any other."""
 
 
 def key_column(producer: str, key: str) -> str:

@@ -10,6 +10,8 @@ from contextlib import suppress
 # A writer on a pipe cannot go back to fill in a size, and leaves one of about 2 GiB or more.
 PLACEHOLDER_BYTES = 0x7F000000
 
+_WAVE64_DATA = re.escape(b"data" + bytes.fromhex("f3acd3118cd100c04f8edb8a"))
+_WMA, _WMA_PROPERTIES = b"\x30\x26\xb2\x75", bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365")
 _WEBM = b"\x1a\x45\xdf\xa3"
 _SEGMENT, _INFO, _CLUSTER, _GROUP = 0x18538067, 0x1549A966, 0x1F43B675, 0xA0
 _SCALE, _DURATION, _TIMESTAMP, _BLOCKS = 0x2AD7B1, 0x4489, 0xE7, (0xA1, 0xA3)
@@ -37,6 +39,11 @@ def _stated(data: memoryview) -> Iterator[tuple[int, int]]:
         sizes = re.findall(rb"(?m)^(?:sample_count|sample_n_bytes|channel_count) -\w+ (\d{1,18})", header[2])
         if len(sizes) == 3 and b"embedded" not in header[2]:  # which is compressed
             yield int(header[1]), int(sizes[0]) * int(sizes[1]) * int(sizes[2])
+    elif magic == b"riff" and (found := re.search(_WAVE64_DATA, data[:4096])):
+        yield found.start(), int.from_bytes(data[found.end() : found.end() + 8], "little")
+    elif magic == _WMA and (at := bytes(data[: 1 << 20]).find(_WMA_PROPERTIES)) > 0:
+        is_broadcast = int.from_bytes(data[at + 88 : at + 89]) & 1
+        yield 0, 0 if is_broadcast else int.from_bytes(data[at + 40 : at + 48], "little")
     elif magic == _WEBM:
         yield from ((at, size) for name, at, size in _elements(data) if name in (_SEGMENT, *_BLOCKS))
     elif bytes(data[4:8]) == b"ftyp":
@@ -154,7 +161,7 @@ def _amr_seconds(data: memoryview) -> float:
 
 def _wma_seconds(data: memoryview) -> float:
     """The time to play, in ticks of 100 ns, less the preroll in ms, from the File Properties Object."""
-    at = bytes(data[: 1 << 20]).find(bytes.fromhex("a1dcab8c47a9cf118ee400c00c205365"))
+    at = bytes(data[: 1 << 20]).find(_WMA_PROPERTIES)
     ticks, preroll = struct.unpack_from("<64xQ8xQ", data, at if at > 0 else len(data))
     return float(ticks / 1e7 - preroll / 1e3)
 
@@ -164,5 +171,5 @@ _MEASURES = {
     _WEBM: _webm_seconds,
     b"\xff[\xf0\xf1\xf8\xf9]": _aac_seconds,
     b"#!AMR(-WB)?\n": _amr_seconds,
-    b"\x30\x26\xb2\x75": _wma_seconds,
+    _WMA: _wma_seconds,
 }

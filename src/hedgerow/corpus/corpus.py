@@ -86,7 +86,7 @@ class Corpus:
                     f"{source.path} leads to the hidden {real}; to read it, name it, or else use --skip"
                 )
             if held.exists and not keys and id_columns.applies(source, self._reading):
-                id_columns.keep_those_held(source, self._reading_of(source, final=False), held)
+                id_columns.require_new(source, self._reading_of(source, final=False), held)
         self._types = Types(options.types, held)
         self._total = 0
         self._given: dict[str, dict[str, None]] = {}  # under --replace, the columns of each file

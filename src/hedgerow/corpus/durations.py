@@ -1,4 +1,4 @@
-"""The keys that an import attaches: each clip's length, and the columns that placed it."""
+"""The keys that an import measures: each clip's length, and the columns that placed it."""
 
 from __future__ import annotations
 
@@ -8,15 +8,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from hedgerow import Branch, Store
-from hedgerow.api.column_names import producer_and_key
+from hedgerow.api.column_names import SUPERSEDES
 from hedgerow.corpus import places, sound
 from hedgerow.corpus.cells import cells_of
+from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Options
 from hedgerow.corpus.names import DURATION_KEY, PLACE_COLUMNS, TIME_COLUMNS_KEY, chosen_column
-from hedgerow.errors import Conflict
-
-ROWS_AT_ONCE = 1 << 18
 
 
 def seconds_of(rows: pa.Table) -> tuple[np.ndarray, np.ndarray]:
@@ -36,79 +33,29 @@ def _measure(payloads: pa.Array) -> tuple[np.ndarray, np.ndarray]:
     return seconds, misleads
 
 
-def keys_of(rows: pa.Table, options: Options, is_placed: bool, corrects: bool) -> list[pa.Table]:
-    """For each key: `id`, the key, and whether each value `supersedes` one that is there.
+def with_keys(rows: pa.Table, options: Options, is_placed: bool, corrects: bool) -> pa.Table:
+    """Adds each key, and whether each of its values `SUPERSEDES` one that is there.
 
     `is_placed` says that the import made the rows' places, which an export states by itself.
     """
+    if "payload" not in rows.column_names:
+        return rows
     seconds, misleads = seconds_of(rows)
-    keys = [
-        pa.table({"id": rows["id"], DURATION_KEY: seconds, "supersedes": misleads}).filter(~np.isnan(seconds))
-    ]
+    keys = {DURATION_KEY: (pa.array(seconds, from_pandas=True), pa.array(misleads))}
     if options.time_columns or (is_placed and "payload_start" in rows.column_names):
-        names = ",".join(
-            chosen_column(rows.column_names, name) or name for name in options.time_columns or ()
-        )
-        ids = rows["id"].filter(rows["payload" if names else "payload_start"].is_valid())
-        keys.append(
-            pa.table(
-                {
-                    "id": ids,
-                    TIME_COLUMNS_KEY: pa.repeat(names, len(ids)),
-                    "supersedes": pa.repeat(corrects, len(ids)),
-                }
-            )
-        )
-    return keys
+        chosen = (chosen_column(rows.column_names, name) or name for name in options.time_columns or ())
+        is_part = rows["payload" if options.time_columns else "payload_start"].is_valid()
+        keys[TIME_COLUMNS_KEY] = pc.if_else(is_part, ",".join(chosen), None), pa.repeat(corrects, len(rows))
+    for name, (column, flags) in keys.items():
+        rows = rows.append_column(name, column).append_column(name + SUPERSEDES, flags)
+    return rows
 
 
-class Keys:
-    """Gathers the `keys_of` rows that have landed, and attaches many at once."""
-
-    def __init__(self, store: Store, branch: Branch, message: str, restores: bool) -> None:
-        self._store, self._branch, self._message, self._restores = store, branch, message, restores
-        self._tables: dict[str, list[pa.Table]] = {}
-        self.notes: dict[str, None] = {}
-
-    def add(self, table: pa.Table) -> None:
-        (tables := self._tables.setdefault(table.column_names[1], [])).append(table)
-        if sum(map(len, tables)) >= ROWS_AT_ONCE:
-            self.flush()
-
-    def flush(self) -> None:
-        while self._tables:
-            name, tables = self._tables.popitem()
-            table = pa.concat_tables(tables)
-            supersedes, table = table["supersedes"].to_numpy(), table.drop_columns("supersedes")
-            self._attach(table.filter(supersedes), replace=True)
-            try:
-                self._attach(table := table.filter(~supersedes))
-            except Conflict:
-                snapshot = self._store.snapshot(self._branch.name)
-                missing = snapshot.missing(*producer_and_key(name), table["id"]).read_all()
-                wanted = table.filter(pc.is_in(table["id"], missing["id"].combine_chunks()))
-                if self._attach_most(wanted) < len(table):
-                    self.notes[
-                        f"some values of {name} were not recorded, since it was changed on the branch"
-                    ] = None
-
-    def _attach_most(self, table: pa.Table) -> int:
-        """All but those that were detached or reverted, unless it restores them. Returns how many."""
-        try:
-            self._attach(table, replace=self._restores)
-        except Conflict as conflict:
-            rest = table.filter(pc.invert(pc.is_in(table["id"], conflict.cells["id"].combine_chunks())))
-            if len(rest) == len(table):
-                return 0
-            return sum(map(self._attach_most, (rest[: len(rest) // 2], rest[len(rest) // 2 :])))
-        return len(table)
-
-    def _attach(self, table: pa.Table, replace: bool = False) -> None:
-        if table:
-            producer, key = producer_and_key(table.column_names[1])
-            self._branch.attach(
-                producer,
-                table.rename_columns(["id", key]),
-                replace=replace,
-                message=self._message or f"Record {table.column_names[1]}",
-            )
+def were_changed(rows: pa.Table, held: Held) -> bool:
+    """Whether someone has replaced or detached the length of one of these rows, which have their keys."""
+    if DURATION_KEY not in rows.column_names:
+        return False
+    ours = dict(zip(rows["id"].to_pylist(), rows[DURATION_KEY].to_pylist(), strict=True))
+    ours = {sample: seconds for sample, seconds in ours.items() if seconds is not None}
+    theirs = held.look_up(ours, [DURATION_KEY])
+    return any(row.get(DURATION_KEY) != ours[sample] for sample, row in theirs.items())

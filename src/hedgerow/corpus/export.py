@@ -16,9 +16,8 @@ from hedgerow.corpus.model import Problem, Report, Tally
 from hedgerow.corpus.names import PLACE_COLUMNS, TIME_COLUMNS_KEY
 from hedgerow.corpus.output import Output, require_empty
 from hedgerow.corpus.places import LENGTH_COLUMNS
-from hedgerow.corpus.supervisions import SAID_COLUMNS
 from hedgerow.corpus.text_columns import transcript_columns
-from hedgerow.corpus.trimming import cut_to_their_places, with_current_words
+from hedgerow.corpus.trimming import cut_to_their_places, needed_for, with_current_words
 from hedgerow.corpus.writers import WRITERS
 from hedgerow.errors import InvalidInput
 from hedgerow.filters import Where
@@ -56,19 +55,21 @@ def export_snapshot(
     # Without its place, a segment's transcript would be paired with its whole recording.
     places = (*PLACE_COLUMNS, *LENGTH_COLUMNS) if "payload_start" in names else PLACE_COLUMNS
     implied = ["id", "payload", *places, text_column or "id"]
-    if {"supervisions", "alignment"}.intersection(columns or ()):  # These may have been corrected since.
-        implied += [*SAID_COLUMNS, "recording_id"]
-    wanted = columns and list(dict.fromkeys([*(name for name in implied if name in names), *columns]))
-    reader = snapshot.scan(wanted or [name for name in names if name != TIME_COLUMNS_KEY], where=where)
+    wanted = [name for name in names if name != TIME_COLUMNS_KEY]
+    if columns:
+        wanted = list(dict.fromkeys([*(name for name in implied if name in names), *columns]))
+    beside = [name for name in needed_for(wanted) if name in names and name not in wanted]
+    reader = snapshot.scan([*wanted, *beside], where=where)
     if format in ("lhotse", "nemo") and "payload" not in reader.schema.names:
         raise InvalidInput(f"a {format} manifest needs audio, and this snapshot has no payload column")
     cuts = not whole_recordings and "payload" in names and not set(PLACE_COLUMNS).isdisjoint(names)
-    schema = pa.schema(field for field in reader.schema if not (cuts and field.name in PLACE_COLUMNS))
+    unwritten = {*beside, *PLACE_COLUMNS} if cuts else set(beside)
+    schema = pa.schema(field for field in reader.schema if field.name not in unwritten)
     report = Report(format, total=snapshot.count(where=where), commit=snapshot.id)
     report.columns = {field.name: str(field.type) for field in schema}
     texts = [text_column] if text_column else []
     if text_column is None and format in ("lhotse", "nemo"):
-        texts = transcript_columns(snapshot, reader.schema, where, report)
+        texts = transcript_columns(snapshot, schema, where, report)
     tally = Tally(report, on_problem, on_progress)
 
     def slices() -> Iterator[pa.RecordBatch]:
@@ -76,7 +77,7 @@ def export_snapshot(
             step = max(1, min(SLICE_ROWS, len(batch) * min(shard_bytes, 8 << 20) // max(1, batch.nbytes)))
             for start in range(0, len(batch), step):
                 left_out = report.left_out
-                part = with_current_words(batch.slice(start, step), report.notes)
+                part = with_current_words(batch.slice(start, step), report.notes).drop_columns(beside)
                 yield cut_to_their_places(part, str(folder), tally) if cuts else part
                 tally.advance(len(part) - (report.left_out - left_out))
 

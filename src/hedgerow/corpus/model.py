@@ -143,7 +143,6 @@ class Head(msgspec.Struct, frozen=True, gc=False):
 class Time(NamedTuple):
     value: float
     unit: str | None  # None if neither the value nor its column's name says
-    is_integer: bool = False  # it is written with no point
 
 
 class Timed(msgspec.Struct, frozen=True):
@@ -288,7 +287,6 @@ class Reading:
         default_factory=set
     )  # each file, with a column that gave its ids
     guessed_ids: dict[str, tuple[str, str | None]] = field(default_factory=dict)  # id and audio columns
-    own_ids: dict[Path, set[tuple[str, str]]] = field(default_factory=dict)  # see `keep_those_held`
     naming: Naming = field(default_factory=Naming)
     exact: dict[str, pa.DataType] = field(default_factory=dict)  # the types that this file says it has
     as_stored: set[str] = field(default_factory=set)  # those of them whose tensors it has not permuted

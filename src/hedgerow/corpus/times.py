@@ -34,7 +34,7 @@ from hedgerow.corpus.payloads import shape_of
 
 UNITS = ("seconds", "ms", "samples")
 ROWS_TRIED = 64  # against their audio, to see whether a manifest's clips are cut already
-LONG_S = 50  # A part of this many whole units may be in ms, though it is written as 50.0.
+LONG_S = 50  # A part of this many whole units may be in ms, though a few others have fractions.
 
 _ROLE_WORDS = {
     "start": ("offset", "start", "begin", "beg", "onset", "from", "tmin", "xmin", "t0"),
@@ -223,7 +223,7 @@ def _time(record: dict[str, Any], column: _Column | None, open_end: bool = False
         return Time(round(seconds, 9), "seconds")
     if isinstance(value, str) and _DATE.match(value):
         return None
-    return Time(as_seconds(value, column.name), column.unit, str(value).strip().isdigit())
+    return Time(as_seconds(value, column.name), column.unit)
 
 
 class Timing:
@@ -343,8 +343,8 @@ def _unit_of(rows: list[Timed]) -> str | Unreadable | None:
     whole = (row for row in rows if _bare(row) and all(time.value.is_integer() for time in _bare(row)))
     long = sum((_span(row, "seconds", 1)[1] or 0) >= LONG_S for row in whole)
     # A duration may be in seconds beside a start that is not.
-    starts = [row.start for row in rows if not row.end and row.start in _bare(row)]
-    if not all(time.is_integer for time in starts or bare) and 2 * long <= len(rows):
+    starts = [] if any(row.end for row in rows) else [row.start for row in rows if row.start in _bare(row)]
+    if not all(time.value.is_integer() for time in starts or bare) and 2 * long <= len(rows):
         return "seconds"
     if (usual := rows[0].usual_unit) == "seconds":
         return usual

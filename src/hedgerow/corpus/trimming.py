@@ -20,6 +20,12 @@ from hedgerow.corpus.supervisions import (
 )
 
 
+def needed_for(names: Sequence[str]) -> list[str]:
+    """The columns that show which words in these have been replaced."""
+    has_copies = {"supervisions", "alignment", "custom"}.intersection(names)
+    return [*SAID_COLUMNS, "supervisions", "recording_id"] if has_copies else []
+
+
 def with_current_words(rows: pa.RecordBatch, notes: list[str]) -> pa.RecordBatch:
     texts = {field.name for field in rows.schema if field.type == pa.string()}
     if said := [name for name in SAID_COLUMNS if name in rows.schema.names and name in _said_in(rows.schema)]:

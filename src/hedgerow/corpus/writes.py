@@ -13,16 +13,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hedgerow import Branch, Commit, Store
+from hedgerow.client.op_ids import signed
 from hedgerow.corpus.corpus import Corpus, PathLike, Renamed
 from hedgerow.corpus.corrections import corrections, require_same_spelling, without_defaults, without_guesses
-from hedgerow.corpus.durations import Keys, keys_of
+from hedgerow.corpus.durations import were_changed, with_keys
 from hedgerow.corpus.held import Held
 from hedgerow.corpus.model import Chunk, Naming, Options, Problem, Report, Tally
-from hedgerow.corpus.names import CLIP_ID_COLUMNS, is_audio_file
+from hedgerow.corpus.names import CLIP_ID_COLUMNS, DURATION_KEY, is_audio_file
 from hedgerow.corpus.paths import ids_of
 from hedgerow.corpus.payloads import with_payloads
 from hedgerow.corpus.repeats import NotAnId
 from hedgerow.errors import Conflict, InvalidInput, NotFound
+from hedgerow.service.messages import ImportRows
 from hedgerow.util.threads import Pool
 
 # With one more piece of audio it stays under 32 MiB, above which malloc maps fresh pages for every copy.
@@ -37,12 +39,12 @@ _CAUSES = {  # of a refusal, by `replace`
     "restore it on the branch that the subset was made from, and make the subset again",
 }
 _WITHDRAWN = "its row was removed from the branch, so it stays out; --restore brings it back"
+_CHANGED = f"some values of {DURATION_KEY} were not recorded, since it was changed on the branch"
 
 
 class _Written(NamedTuple):
     commits: list[Commit]
     refused: set[str]
-    keys: list[pa.Table]
 
 
 def import_corpus(
@@ -88,31 +90,31 @@ def import_corpus(
     items = corpus.known.rename(corpus.repeats.agreeing(items, held, by_column=replace))
     items = without_defaults(items, held)
     items = corrections(items, held, settings) if replace else items
-    keys = Keys(store, branch, message, restores=replace)
 
     def write(batch: list[Chunk]) -> _Written:
-        commits, refused, measured = list[Commit](), set[str](), list[pa.Table]()
+        commits, refused = list[Commit](), set[str]()
         is_placed = any("payload_start" in chunk.places for chunk in batch)
         for table in _by_columns(batch) if replace else [_concat(batch)]:
+            table = with_keys(table, settings, is_placed, replace)
             made, left = _write_rows(branch, table, replace, restore, message)
             commits, refused = commits + made, refused | left
-            if "payload" in table.column_names:
-                is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
-                measured += [
-                    each.filter(is_in) if left else each
-                    for each in keys_of(table, settings, is_placed, replace)
-                ]
-        return _Written(commits, refused, measured)
+            is_in = ~pc.field("id").isin(pa.array(left, pa.string()))
+            if (
+                made
+                and held.exists
+                and were_changed(table.filter(is_in) if left else table, Held(store, into))
+            ):
+                corpus.note(_CHANGED)
+        return _Written(commits, refused)
 
     def finish(batch: list[Chunk], writing: Future[_Written]) -> None:
-        commits, refused, measured = writing.result()
-        for table in measured:
-            keys.add(table)
+        commits, refused = writing.result()
         gone = Held(store, into).withdrawn(refused) if refused and not restore else ()  # while this ran
         rows = [(chunk, *each) for chunk in batch for each in enumerate(chunk.ids())] if refused else []
         for chunk, row, sample in (left := [each for each in rows if each[2] in refused]):
             tally.leave_out(chunk.problem(row, _WITHDRAWN if sample in gone else _CAUSES[replace]))
-        _count(tally, commits, sum(map(len, batch)) - len(left))
+        written = sum(map(len, batch)) - len(left)
+        _count(tally, commits, written, added=written - sum(commit.unchanged for commit in commits))
 
     writers = 1 if in_order else min(jobs, WRITES_AT_ONCE)
     with Pool(writers, "hedgerow-write") as pool:
@@ -128,10 +130,8 @@ def import_corpus(
                 batch.clear()
         while pending:
             finish(*pending.popleft())
-    keys.flush()
     # The clips of rows that were left out are unread too, and are not counted twice.
     _account(corpus, tally, wants_clips=settings.audio and not report.left_out)
-    report.notes += keys.notes
     if report.commit:  # the last batch need not have landed last
         report.commit = store.snapshot(into).id
     return report
@@ -172,7 +172,7 @@ def attach_file(
                 )
                 table = table.set_column(0, "id", pa.array(ids, pa.string()))
                 commit = branch.attach(producer, table, replace=replace, message=message)
-            _count(tally, [commit], len(table))
+            _count(tally, [commit], len(table), commit.added)
     _account(corpus, tally, wants_clips=False)
     return report
 
@@ -239,9 +239,9 @@ def _by_columns(batch: list[Chunk]) -> Iterator[pa.Table]:
     return map(_concat, groups.values())
 
 
-def _count(tally: Tally, commits: list[Commit], rows: int) -> None:
+def _count(tally: Tally, commits: list[Commit], rows: int, added: int) -> None:
+    tally.report.added += added
     for commit in commits:
-        tally.report.added += commit.added
         tally.report.unchanged += commit.unchanged
         tally.report.removed += commit.removed
         tally.report.commit = commit.id
@@ -257,7 +257,10 @@ def _write_rows(
         rows = todo.pop()
         part = table if len(rows) == len(table) else table.take(rows)
         try:
-            commits.append(branch.import_rows(part, replace=replace, restore=restore, message=message))
+            request = ImportRows(
+                branch.name, replace, restore=restore, is_measured=True, **signed(None, message)
+            )
+            commits.append(branch.store.session.operate(request, part))
         except Conflict as conflict:
             named = set(conflict.cells["id"].to_pylist())
             ids = dict(zip(rows, part["id"].to_pylist(), strict=True))

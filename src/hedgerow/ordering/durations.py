@@ -27,20 +27,13 @@ _TICKS_A_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
 def columns_of(schema: pa.Schema, column: str) -> list[str]:
-    """The columns that give a clip's seconds. The first that is not null counts.
-
-    The key is of the payload that a row has now, and a `duration` may be of an earlier one. So by default that
-    column serves only where no clip has the key.
-    """
-    if column == DURATION_KEY and column not in schema.names:
-        column = "duration"
-    present = [
-        name for name in ([DURATION_KEY] if column == "duration" else []) + [column] if name in schema.names
-    ]
+    """The columns that give a clip's seconds. The first that is not null counts."""
+    wanted = [DURATION_KEY, "duration"] if column in (DURATION_KEY, "duration") else [column]
+    present = [name for name in wanted if name in schema.names]
     if not present:
         alike = [name for name in schema.names if "dur" in name.lower()]
         hint = f", such as {alike[0]!r}" if alike else ""
-        raise NotFound(f"there is no column {column!r}: give duration= the one that holds seconds{hint}")
+        raise NotFound(f"there is no column {wanted[-1]!r}: give duration= the one that holds seconds{hint}")
     usable = [name for name in present if any(test(schema.field(name).type) for test in _NUMBER_TESTS)]
     if not usable:
         raise InvalidInput(
@@ -78,13 +71,9 @@ class Windows(NamedTuple):
         return seconds, int(unfit[0]) if len(unfit) else None
 
     def refusal(self, found: pa.Table, unfit: int, sample: pa.Table) -> InvalidInput:
-        name, seconds = found.column_names[-1], coalesced(found)[unfit]
-        advice = "train on a pin whose filter leaves such rows out"
-        if name == DURATION_KEY and not seconds.is_valid:
-            advice += ", run their import again, or pass duration='duration' to trust that column for them"
         return InvalidInput(
-            f"{name!r} is {seconds} for {sample['id'][0].as_py()!r}, but must be from 0 to"
-            f" max_duration, {self.max_duration:g}: {advice}"
+            f"{found.column_names[-1]!r} is {coalesced(found)[unfit]} for {sample['id'][0].as_py()!r}, but must be"
+            f" from 0 to max_duration, {self.max_duration:g}: train on a pin whose filter leaves such rows out"
         )
 
     def batches(self, number: int, rows: I64, seconds: Seconds, ids: list[pa.ChunkedArray]) -> list[I64]:

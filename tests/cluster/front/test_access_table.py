@@ -271,6 +271,7 @@ READS = [
     questions.ListRemoved("x"),
     questions.SubsetSources("x"),
     questions.NamePayloads("x"),
+    questions.FindLeftOver("x", [0]),
     questions.NameCells("x"),
     questions.KeptOut("x"),
     questions.Tally(questions.Passes("x", b""), []),

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 
 from hedgerow import values
 from hedgerow.api import limits
+from hedgerow.api.column_names import IMPORTER, SUPERSEDES, key_column
 from hedgerow.errors import InvalidInput
 from hedgerow.format.claims import Claims, claim_ids, run_starts
 
@@ -22,6 +23,23 @@ class Intake(NamedTuple):
     digest: str
     former_digest: str
     """The digest that format 1 gave the same data, or nothing if it is the same."""
+    measured: "Intake | None" = None
+    """The importer's keys for the same rows."""
+
+
+def take_in_rows(secret: bytes, data: pa.Table, is_measured: bool) -> Intake:
+    prefix = key_column(IMPORTER, "")
+    if not (own := [name for name in data.column_names if is_measured and name.startswith(prefix)]):
+        return take_in(secret, data, None)
+    rows, names = take_in(secret, data.drop_columns(own), None), [name.removeprefix(prefix) for name in own]
+    measured = take_in(secret, data.select(["id", *own]).rename_columns(["id", *names]), IMPORTER)
+    flags = [measured.table[name] for name in names if name.endswith(SUPERSEDES)]
+    is_paired = 2 * len(flags) == len(names) and all(
+        name.endswith(SUPERSEDES) or name + SUPERSEDES in names for name in names
+    )
+    if not is_paired or any(each.type != pa.bool_() or each.null_count for each in flags):
+        raise InvalidInput("each measured key needs its flags")
+    return rows._replace(digest=rows.digest + measured.digest, former_digest="", measured=measured)
 
 
 def take_in(secret: bytes, data: pa.Table, producer: str | None) -> Intake:
